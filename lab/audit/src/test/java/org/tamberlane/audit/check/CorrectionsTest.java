@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.audit.admin.CampaignDay;
@@ -29,6 +30,18 @@ class CorrectionsTest {
         corrections.finish();
 
         assertThat(wins).extracting(WinLine::cost).containsExactly(foldedCost);
+    }
+
+    @Test
+    void aWinThatARestoreWroteOffIsFoldedWithItsSettlement() {
+        List<WinLine> wins = new ArrayList<>();
+        var corrections = new Corrections(wins::add, _ -> false, new Tally());
+
+        corrections.read(line("2027-01-04", 5, 0, "restore"));
+        corrections.read(line("2027-01-04", 0, 5, "correction", "restore"));
+        corrections.finish();
+
+        assertThat(wins).extracting(WinLine::charged).containsExactly(5L);
     }
 
     private static WinLine line(String day, long cost, long charged, String... flags) {

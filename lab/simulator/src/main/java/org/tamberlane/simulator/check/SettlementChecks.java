@@ -1,6 +1,8 @@
 package org.tamberlane.simulator.check;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.StreamSupport;
 import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.EpochCommand;
@@ -65,6 +67,14 @@ public final class SettlementChecks {
                     shard.store().capture();
                 });
 
+        Set<String> corrected = new HashSet<>();
+        for (WinRow row : shard.store().winLog()) {
+            if (row.isCorrection()
+                    && row.campaign().equals(campaign)
+                    && !corrected.add(row.bid().id())) {
+                throw new Violation("the win of %s was settled twice", row.bid().id());
+            }
+        }
         long price = wins.getFirst().costNanoUsd();
         long due = Math.max(before, Math.min(writtenOffNanoUsd(), budgetNanoUsd / price * price));
         DaySpend day = spend();

@@ -1,5 +1,6 @@
 package org.tamberlane.ledger.cli;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -13,7 +14,6 @@ import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.cli.AdminClient;
 import org.tamberlane.admin.cli.AdminCommand;
@@ -82,13 +82,15 @@ public final class SettleCommand extends AdminCommand {
         if (file == null) {
             return body;
         }
-        try (MappingIterator<Map<String, String>> rows = CSV.readerForMapOf(String.class)
+        try (MappingIterator<ObjectNode> rows = CSV.readerFor(ObjectNode.class)
+                .with(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
                 .with(CsvSchema.emptySchema().withHeader())
                 .readValues(file.toFile())) {
-            for (Map<String, String> row : rows.readAll()) {
-                row.keySet().removeAll(ONLY_SHOWN);
-                row.remove("total_budget", "");
-                budgets.addPOJO(row);
+            for (ObjectNode row : rows.readAll()) {
+                if (row.path("total_budget").asText().isEmpty()) {
+                    row.remove("total_budget");
+                }
+                budgets.add(row.remove(ONLY_SHOWN));
             }
         } catch (IOException e) {
             throw new UserError("cannot read " + file + ": " + e.getMessage(), e);
