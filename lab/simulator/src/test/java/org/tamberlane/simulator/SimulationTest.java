@@ -55,6 +55,8 @@ class SimulationTest {
         "ODD_MIDNIGHT, 30, RESTORES",
         "LATE_EDITS, 100, EDITS_REFUSED",
         "WINDOWS, 40, EXPIRED_LEASES",
+        "SLOW_LINK, 8, WINS",
+        "ELECTION, 8, FAULTS",
         "OVERLOAD, 3, WINS_SPOOLED",
         "STARVED, 3, WINS_SPOOLED",
         "HUGE_TOTALS, 3, WINS",

@@ -50,7 +50,7 @@ final class BrokerService implements Service {
     private final Peers ledgers;
     private final Peers bidders;
     private final Broker broker;
-    private final Map<String, Dialer> dialersByName = new HashMap<>();
+    private final Map<String, List<Dialer>> dialersByName = new HashMap<>();
     private final CountDownLatch drained = new CountDownLatch(1);
     private volatile List<Broker.ShardStatus> status;
     private volatile int bidderLeases;
@@ -146,10 +146,10 @@ final class BrokerService implements Service {
             dialersByName
                     .computeIfAbsent(
                             ledger.name(),
-                            name -> node.links().dial(address, name, ledgers.named(name, broker::fromLedger)))
-                    .expectAt(address);
+                            name -> node.links().dialPair(address, name, ledgers.named(name, broker::fromLedger)))
+                    .forEach(dialer -> dialer.expectAt(address));
         }
-        gone.forEach(name -> Objects.requireNonNull(dialersByName.remove(name)).close());
+        gone.forEach(name -> Objects.requireNonNull(dialersByName.remove(name)).forEach(Dialer::close));
     }
 
     private void tick() {

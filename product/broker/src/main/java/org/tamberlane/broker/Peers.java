@@ -55,7 +55,7 @@ final class Peers implements Outbox {
         Link link = linksByName.get(peer);
         if (link != null) {
             byte[] frame = Wire.encode(message, formatByShard.applyAsInt(message.shard()));
-            if (link.send(frame)) {
+            if (link.send(frame, message)) {
                 traffic.sentBytes().inc(frame.length);
                 return;
             }

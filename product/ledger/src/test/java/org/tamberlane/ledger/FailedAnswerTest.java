@@ -8,9 +8,11 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.consensus.gate.Origin;
+import org.tamberlane.escrow.flow.Lane;
 import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.ledger.link.Inbound;
 import org.tamberlane.ledger.link.LeaderOutbox;
@@ -52,7 +54,7 @@ class FailedAnswerTest {
         final AtomicBoolean hasFailed = new AtomicBoolean();
 
         @Override
-        public boolean send(byte[] frame) {
+        public boolean send(byte[] frame, Lane lane, @Nullable Object subject) {
             if (!hasFailed.getAndSet(true)) {
                 throw new IllegalArgumentException("broken on purpose");
             }

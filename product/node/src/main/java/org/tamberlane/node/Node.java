@@ -171,8 +171,8 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
     }
 
     /** Keeps a link open to another node's address, by this node's route to it. */
-    public Dialer dial(Address target, String peer, LinkListener listener) {
-        return links.dial(fleet().route(self, target), peer, listener);
+    public List<Dialer> dial(Address target, String peer, LinkListener listener) {
+        return links.dialPair(fleet().route(self, target), peer, listener);
     }
 
     /** Serves the status pages, and whatever is mounted on it. */

@@ -4,7 +4,9 @@ import java.util.function.Function;
 
 /** The kinds of run, each with its share of the seeds. */
 public enum Scenario {
-    FAULTS(825, FaultScript::new),
+    FAULTS(823, FaultScript::new),
+    SLOW_LINK(1, SlowLinkScript::new),
+    ELECTION(1, ElectionScript::new),
     STARVED(1, OverloadScript::starved),
     OVERLOAD(1, OverloadScript::new),
     GAPS(75, GapScript::new),

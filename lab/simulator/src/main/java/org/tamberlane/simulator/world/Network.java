@@ -1,7 +1,9 @@
 package org.tamberlane.simulator.world;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Wire;
@@ -37,6 +39,7 @@ public final class Network {
     private final long[][] oneWayMillis;
     private final List<Cut> cuts = new ArrayList<>();
     private final List<Filter> filters = new ArrayList<>();
+    private final Map<Node, Uplink> uplinkByNode = new HashMap<>();
     private Weather weather = Weather.CALM;
     private long encodeEvery = 8;
     private long untilEncoding;
@@ -58,6 +61,21 @@ public final class Network {
     /** One message in so many goes through its bytes, so that the codec is exercised without slowing every run. */
     public void encodeEvery(long messages) {
         encodeEvery = messages;
+    }
+
+    /** From now on, all that a node sends towards the ledger shares one {@link Uplink} of this speed. */
+    public void limitUplink(Node node, long bytesPerSecond) {
+        uplinkByNode.put(node, new Uplink(world, node, bytesPerSecond));
+    }
+
+    /** Gives each pair of regions a new round trip. */
+    public void redrawRoundTrips(long leastMillis, long mostMillis) {
+        for (int from = 0; from < oneWayMillis.length; from++) {
+            for (int to = 0; to < from; to++) {
+                oneWayMillis[from][to] = random.nextLong(leastMillis, mostMillis + 1) / 2;
+                oneWayMillis[to][from] = oneWayMillis[from][to];
+            }
+        }
     }
 
     public void add(Cut cut) {
@@ -110,9 +128,9 @@ public final class Network {
                 untilEncoding = 0;
                 carried = Wire.decode(Wire.encode(message));
             }
-            deliver(from, to, carried);
+            carry(from, to, carried);
             if (happens(weather.repeated())) {
-                deliver(from, to, carried);
+                carry(from, to, carried);
             }
         }
     }
@@ -121,6 +139,15 @@ public final class Network {
     public void deliver(Node from, Node to, Message message) {
         long heldMillis = happens(weather.delayed()) ? 1 + random.nextLong(weather.longestDelayMillis()) : 0;
         world.scheduler().after(oneWayMillis(from, to) + heldMillis, () -> to.receive(from, message));
+    }
+
+    private void carry(Node from, Node to, Message message) {
+        Uplink uplink = uplinkByNode.get(from);
+        if (uplink == null || to instanceof BidderNode) {
+            deliver(from, to, message);
+        } else {
+            uplink.send(to, message);
+        }
     }
 
     private boolean isFiltered(Node from, Node to, Message message) {

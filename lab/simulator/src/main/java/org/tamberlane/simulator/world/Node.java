@@ -2,7 +2,10 @@ package org.tamberlane.simulator.world;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.tamberlane.escrow.flow.Lane;
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Wire;
+import org.tamberlane.escrow.wire.Format;
 
 /** A process. It can crash, losing all that it had in memory, or freeze, while its messages wait. */
 public abstract class Node {
@@ -108,7 +111,7 @@ public abstract class Node {
         }
     }
 
-    /** From now on its links are read in order, and each message takes {@link Work its time}. */
+    /** From now on its bulk is read in order, and each message takes {@link Work its time}. */
     public final void readNoticesAt(long perSecond) {
         nanosPerNotice = 1_000 * Scheduler.NANOS_PER_MILLI / perSecond;
     }
@@ -117,12 +120,21 @@ public abstract class Node {
         if (nanosPerNotice > 0) {
             long nowNanos = world.scheduler().nanos();
             readUntilNanos = Math.max(readUntilNanos, nowNanos) + Work.nanos(message, nanosPerNotice);
-            runAfter((readUntilNanos - nowNanos) / Scheduler.NANOS_PER_MILLI, () -> onMessage(from, message));
+            long waitMillis =
+                    hasOwnConnection(from, message) ? 0 : (readUntilNanos - nowNanos) / Scheduler.NANOS_PER_MILLI;
+            runAfter(waitMillis, () -> onMessage(from, message));
         } else if (isRunning()) {
             onMessage(from, message);
         } else {
             run(() -> onMessage(from, message));
         }
+    }
+
+    /** Control does, except between a bidder and its broker. A reader takes its connections in turn. */
+    private boolean hasOwnConnection(Node from, Message message) {
+        return !(this instanceof BidderNode || from instanceof BidderNode)
+                && Lane.of(message, 0) == Lane.CONTROL
+                && Lane.of(message, Wire.encode(message, Format.NEWEST).length) == Lane.CONTROL;
     }
 
     /** Runs an action later, unless the process has crashed since. */

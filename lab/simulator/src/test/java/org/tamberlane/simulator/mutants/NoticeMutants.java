@@ -75,6 +75,24 @@ final class NoticeMutants {
                                         "Integer.MAX_VALUE"))
                         .in(Scenario.STARVED),
                 new Mutant(
+                                "bulk waits for its link's window",
+                                new Edit(
+                                        "escrow/flow/LinkWindow",
+                                        "boolean full = underWay + chunk > most;",
+                                        "boolean full = false; size = MOST;"))
+                        .in(Scenario.SLOW_LINK),
+                new Mutant(
+                                "claims leave a slow link to the wins",
+                                new Edit(
+                                        "escrow/notice/NoticeSender",
+                                        "|| nowNanos - unqueuedNanos >= BEHIND_AFTER_NANOS",
+                                        ""))
+                        .in(Scenario.SLOW_LINK),
+                new Mutant(
+                                "a win's wait counts only while the ledger is behind",
+                                new Edit("escrow/notice/BidThrottle", "if (!behind || lastNanos", "if (lastNanos"))
+                        .in(Scenario.ELECTION),
+                new Mutant(
                                 "a win that the disk has refused is offered to it again",
                                 new Edit(
                                         "escrow/notice/PendingWins",

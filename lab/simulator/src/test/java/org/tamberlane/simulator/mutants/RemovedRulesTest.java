@@ -30,7 +30,13 @@ class RemovedRulesTest {
     private static final int MOST_SEEDS = 3_000;
     private static final int MOST_LONG_SEEDS = 6;
     private static final List<Scenario> LONG = List.of(
-            Scenario.OVERLOAD, Scenario.STARVED, Scenario.HUGE_TOTALS, Scenario.MANY_DAYS, Scenario.SILENT_EXCHANGE);
+            Scenario.SLOW_LINK,
+            Scenario.ELECTION,
+            Scenario.OVERLOAD,
+            Scenario.STARVED,
+            Scenario.HUGE_TOTALS,
+            Scenario.MANY_DAYS,
+            Scenario.SILENT_EXCHANGE);
     private static final int BIDDERS = 3;
 
     static Stream<Mutant> mutants() {

@@ -159,8 +159,10 @@ public final class Uplink implements AutoCloseable {
     private void send(String broker, Message message) {
         Dialer dialer = connected(broker);
         if (dialer != null) {
-            dialer.send(Wire.encode(
-                    message, wallets.get(message.shard()).newestTerms().format()));
+            dialer.send(
+                    Wire.encode(
+                            message, wallets.get(message.shard()).newestTerms().format()),
+                    message);
         }
     }
 

@@ -99,6 +99,7 @@ final class Backlog {
             claimed += claims.size();
         }
         int settled = notices.drainTo(entry, flow.winRoom() - claimed, flow.lossRoom() - claimed);
+        notices.countLag(flow.isQueuing());
         noticesFirst = Math.max(0, (claimsTurn ? claimed : noticesFirst) - settled);
         for (int taken = 0; taken < REPORTS_PER_ENTRY && !renewalByLease.isEmpty(); ) {
             LeaseCommand.Renew renew = addGrants.apply(renewalByLease.removeFirst());

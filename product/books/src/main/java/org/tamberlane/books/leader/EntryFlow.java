@@ -3,7 +3,6 @@ package org.tamberlane.books.leader;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.tamberlane.escrow.Terms;
-import org.tamberlane.escrow.flow.SendWindow;
 import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.NoticeMessage;
@@ -39,8 +38,7 @@ final class EntryFlow {
 
     private final long electedNanos;
 
-    /** More would only queue in the log, where the renewals and edits behind them could not get past. */
-    private final SendWindow window = new SendWindow(SendWindow.Step.LEADER_TO_LOG);
+    private final LogWindow window = new LogWindow();
 
     private final Deque<Entry> inFlight = new ArrayDeque<>();
     private int noticesInFlight;
@@ -79,6 +77,10 @@ final class EntryFlow {
         return window.usualMillis();
     }
 
+    boolean isQueuing() {
+        return window.isQueuing();
+    }
+
     /** How many wins the next entry may take. */
     int winRoom() {
         return room(window.size());
@@ -103,7 +105,7 @@ final class EntryFlow {
         Entry entry = inFlight.poll();
         if (entry != null) {
             noticesInFlight -= entry.notices;
-            window.answered(entry.notices, entry.noticesInFlight, nowNanos - entry.proposedNanos);
+            window.committed(entry.notices, entry.noticesInFlight, nowNanos - entry.proposedNanos);
         }
     }
 

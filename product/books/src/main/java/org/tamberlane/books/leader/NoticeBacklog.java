@@ -8,9 +8,9 @@ import java.util.Set;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.state.ShardState;
+import org.tamberlane.escrow.flow.Lane;
 import org.tamberlane.escrow.message.MessageLimits;
 import org.tamberlane.escrow.message.NoticeMessage.Receipts;
-import org.tamberlane.escrow.notice.NoticeLane;
 import org.tamberlane.escrow.notice.NoticeQueue;
 
 /**
@@ -56,11 +56,10 @@ final class NoticeBacklog {
     }
 
     void add(NoticeCommand.Settle batch) {
-        switch (NoticeLane.of(batch.notices())) {
+        switch (Lane.of(batch.notices())) {
             case WINS -> add(batch, wins, MOST_WINS);
             case FORWARDED -> add(batch, forwarded, MOST_FORWARDED);
-            case LOSSES ->
-                add(batch, losses, MOST_NOTICES_BEFORE_SHEDDING_LOSSES - wins.notices() - forwarded.notices());
+            default -> add(batch, losses, MOST_NOTICES_BEFORE_SHEDDING_LOSSES - wins.notices() - forwarded.notices());
         }
     }
 
@@ -104,9 +103,13 @@ final class NoticeBacklog {
             entry.add(batch);
             taken += size;
         }
-        newWinsLag.count(wins.notices());
-        spoolsLag.count(forwarded.notices());
         return taken;
+    }
+
+    /** Follows each entry. What is left waiting beside a log that has no queue, as after an election, is about to go. */
+    void countLag(boolean logIsQueuing) {
+        newWinsLag.count(logIsQueuing || newWinsLag.isBehind() ? wins.notices() : 0);
+        spoolsLag.count(logIsQueuing || spoolsLag.isBehind() ? forwarded.notices() : 0);
     }
 
     /** As late as can be, when the books have the most. */

@@ -6,12 +6,11 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
-import org.tamberlane.escrow.flow.SendWindow;
+import org.tamberlane.escrow.flow.Lane;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.message.PackedNotices;
-import org.tamberlane.escrow.notice.NoticeLane;
 import org.tamberlane.escrow.notice.NoticeQueue;
 import org.tamberlane.escrow.notice.NoticeSender;
 
@@ -44,15 +43,15 @@ final class NoticeRelay {
     private @Nullable String leader;
 
     /** The first batch number is random, so that receipts meant for an earlier process or another lane match nothing. */
-    NoticeRelay(int shard, NoticeLane lane, Outbox toLedger, Outbox toBidders, long firstBatch, long nowNanos) {
+    NoticeRelay(int shard, Lane lane, Outbox toLedger, Outbox toBidders, long firstBatch, long nowNanos) {
         this.shard = shard;
         this.toBidders = toBidders;
-        sender = new NoticeSender<>(shard, toLedger, SendWindow.Step.BROKER_TO_LEADER, firstBatch, nowNanos);
+        sender = new NoticeSender<>(shard, toLedger, firstBatch, nowNanos);
         rules = switch (lane) {
             case WINS -> new Rules(64, 0, 200_000, 7_000);
             // One may wait for a search of the win log, and the leader knows its repeat by its wins.
             case FORWARDED -> new Rules(1, 0, 100_000, 7_000);
-            case LOSSES -> new Rules(4_000, 100, 30_000, 2_500);
+            default -> new Rules(4_000, 100, 30_000, 2_500);
         };
     }
 
@@ -134,8 +133,8 @@ final class NoticeRelay {
                             part.id.batch,
                             given.receipts().subList(start, start + size),
                             repeats,
-                            given.behind(),
-                            sender.window().usualMillis()));
+                            sender.isBehind(),
+                            given.usualMillis() + NoticeSender.WAY_MILLIS));
             start += size;
         }
     }

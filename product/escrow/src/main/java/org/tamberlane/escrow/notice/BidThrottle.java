@@ -70,7 +70,10 @@ final class BidThrottle {
     private double repeatShare;
     private boolean behind;
     private long progressNanos;
-    private long silenceEndedNanos;
+
+    /** A wait counts only from here on. What came before was an election, an outage or a window that had yet to grow. */
+    private long behindSinceNanos;
+
     private long retriesUntilNanos;
     private long spooledRepeatsUntilNanos;
     private long spoolBehindUntilNanos;
@@ -82,7 +85,7 @@ final class BidThrottle {
 
     BidThrottle(long nowNanos) {
         lastNanos = nowNanos;
-        silenceEndedNanos = nowNanos;
+        behindSinceNanos = nowNanos;
         retriesUntilNanos = nowNanos;
         spooledRepeatsUntilNanos = nowNanos;
         spoolBehindUntilNanos = nowNanos;
@@ -108,19 +111,20 @@ final class BidThrottle {
     }
 
     /** @param growth how many times as many wins are waiting as when these were taken */
-    void answered(Receipts answer, long takenNanos, double growth) {
-        if (lastNanos - progressNanos >= SILENCE_NANOS) {
-            silenceEndedNanos = lastNanos;
+    void answered(Receipts answer, boolean isBehind, long takenNanos, double growth) {
+        behind = isBehind;
+        if (!behind || lastNanos - progressNanos >= SILENCE_NANOS) {
+            behindSinceNanos = lastNanos;
         }
         progressNanos = lastNanos;
-        double seconds = Math.min(lastNanos - takenNanos, lastNanos - silenceEndedNanos) / 1e9;
+        double seconds = Math.min(lastNanos - takenNanos, lastNanos - behindSinceNanos) / 1e9;
         if (seconds > UNQUEUED_SECONDS) {
             // This is how long a win that is taken now will wait, which tells of an overload seconds sooner.
             seconds *= Math.min(growth, MOST_GROWTH);
         }
         int wins = answer.receipts().size();
         repeatShare += (Math.min(answer.repeats(), wins) - repeatShare * wins) / (wins + RECENT_WINS);
-        behind = answer.behind();
+
         latestWaitSeconds = seconds * shareOfNewWins();
     }
 

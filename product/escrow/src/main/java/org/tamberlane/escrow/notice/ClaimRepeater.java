@@ -14,16 +14,19 @@ import org.tamberlane.escrow.message.Outbox;
  */
 public final class ClaimRepeater {
     private static final long GAP_NANOS = 100 * Terms.NANOS_PER_MILLI;
-    private static final long GAP_PER_ITEM_NANOS = 2 * Terms.NANOS_PER_MILLI;
+    private static final long GAP_PER_ITEM_NANOS = 3 * Terms.NANOS_PER_MILLI;
 
-    /** While the ledger is answering and behind, or lately was, copies would only take its time. */
-    private static final long BEHIND_GAP_NANOS = 2_000 * Terms.NANOS_PER_MILLI;
+    /** While the ledger is answering and behind, or lately was, copies would only take its time. New claims come sooner. */
+    private static final long BEHIND_GAP_NANOS = 5_000 * Terms.NANOS_PER_MILLI;
 
     /** For so long after the ledger was behind, its queue may only have moved into its links. */
     private static final long LULL_NANOS = 10_000 * Terms.NANOS_PER_MILLI;
 
     /** A stamp that moves this far at once ends a silence, in which all may have been lost. */
     private static final long SILENCE_MILLIS = 500;
+
+    /** Behind a slow log or link, stamps come in larger steps. */
+    private static final long SLOW_SILENCE_MILLIS = 2_000;
 
     /** As long as the next step can be silent and still count as connected, and then some. */
     private static final long KEEP_NANOS = 15_000 * Terms.NANOS_PER_MILLI;
@@ -77,7 +80,9 @@ public final class ClaimRepeater {
     public void tick(String peer, long stampMillis, boolean ledgerIsBehind, long nowNanos) {
         behindNanos = ledgerIsBehind ? nowNanos : behindNanos;
         slow = ledgerIsBehind || (slow && nowNanos - behindNanos < LULL_NANOS);
-        boolean mayHaveLost = (!peer.equals(lastPeer) && !slow) || stampMillis - lastStampMillis >= SILENCE_MILLIS;
+        boolean mayHaveLost = slow
+                ? stampMillis - lastStampMillis >= SLOW_SILENCE_MILLIS
+                : !peer.equals(lastPeer) || stampMillis - lastStampMillis >= SILENCE_MILLIS;
         lastPeer = peer;
         lastStampMillis = stampMillis;
         if (byTaker.isEmpty()) {

@@ -105,7 +105,11 @@ final class ClaimSender {
         }
         int longest = 0;
         for (Claims claims : count.claims.join()) {
-            longest = Math.max(longest, claims.largest().size());
+            longest = Math.max(
+                    longest,
+                    Math.min(
+                            count.mostListed,
+                            claims.largest().size() + 2 * claims.bids().size()));
             if (claims.isEmpty()) {
                 withdrawalsByTaker.computeIfPresent(claims.taker(), (_, left) -> left > 1 ? left - 1 : null);
             } else {

@@ -22,6 +22,9 @@ final class ClaimSummary {
     /** For each account that may be listed. */
     private static final int GROUP_ITEMS = 4;
 
+    /** A name is the longest item, so short claims have half as many, down to this. */
+    private static final int LEAST_NAMED = 8;
+
     private record Key(long brokerLease, int generation, int magnitude) {}
 
     private ClaimSummary() {}
@@ -49,7 +52,10 @@ final class ClaimSummary {
                 format >= Format.DATED_CLAIMS ? dated(listed, due, mostListed) : List.copyOf(listed),
                 otherCampaigns,
                 otherCampaigns.isEmpty() ? 0 : others.getFirst().nanoUsd(),
-                names(listed, due, mostListed),
+                names(
+                        listed,
+                        due,
+                        mostListed < Claims.MOST_LISTED ? Math.max(LEAST_NAMED, mostListed / 2) : mostListed),
                 grouped ? groups(others, GROUP_ITEMS * mostListed) : List.of());
     }
 

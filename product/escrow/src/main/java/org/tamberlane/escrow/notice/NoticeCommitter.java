@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
-import org.tamberlane.escrow.flow.SendWindow.Step;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Notice;
@@ -49,7 +48,7 @@ public final class NoticeCommitter {
     /** Even a ledger that is far behind is told of this many accounts one by one. */
     private static final int LEAST_LISTED = 8;
 
-    private static final int WINS_A_SECOND_PER_LISTED = 4;
+    private static final int WINS_A_SECOND_PER_LISTED = 8;
 
     private static final long WIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final long LOSS_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(75);
@@ -85,14 +84,14 @@ public final class NoticeCommitter {
         newWins = new Intake(WIN_GAP_NANOS, new Custody(taker, 0, false));
         newLosses = new Intake(LOSS_GAP_NANOS, Custody.NONE);
         wins = new AwaitedNotices(
-                new NoticeSender<>(shard, outbox, Step.BIDDER_TO_BROKER, firstId, nowNanos),
+                new NoticeSender<>(shard, outbox, firstId, nowNanos),
                 batch -> keep(batch.notices, batch.senders, batch.claimFromMillis));
         losses = new AwaitedNotices(
-                new NoticeSender<>(shard, outbox, Step.BIDDER_TO_BROKER, firstId + (2L << 40), nowNanos),
+                new NoticeSender<>(shard, outbox, firstId + (2L << 40), nowNanos),
                 batch -> batch.senders.answerAll(NoticeOutcome.UNSAVED));
         pending = new PendingWins(disk, this::asForwarded, MOST_REMEMBERED, nowNanos);
         recent = new RecentWins(disk, wins, pending);
-        forwarder = new NoticeSender<>(shard, outbox, Step.BIDDER_TO_BROKER, firstId + (1L << 40), nowNanos);
+        forwarder = new NoticeSender<>(shard, outbox, firstId + (1L << 40), nowNanos);
         throttle = new BidThrottle(nowNanos);
         repeater = new ClaimRepeater(outbox);
         claims = new ClaimSender(shard, taker, disk.counter(), repeater::add, nowNanos);
@@ -150,7 +149,7 @@ public final class NoticeCommitter {
         AwaitedNotices.Batch won = wins.receive(receipts, nowNanos);
         if (won != null) {
             double growth = (double) (wins.size() + won.senders.size()) / won.awaitedThen;
-            throttle.answered(receipts, won.takenNanos, growth);
+            throttle.answered(receipts, wins.sender.isBehind(), won.takenNanos, growth);
         }
         var _ = losses.receive(receipts, nowNanos);
         List<PendingWins.Batch> forwarded = forwarder.receive(receipts, nowNanos);

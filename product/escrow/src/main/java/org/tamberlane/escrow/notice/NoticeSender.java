@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.flow.SendWindow;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
@@ -16,9 +15,21 @@ import org.tamberlane.escrow.message.Outbox;
  * One lane's batches that are under way to the next node. It repeats each until it has its receipts, and says when the
  * window has room for another. Bidders and brokers both use it, on one thread.
  *
+ * <p>Each receipt says how long its sender usually needs, and the window is what gets answered in that time and a fixed
+ * {@link #ALLOWANCE_MILLIS allowance}. So the sender estimates no distance, and a longer way costs it nothing.
+ *
  * @param <T> what the caller knows a batch by
  */
 public final class NoticeSender<T> {
+    /** Of the allowance, what the longest healthy way to the next node and back may take. */
+    public static final int WAY_MILLIS = 300;
+
+    /** The rest is for a queue. A broker adds its way to the time that it passes on, so bidders keep it busy. */
+    static final int ALLOWANCE_MILLIS = 700;
+
+    /** A full window whose answers have met a queue for this long is no burst. */
+    private static final long BEHIND_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** Outlasts an ordinary leader election. */
     static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
 
@@ -42,6 +53,8 @@ public final class NoticeSender<T> {
         final T item;
         final long sinceNanos;
         int underWayThen;
+        boolean filledWindow;
+        boolean isCopy;
         String peer = "";
         long latestNanos;
         /** The place of its latest sending among all sendings. */
@@ -65,14 +78,15 @@ public final class NoticeSender<T> {
 
     private final int shard;
     private final Outbox outbox;
-    private final SendWindow window;
+    private final SendWindow window = new SendWindow();
     private final SequencedMap<Long, Sent<T>> sentById = new LinkedHashMap<>();
     private int underWay;
     private long nextId;
     private long sendings;
     private long latestAnsweredSending;
-    private long lastSendingOfOutage;
+
     private long answeredNanos;
+    private long unqueuedNanos;
 
     // As of the latest receipts.
     private long tookNanos;
@@ -81,12 +95,13 @@ public final class NoticeSender<T> {
     private boolean slow;
 
     /** {@code firstId} must differ between lanes and runs, so that a receipt for another matches nothing. */
-    public NoticeSender(int shard, Outbox outbox, SendWindow.Step step, long firstId, long nowNanos) {
+    public NoticeSender(int shard, Outbox outbox, long firstId, long nowNanos) {
         this.shard = shard;
         this.outbox = outbox;
-        window = new SendWindow(step);
+
         nextId = firstId;
         answeredNanos = nowNanos - STALL_NANOS;
+        unqueuedNanos = nowNanos;
     }
 
     public boolean hasRoom() {
@@ -100,6 +115,7 @@ public final class NoticeSender<T> {
     public void send(List<Notice> notices, T item, String peer, long nowNanos) {
         underWay += notices.size();
         var sent = new Sent<>(new Notices(shard, nextId, notices), item, underWay, nowNanos);
+        sent.filledWindow = 2 * underWay >= window.size();
         sentById.put(nextId++, sent);
         transmit(sent, peer, nowNanos);
     }
@@ -110,19 +126,39 @@ public final class NoticeSender<T> {
         if (sent == null || sent.size() != message.receipts().size()) {
             return null;
         }
-        if (!isMoving(nowNanos)) {
-            lastSendingOfOutage = sendings;
-        }
         sentById.remove(message.batch());
         underWay -= sent.size();
-        tookNanos = nowNanos - sent.firstNanos;
-        window.answered(sent.size(), sent.underWayThen, tookNanos, message.usualMillis() * Terms.NANOS_PER_MILLI);
+        // The receipt for a batch that took several ways may be for an earlier copy.
+        tookNanos = Math.max(nowNanos - sent.firstNanos, sent.isCopy ? TimeUnit.MILLISECONDS.toNanos(WAY_MILLIS) : 1);
+        long usualNanos = TimeUnit.MILLISECONDS.toNanos(message.usualMillis());
+        if (!isMoving(nowNanos) && tookNanos >= STALL_NANOS) {
+            // This ends an outage, whose length says nothing of the next step, and in which any batch may have been
+            // lost.
+            tookNanos = REPEAT_NANOS;
+            assumeLost();
+        } else {
+            window.answered(
+                    sent.size(),
+                    sent.underWayThen,
+                    tookNanos,
+                    usualNanos + TimeUnit.MILLISECONDS.toNanos(ALLOWANCE_MILLIS));
+        }
+        boolean queued = sent.filledWindow
+                && !sent.isCopy
+                && isMoving(nowNanos)
+                && tookNanos - usualNanos > TimeUnit.MILLISECONDS.toNanos(WAY_MILLIS + ALLOWANCE_MILLIS) / 2;
+        unqueuedNanos = queued ? unqueuedNanos : nowNanos;
         latestAnsweredSending = Math.max(latestAnsweredSending, sent.firstSending);
         perSecond = (int) (sent.underWayThen * 1e9 / tookNanos);
-        behind = message.behind();
+        behind = message.behind() || nowNanos - unqueuedNanos >= BEHIND_AFTER_NANOS;
         slow = behind || (slow && tookNanos >= REPEAT_NANOS);
         answeredNanos = nowNanos;
         return sent.item;
+    }
+
+    /** As of the latest receipts: whether the log, or any link on the way to it, is too slow for this lane. */
+    public boolean isBehind() {
+        return behind;
     }
 
     /** Repeats what seems lost or was sent to another node, as far as the window goes. */
@@ -135,16 +171,8 @@ public final class NoticeSender<T> {
         }
         int ahead = 0;
         for (Sent<T> sent : sentById.values()) {
-            if (ahead < window.size() && isStranded(sent, nowNanos)) {
-                // It starts anew, or its receipt would seem to have taken the whole outage and keep the window shut.
-                sent.peer = "";
-                sent.underWayThen = ahead + sent.size();
-            }
             if (ahead < window.size() && (!sent.peer.equals(peer) || seemsLost(sent, nowNanos))) {
-                if (!sent.peer.equals(peer) && isSlow(nowNanos)) {
-                    // The first copies may fill the leader's link, and so have caused this change of way.
-                    window.shrink(sent.size());
-                }
+                sent.underWayThen = sent.peer.equals(peer) ? sent.underWayThen : ahead + sent.size();
                 transmit(sent, peer, nowNanos);
             }
             ahead += sent.size();
@@ -166,18 +194,15 @@ public final class NoticeSender<T> {
         return sent.item;
     }
 
-    /** How many notices a second are answered, if the ledger says that it is behind with wins, or else {@code MAX_VALUE}. */
+    /** How many notices a second are answered, if it {@link #isBehind}, or else {@code MAX_VALUE}. */
     public int perSecondIfBehind(long nowNanos) {
         return behind && isMoving(nowNanos) ? perSecond : Integer.MAX_VALUE;
     }
 
-    /** The same, if the ledger has said so, and answers have been slow since. The queue may have moved into a link. */
+    /** The same, if it was and answers have been slow since, or if more is waiting than the window takes. */
     int perSecondIfSlow(long nowNanos) {
-        return isSlow(nowNanos) ? perSecond : Integer.MAX_VALUE;
-    }
-
-    private boolean isSlow(long nowNanos) {
-        return slow && nowNanos - answeredNanos < LINGER_NANOS;
+        boolean full = isMoving(nowNanos) && underWay >= Math.max(SendWindow.FIRST, window.size());
+        return full || (slow && nowNanos - answeredNanos < LINGER_NANOS) ? perSecond : Integer.MAX_VALUE;
     }
 
     /** Whether receipts are coming, however far behind. */
@@ -186,6 +211,7 @@ public final class NoticeSender<T> {
     }
 
     private void transmit(Sent<T> sent, String peer, long nowNanos) {
+        sent.isCopy = sent.sending > 0;
         sent.sending = ++sendings;
         if (!sent.peer.equals(peer)) {
             sent.firstSending = sent.sending;
@@ -194,11 +220,6 @@ public final class NoticeSender<T> {
         sent.peer = peer;
         sent.latestNanos = nowNanos;
         outbox.send(peer, sent.message);
-    }
-
-    /** Whether it was last sent before an outage ended, and so long ago that no node is still waiting for it. */
-    private boolean isStranded(Sent<T> sent, long nowNanos) {
-        return sent.sending <= lastSendingOfOutage && nowNanos - sent.latestNanos >= LINGER_NANOS;
     }
 
     /** While earlier batches are still being answered, this one is only in a queue, which copies would lengthen. */

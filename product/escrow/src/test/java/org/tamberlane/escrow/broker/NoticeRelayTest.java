@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.tamberlane.escrow.flow.Lane;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Message;
@@ -13,7 +14,7 @@ import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Receipt;
-import org.tamberlane.escrow.notice.NoticeLane;
+import org.tamberlane.escrow.notice.NoticeSender;
 
 class NoticeRelayTest {
     private static final long MILLI = 1_000_000;
@@ -22,7 +23,7 @@ class NoticeRelayTest {
     private record Sent(String peer, Message message) {}
 
     private final List<Sent> sent = new ArrayList<>();
-    private final NoticeRelay relay = new NoticeRelay(0, NoticeLane.WINS, this::record, this::record, 500, 0);
+    private final NoticeRelay relay = new NoticeRelay(0, Lane.WINS, this::record, this::record, 500, 0);
 
     private void record(String peer, Message message) {
         sent.add(new Sent(peer, message));
@@ -35,7 +36,7 @@ class NoticeRelayTest {
     @Test
     void aFewWinsWaitForATickAndLossesForLonger() {
         relay.follow("leader", 20 * MILLI);
-        var losses = new NoticeRelay(0, NoticeLane.LOSSES, this::record, this::record, 501, 0);
+        var losses = new NoticeRelay(0, Lane.LOSSES, this::record, this::record, 501, 0);
         losses.sendTo("leader");
         losses.add("x", batch(1, Notice.Kind.FINAL_LOSS, 3), 0);
         relay.add("x", batch(2, Notice.Kind.WIN, 1), 0);
@@ -73,8 +74,8 @@ class NoticeRelayTest {
                 .containsExactly(
                         new Sent("first", batch(500, Notice.Kind.WIN, 2)),
                         new Sent("second", batch(500, Notice.Kind.WIN, 2)),
-                        new Sent("x", new Receipts(0, 8, List.of(Receipt.GONE))),
-                        new Sent("y", new Receipts(0, 9, List.of(Receipt.SAVED))));
+                        new Sent("x", new Receipts(0, 8, List.of(Receipt.GONE), 0, false, NoticeSender.WAY_MILLIS)),
+                        new Sent("y", new Receipts(0, 9, List.of(Receipt.SAVED), 0, false, NoticeSender.WAY_MILLIS)));
     }
 
     @Test

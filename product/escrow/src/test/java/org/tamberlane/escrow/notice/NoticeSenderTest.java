@@ -2,14 +2,18 @@ package org.tamberlane.escrow.notice;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.escrow.flow.SendWindow;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage;
+import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Receipt;
 
 class NoticeSenderTest {
@@ -19,12 +23,8 @@ class NoticeSenderTest {
             Notice.Kind.WIN, new Bid(0, 7, 1, 20_000, 9, 0, 1, 5, 2_000, 1_000_000, 6, "x", "c", "r", "i"), 1_000, 8));
 
     private final List<Long> sent = new ArrayList<>();
-    private final NoticeSender<String> sender = new NoticeSender<>(
-            0,
-            (_, message) -> sent.add(((NoticeMessage.Notices) message).batch()),
-            SendWindow.Step.BIDDER_TO_BROKER,
-            1,
-            0);
+    private final NoticeSender<String> sender =
+            new NoticeSender<>(0, (_, message) -> sent.add(((NoticeMessage.Notices) message).batch()), 1, 0);
 
     @BeforeEach
     void sendThree() {
@@ -80,17 +80,29 @@ class NoticeSenderTest {
     }
 
     @Test
-    void aLedgerThatIsBehindIsNotSentAWholeWindowAgainAtEachChangeOfWay() {
-        while (sender.hasRoom()) {
-            sender.send(ONE_WIN, "", "a", 0);
-        }
-        var _ = sender.receive(new NoticeMessage.Receipts(0, 1, List.of(Receipt.SAVED), 0, true, 0), 100 * MILLIS);
-        sent.clear();
-        for (String way : List.of("b", "c", "d", "e", "f")) {
-            sender.repeat(way, 200 * MILLIS);
-        }
+    void whatWasSentIntoAShortOutageIsRepeatedAsSoonAsItEnds() {
+        answer(1, 100);
+        answer(2, 4_000);
+        assertThat(sent).containsExactly(3L);
+        assertThat(sender.window().size()).isEqualTo(SendWindow.FIRST);
+    }
 
-        assertThat(sent).hasSizeBetween(SendWindow.FIRST / 2, SendWindow.FIRST);
+    @ParameterizedTest
+    @CsvSource({"450, 1000000, false", "20, 1000, true"})
+    void aSlowLinkMakesItBehindThoughTheLogIsNotAndALongWayDoesNot(long wayMillis, int perSecond, boolean behind) {
+        var dueMillis = new ArrayDeque<>(List.of(0.0, 0.0, 0.0));
+        double freeMillis = 0;
+        for (long millis = 1, batch = 1; millis < 10_000; millis++) {
+            for (int left = 5; left > 0 && sender.hasRoom(); left--) {
+                sender.send(ONE_WIN, "", "a", millis * MILLIS);
+                freeMillis = Math.max(freeMillis, (double) millis) + 1_000.0 / perSecond;
+                dueMillis.add(freeMillis + wayMillis);
+            }
+            for (; dueMillis.element() <= millis; dueMillis.remove()) {
+                var _ = sender.receive(new Receipts(0, batch++, List.of(Receipt.SAVED)), millis * MILLIS);
+            }
+        }
+        assertThat(sender.isBehind()).isEqualTo(behind);
     }
 
     private void answer(long batch, long atMillis) {

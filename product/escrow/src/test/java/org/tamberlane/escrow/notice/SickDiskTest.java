@@ -1,7 +1,6 @@
 package org.tamberlane.escrow.notice;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,7 +39,7 @@ class SickDiskTest {
     private int mostInMemory;
 
     @Test
-    void afterAShortOutageASpoolStillDrainsSlowly() {
+    void afterAShortOutageASpoolDrainsAtOnce() {
         run(5, 400, each -> each);
         ledgerAnswers = true;
         run(5, 0, each -> each);
@@ -49,7 +48,7 @@ class SickDiskTest {
         ledgerAnswers = true;
         run(3, 0, each -> each);
 
-        expectToFail(() -> assertThat(onRecord.cardinality()).isEqualTo(arrived.cardinality()));
+        assertThat(onRecord.cardinality()).isEqualTo(arrived.cardinality());
     }
 
     @Test

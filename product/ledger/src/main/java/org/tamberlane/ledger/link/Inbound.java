@@ -45,13 +45,13 @@ public final class Inbound implements LinkListener, Outbox {
 
     @Override
     public void send(String peer, Message message) {
-        send(peer, Wire.encode(message));
+        send(peer, Wire.encode(message), message);
     }
 
-    void send(String peer, byte[] frame) {
+    void send(String peer, byte[] frame, Message message) {
         Link link = linksByPeer.get(peer);
         if (link != null) {
-            link.send(frame);
+            link.send(frame, message);
         }
     }
 
@@ -66,7 +66,7 @@ public final class Inbound implements LinkListener, Outbox {
             require(link, Role.LEDGER, "a ledger call");
             PeerCall call = PeerCall.decode(frame);
             if (call.kind() != PeerCall.Kind.SUSPICION) {
-                Thread.startVirtualThread(() -> link.send(answer(call).encode()));
+                Thread.startVirtualThread(() -> answer(call).sendOn(link));
             } else if (origin.get().isKinOf(call.origin())) {
                 onSuspicion.accept(call);
             }

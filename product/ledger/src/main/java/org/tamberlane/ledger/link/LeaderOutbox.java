@@ -18,7 +18,7 @@ public final class LeaderOutbox implements Outbox {
     @Override
     public void send(String peer, Message message) {
         byte[] frame = Wire.encode(message);
-        sends.add(() -> links.send(peer, frame));
+        sends.add(() -> links.send(peer, frame, message));
     }
 
     public void flush() {

@@ -3,8 +3,10 @@ package org.tamberlane.ledger.link;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.tamberlane.consensus.gate.Origin;
+import org.tamberlane.escrow.flow.Lane;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
+import org.tamberlane.node.link.Link;
 
 /**
  * A request from one ledger node to another, or its answer. Its first byte, zero, tells it from a broker's message.
@@ -62,6 +64,12 @@ public record PeerCall(long id, Kind kind, int shard, byte[] body, Origin origin
         if (!own.isKinOf(origin)) {
             throw new IOException("the two nodes are not known to have one history");
         }
+    }
+
+    /** A small one, such as a cut or a suspicion, is control. */
+    boolean sendOn(Link link) {
+        byte[] frame = encode();
+        return link.send(frame, Lane.CONTROL.orIfLarge(Lane.OTHER, frame.length), null);
     }
 
     byte[] encode() {

@@ -61,7 +61,7 @@ public final class Peers {
     public void send(String peer, Message message) {
         Link link = linksByName.get(peer);
         if (link != null) {
-            link.send(Wire.encode(message));
+            link.send(Wire.encode(message), message);
         }
     }
 
@@ -106,7 +106,7 @@ public final class Peers {
         var answer = new CompletableFuture<byte[]>();
         waitingById.put(id, new Waiting(link, answer));
         var _ = answer.whenComplete((_, _) -> waitingById.remove(id));
-        if (!link.send(new PeerCall(id, kind, shard, body, origin.get()).encode())) {
+        if (!new PeerCall(id, kind, shard, body, origin.get()).sendOn(link)) {
             answer.completeExceptionally(new IOException("the link to " + peer + " is closed or full"));
         }
         return answer;
@@ -115,8 +115,7 @@ public final class Peers {
     /** Makes a call and ignores any answer. Returns false if the link is closed or full. */
     public boolean tell(String peer, PeerCall.Kind kind, int shard, byte[] body) {
         Link link = linksByName.get(peer);
-        return link != null
-                && link.send(new PeerCall(lastId.incrementAndGet(), kind, shard, body, origin.get()).encode());
+        return link != null && new PeerCall(lastId.incrementAndGet(), kind, shard, body, origin.get()).sendOn(link);
     }
 
     private final class Answers implements LinkListener {

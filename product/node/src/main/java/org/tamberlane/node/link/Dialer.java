@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.message.Message;
 import org.tamberlane.node.config.Address;
 
 /** Keeps one link open to one peer. Any thread may use it. */
@@ -64,6 +65,12 @@ public final class Dialer implements AutoCloseable {
     public boolean send(byte[] frame) {
         Link current = link;
         return current != null && current.send(frame);
+    }
+
+    /** The same for a message's frame. */
+    public boolean send(byte[] frame, Message message) {
+        Link current = link;
+        return current != null && current.send(frame, message);
     }
 
     /** The peer will be at another address after its next start. Its link stays, and both are tried when that is lost. */

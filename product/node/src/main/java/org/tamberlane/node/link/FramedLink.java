@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -21,6 +22,7 @@ import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tamberlane.escrow.flow.Lane;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.node.port.Turns;
 import org.tamberlane.node.tls.CertificateNames;
@@ -28,16 +30,23 @@ import org.tamberlane.node.tls.CertificateNames;
 /**
  * A link on a Netty channel. Inside TLS, each frame is a four-byte length and that many bytes; an empty one is a
  * heartbeat. The server's first heartbeat tells the client that its certificate was accepted.
+ *
+ * <p>Bulk goes in {@link Chunks chunks}, between which other frames can pass, if both ends have named {@link #LANES} in the
+ * handshake. The release before lanes does not, and gets all frames whole.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, and that is watched.
 final class FramedLink extends ByteToMessageDecoder implements Link {
+    static final String LANES = "tamberlane-lanes";
+
     private static final Logger LOG = LoggerFactory.getLogger(Link.class);
     private static final int LENGTH_BYTES = Integer.BYTES;
+    private static final byte[] HEARTBEAT = {};
     private static final int MOST_BYTES_QUEUED = 16 << 20;
 
     /** A link that has carried anything this lately needs no heartbeat. */
     private static final long BUSY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+    private static final long SHORTEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long REFUSAL_LOG_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final AtomicLong nextRefusalLogNanos = new AtomicLong(System.nanoTime());
 
@@ -53,6 +62,12 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
 
     /** What is sent in one turn of the loop leaves in one write. Guarded by this. */
     private @Nullable ByteBuf unsent;
+
+    /** Null with a peer that has no lanes. Guarded by this. */
+    private @Nullable Chunks chunks;
+
+    private boolean flushIsDue;
+    private boolean resumeIsDue;
 
     private FramedLink(
             Channel channel, @Nullable Addressee addressee, LinkListener listener, Turns turns, Runnable onAdmitted) {
@@ -84,11 +99,11 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
     }
 
     @Override
-    public boolean send(byte[] frame) {
+    public boolean send(byte[] frame, Lane lane, @Nullable Object subject) {
         if (frame.length == 0 || frame.length > MAX_FRAME_BYTES) {
             throw new IllegalArgumentException("a frame of " + frame.length + " bytes");
         }
-        return queue(frame);
+        return queue(frame, lane, subject);
     }
 
     @Override
@@ -109,29 +124,57 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
         return Objects.requireNonNull(role);
     }
 
-    private synchronized boolean queue(byte[] frame) {
-        if (!channel.isWritable() || (unsent != null && unsent.readableBytes() > MOST_BYTES_QUEUED)) {
+    private synchronized boolean queue(byte[] frame, Lane lane, @Nullable Object subject) {
+        if (!channel.isWritable() || (unsent != null && unsent.readableBytes() > MOST_BYTES_QUEUED) || !flushSoon()) {
             return false;
         }
-        if (unsent == null) {
-            try {
-                channel.eventLoop().execute(flush);
-            } catch (RejectedExecutionException _) {
-                return false;
-            }
-            unsent = channel.alloc().directBuffer(LENGTH_BYTES + frame.length);
+        if (chunks != null && lane != Lane.CONTROL) {
+            return chunks.queue.add(lane, subject, frame, frame.length);
         }
-        unsent.ensureWritable(LENGTH_BYTES + frame.length)
+        unsent().ensureWritable(LENGTH_BYTES + frame.length)
                 .writeInt(frame.length)
                 .writeBytes(frame);
         return true;
     }
 
+    private synchronized boolean flushSoon() {
+        try {
+            if (!flushIsDue) {
+                channel.eventLoop().execute(flush);
+            }
+            flushIsDue = true;
+            return true;
+        } catch (RejectedExecutionException _) {
+            return false;
+        }
+    }
+
+    private ByteBuf unsent() {
+        if (unsent == null) {
+            unsent = channel.alloc().directBuffer();
+        }
+        return unsent;
+    }
+
+    private void resume() {
+        resumeIsDue = false;
+        flush();
+    }
+
     private void flush() {
         ByteBuf bytes;
+        long waitNanos = 0;
         synchronized (this) {
+            if (chunks != null && channel.isActive()) {
+                waitNanos = chunks.write(this::unsent, System.nanoTime());
+            }
             bytes = unsent;
             unsent = null;
+            flushIsDue = false;
+        }
+        if (waitNanos > 0 && !resumeIsDue) {
+            resumeIsDue = true;
+            channel.eventLoop().schedule(this::resume, Math.max(waitNanos, SHORTEST_WAIT_NANOS), TimeUnit.NANOSECONDS);
         }
         if (bytes != null) {
             flushedNanos = System.nanoTime();
@@ -142,7 +185,7 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
 
     private void heartbeat() {
         if (open && System.nanoTime() - flushedNanos > BUSY_NANOS) {
-            queue(new byte[0]);
+            queue(HEARTBEAT, Lane.CONTROL, null);
         }
     }
 
@@ -156,7 +199,7 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
                             channel.pipeline().get(SslHandler.class).engine())) {
                 throw new CertificateException("it has this address for another node than " + addressee.node());
             }
-            queue(new byte[0]);
+            queue(HEARTBEAT, Lane.CONTROL, null);
             open();
         }
     }
@@ -168,27 +211,41 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
             open();
         }
         while (bytes.readableBytes() >= LENGTH_BYTES && channel.isActive()) {
-            long length = bytes.getUnsignedInt(bytes.readerIndex());
+            int header = bytes.getInt(bytes.readerIndex());
+            int length = header < 0 ? Chunks.lengthOf(header) : header;
             if (length > MAX_FRAME_BYTES) {
                 throw new TooLongFrameException("a frame of " + length + " bytes");
             }
             if (bytes.readableBytes() < LENGTH_BYTES + length) {
                 return;
             }
-            byte[] frame = new byte[(int) length];
-            bytes.skipBytes(LENGTH_BYTES).readBytes(frame);
-            if (length > 0) {
+            byte[] body = new byte[length];
+            bytes.skipBytes(LENGTH_BYTES).readBytes(body);
+            byte[] frame = header < 0 ? takeChunk(header, body) : body;
+            if (frame != null && frame.length > 0) {
                 listener.received(this, frame);
             }
         }
     }
 
+    private synchronized byte @Nullable [] takeChunk(int header, byte[] body) {
+        if (chunks == null) {
+            throw new CorruptedFrameException("a chunk on a link without lanes");
+        }
+        flushSoon();
+        return chunks.read(header, body, System.nanoTime());
+    }
+
     private void open() throws IOException, CertificateException {
-        SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        SSLSession session = tls.engine().getSession();
         var certificate = (X509Certificate) session.getPeerCertificates()[0];
         // A resumed session has not been through the trust manager.
         certificate.checkValidity();
         role = CertificateNames.roleOf(certificate).orElseThrow();
+        synchronized (this) {
+            chunks = LANES.equals(tls.applicationProtocol()) ? new Chunks(System.nanoTime()) : null;
+        }
         open = true;
         onAdmitted.run();
         LOG.info("Link with the {} at {} is up", role, peer());

@@ -7,11 +7,13 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -58,7 +60,14 @@ public final class Links implements AutoCloseable {
     }
 
     private static SslContext finish(SslContextBuilder builder, TrustManager peers) throws SSLException {
-        return builder.protocols("TLSv1.3").trustManager(peers).build();
+        return builder.protocols("TLSv1.3")
+                .applicationProtocolConfig(new ApplicationProtocolConfig(
+                        ApplicationProtocolConfig.Protocol.ALPN,
+                        ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                        ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                        FramedLink.LANES))
+                .trustManager(peers)
+                .build();
     }
 
     /** The thread that calls every listener. State that only it touches needs no lock. */
@@ -106,6 +115,12 @@ public final class Links implements AutoCloseable {
                         .handler(initializer(peer, own)));
         dialer.connect();
         return dialer;
+    }
+
+    /** The same, over a {@link LinkPair pair of connections}. The caller must treat both dialers alike. */
+    public List<Dialer> dialPair(Address address, String peer, LinkListener listener) {
+        var pair = new LinkPair(listener);
+        return List.of(dial(address, peer, pair.forControl()), dial(address, peer, pair.forBulk()));
     }
 
     private static @Nullable Addressee addressee(@Nullable String node) {

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.escrow.flow.Lane;
 import org.tamberlane.node.TestFleet;
 import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.FleetConfig;
@@ -140,6 +141,48 @@ class LinksTest {
         assertThat(atServer.frames.take()).containsExactly(1);
         assertThat(Arrays.mismatch(atServer.frames.take(), largest)).isEqualTo(-1);
         assertThat(atClient.frames.take()).containsExactly(2, 3);
+    }
+
+    @Test
+    void controlAndUrgentLanesPassBulkThatWasSentBeforeThem() throws InterruptedException {
+        client.dial(address, atClient);
+        Link link = atClient.opened.take();
+
+        client.thread().execute(() -> {
+            link.send(new byte[8 << 20]);
+            link.send(new byte[100_000], Lane.WINS, null);
+            link.send(new byte[1], Lane.CONTROL, null);
+        });
+
+        for (int length : List.of(1, 100_000, 8 << 20)) {
+            assertThat(atServer.frames.take()).hasSize(length);
+        }
+    }
+
+    @Test
+    void aPairIsOneLinkWhoseControlHasAConnectionToItself() throws InterruptedException {
+        BlockingQueue<Link> ways = new LinkedBlockingQueue<>();
+        var echo = new Address("127.0.0.1", server.listen(new Address("127.0.0.1", 0), "a", (link, frame) -> {
+            ways.add(link);
+            link.send(frame);
+        }));
+        List<Dialer> dialers = client.dialPair(echo, "a", atClient);
+        Link link = atClient.opened.take();
+        link.send(new byte[] {1}, Lane.CONTROL, null);
+        Link control = ways.take();
+        Link bulk;
+        do {
+            link.send(new byte[] {2});
+            bulk = ways.take();
+        } while (bulk.equals(control));
+        link.send(new byte[] {3}, Lane.CONTROL, null);
+        assertThat(ways.take()).isSameAs(control);
+        assertThat(atClient.opened).isEmpty();
+
+        bulk.close();
+        assertThat(atClient.closed.take()).isSameAs(link);
+        assertThat(atClient.opened.take()).isNotSameAs(link);
+        dialers.forEach(Dialer::close);
     }
 
     @Test

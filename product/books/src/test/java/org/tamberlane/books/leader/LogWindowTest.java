@@ -1,4 +1,4 @@
-package org.tamberlane.escrow.flow;
+package org.tamberlane.books.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -8,16 +8,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The next step answers so many notices a second, after a fixed trip, and the sender always has more. */
-class SendWindowTest {
+/** The log commits so many notices a second, after a fixed trip, and the leader always has more. */
+class LogWindowTest {
     private static final long QUEUE_MILLIS = 250;
 
-    private final SendWindow window = new SendWindow(SendWindow.Step.LEADER_TO_LOG);
+    private final LogWindow window = new LogWindow();
 
     @ParameterizedTest
     @ValueSource(ints = {200, 2_000, 20_000, 2_000_000})
-    void itFindsWhatKeepsTheNextStepBusyWithAShortQueue(int perSecond) {
-        window.answered(0, 0, 150_000_000);
+    void itFindsWhatKeepsTheLogBusyWithAShortQueue(int perSecond) {
+        window.committed(0, 0, 150_000_000);
         run(perSecond, 150);
         assertThat(window.size()).isCloseTo((int) (perSecond * (150 + QUEUE_MILLIS) / 1_000), withinPercentage(5));
     }
@@ -40,7 +40,7 @@ class SendWindowTest {
         for (int entry = 0; entry < 3_000; entry++) {
             int underWay = Math.min(window.size(), 1_000);
             long tookMillis = 80 + syncMillis + random.nextLong(syncMillis);
-            window.answered(Math.ceilDiv(underWay, 10), underWay, tookMillis * 1_000_000);
+            window.committed(Math.ceilDiv(underWay, 10), underWay, tookMillis * 1_000_000);
             if (entry >= 1_000) {
                 assertThat(window.size()).isGreaterThan(500);
             }
@@ -54,7 +54,7 @@ class SendWindowTest {
             int underWay = window.size();
             long tookMillis = Math.max(tripMillis, 1_000L * underWay / perSecond);
             for (int batch = 0; batch < 10; batch++) {
-                window.answered(underWay / 10, underWay, tookMillis * 1_000_000);
+                window.committed(underWay / 10, underWay, tookMillis * 1_000_000);
             }
             least = Math.min(least, window.size());
         }
