@@ -2,7 +2,7 @@
  *
  * Each sync under a `data` folder leaves $DURABLE/INODE-BIRTH: a file's bytes, or a folder's names with the same ids.
  * The copy is taken before the sync and counts after it. A sync takes up to $SYNC_MILLIS more, and 1 in 50 ten times
- * that.
+ * that. With $DURABLE_ROLE, it records the folders whose path has that text, in place of the ledger's.
  */
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -51,10 +51,11 @@ static void copy(const char *link, int is_folder, int to) {
 
 static int record(int fd) {
     const char *records = getenv("DURABLE"), *millis = getenv("SYNC_MILLIS");
+    const char *role = getenv("DURABLE_ROLE") ? getenv("DURABLE_ROLE") : "-ledger-";
     char link[64], path[1024] = "", id[64], kept[1100], draft[1200];
     struct statx status;
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-    if (!records || readlink(link, path, sizeof path - 1) < 0 || !strstr(path, "/data/") || !strstr(path, "-ledger-") ||
+    if (!records || readlink(link, path, sizeof path - 1) < 0 || !strstr(path, "/data/") || !strstr(path, role) ||
         !identify(fd, "", id, &status)) {
         return syscall(SYS_fsync, fd);
     }

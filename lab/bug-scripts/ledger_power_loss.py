@@ -169,4 +169,5 @@ def check() -> str:
             return f"{ROUNDS} power cuts lost none of {len(exchange.wins())} wins and {len(confirmed)} edits"
 
 
-run(check)
+if __name__ == "__main__":
+    run(check)

@@ -186,6 +186,11 @@ final class AnswerQueue implements Responder {
     }
 
     @Override
+    public void expectWins() {
+        connection.traffic.sawWin();
+    }
+
+    @Override
     public void send(Answer answer) {
         switch (route) {
             case OUTBOX -> worker().outbox.add(socket, answer.bytes(last));

@@ -217,6 +217,7 @@ final class Connection {
             cutAtNanos = System.nanoTime() + LINGER_NANOS;
         }
         socket.watchChanges(!setAside && wantsInput());
+        socket.watchInNaps(traffic.mayBringWins());
     }
 
     private void close() {

@@ -18,6 +18,7 @@ final class Traffic {
     private boolean patient;
 
     private boolean pipelines;
+    private boolean sentWin;
 
     /** Read since it last showed a key. */
     private long keylessBytes;
@@ -46,6 +47,15 @@ final class Traffic {
     /** A request came before the one ahead of it was answered. */
     void sawPipelining() {
         pipelines = true;
+    }
+
+    void sawWin() {
+        sentWin = true;
+    }
+
+    /** Whether its next request may be a win, as that of a new connection may. */
+    boolean mayBringWins() {
+        return patient ? sentWin : best != Kind.URGENT;
     }
 
     boolean pipelines() {

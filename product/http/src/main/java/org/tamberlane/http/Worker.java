@@ -15,7 +15,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -165,7 +164,10 @@ final class Worker {
     }
 
     private @Nullable Connection readyConnection(int index) {
-        int fd = sockets.poller.file(index);
+        return connectionOf(sockets.poller.file(index));
+    }
+
+    private @Nullable Connection connectionOf(int fd) {
         return fd >= 0 && fd < byFd.length ? byFd[fd] : null;
     }
 
@@ -215,8 +217,23 @@ final class Worker {
         if (unread || stopping || hasWorkLeft()) {
             gathering.skipNap(startNanos);
         } else {
-            LockSupport.parkNanos(gathering.endTurn(
-                    startNanos, nowNanos, Math.max(0, ready), rations.requests(), connectionCount.get()));
+            long napNanos =
+                    gathering.endTurn(startNanos, nowNanos, Math.max(0, ready), rations.requests(), connectionCount.get());
+            napUntil(nowNanos + napNanos);
+        }
+    }
+
+    /** Bid requests gather meanwhile. Wins are taken as they come, since a kill would lose those that wait in sockets. */
+    private void napUntil(long endNanos) {
+        for (long leftNanos; (leftNanos = endNanos - System.nanoTime()) > 0 && !unread && !hasWorkLeft(); ) {
+            int found = sockets.napPoller.pollNanos(leftNanos);
+            for (int i = 0; i < found; i++) {
+                Connection connection = connectionOf(sockets.napPoller.file(i));
+                if (connection != null) {
+                    receive(connection);
+                }
+            }
+            finishRound();
         }
     }
 
@@ -425,7 +442,7 @@ final class Worker {
         tasks.add(task);
         if (!Thread.currentThread().equals(thread)) {
             sockets.poller.wake();
-            LockSupport.unpark(thread);
+            sockets.napPoller.wake();
         }
     }
 }

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.notice.SpoolDisk;
 
 /**
@@ -144,9 +145,9 @@ public final class VirtualDisk {
         }
 
         @Override
-        public void jot(long page, List<Notice> wins) {
+        public void copy(long page, NoticeFields win) {
             if (health == Health.SOUND) {
-                pages.computeIfAbsent(page, _ -> new ArrayList<>()).addAll(wins);
+                pages.computeIfAbsent(page, _ -> new ArrayList<>()).add(win.notice());
             }
         }
 

@@ -30,6 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.PackedNotices;
 import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.wire.Format;
@@ -166,13 +167,26 @@ final class Spool {
         }
     }
 
+    /** Makes a page of recent wins. */
+    FileChannel openPage(long page) throws IOException {
+        return FileChannel.open(fileOf(page, PAGE_SUFFIX), CREATE, APPEND);
+    }
+
     /** Packed as they already are, which costs only a copy. */
-    void jot(long page, List<Notice> wins) throws IOException {
-        Files.write(fileOf(page, PAGE_SUFFIX), record(wins, Format.JOINED_RUNS).array(), CREATE, APPEND);
+    void write(FileChannel page, PackedNotices wins) throws IOException {
+        ByteBuffer record = record(wins, Format.JOINED_RUNS);
+        while (record.hasRemaining()) {
+            page.write(record);
+        }
     }
 
     void removePage(long page) throws IOException {
         Files.deleteIfExists(fileOf(page, PAGE_SUFFIX));
+    }
+
+    /** Makes new files' names durable. */
+    void syncFolder() throws IOException {
+        sync(folder);
     }
 
     /** Returns only if the disk takes a write and syncs it. */

@@ -14,15 +14,15 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.notice.SpoolDisk;
 
-/** A {@link Spool} with a thread each to write, read, reread, delete, jot and count, as a stalled disk can often still be read. */
+/** A {@link Spool} with a thread each to write, read, reread, delete and count, as a stalled disk can often still be read. */
 public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadedSpool.class);
 
@@ -37,24 +37,19 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
 
     private static final long LONGEST_REREAD_MILLIS = 300_000;
 
-    /** Past this many, the disk is stalled, and further ones are left out. */
-    private static final int MOST_UNJOTTED_WINS = 200_000;
-
     private final Spool spool;
+    private final RecentPages recent;
     private final Executor control;
     private final ScheduledExecutorService writer = thread("spool-write");
     private final ExecutorService reader = thread("spool-read");
     private final ScheduledExecutorService rereader = thread("spool-reread");
     private final Queue<Long> mended = new ConcurrentLinkedQueue<>();
     private final ExecutorService deleter = thread("spool-delete");
-    private final ExecutorService jotter = thread("spool-jot");
     private final ExecutorService counter = thread("spool-count");
-    private final AtomicInteger unjottedWins = new AtomicInteger();
     private volatile boolean failing;
 
-    // Each belongs to the thread that does such writes.
+    /** The writer's own. */
     private Future<?> nextProbe = CompletableFuture.completedFuture(null);
-    private boolean jotsFail;
 
     public ThreadedSpool(int shard, Path dataDir, Executor control) throws IOException {
         this(new Spool(shard, dataDir), control);
@@ -63,6 +58,7 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     ThreadedSpool(Spool spool, Executor control) {
         this.spool = spool;
         this.control = control;
+        recent = new RecentPages(spool);
     }
 
     public long bytes() {
@@ -104,7 +100,7 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
         });
     }
 
-    /** The ledger may take the refused wins, and a balancer then sends no more that could show the disk to be sound. */
+    /** The ledger may take the refused wins, and a load balancer then sends no more that could show the disk to be sound. */
     private void probeLater() {
         nextProbe = writer.schedule(this::probe, PROBE_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -158,35 +154,13 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     }
 
     @Override
-    public void jot(long page, List<Notice> wins) {
-        if (unjottedWins.get() >= MOST_UNJOTTED_WINS) {
-            return;
-        }
-        unjottedWins.addAndGet(wins.size());
-        jotter.execute(() -> {
-            try {
-                spool.jot(page, wins);
-                jotsFail = false;
-            } catch (IOException e) {
-                if (!jotsFail) {
-                    LOG.error("Cannot write recent wins, so a kill would lose the uncommitted ones: {}", e.toString());
-                }
-                jotsFail = true;
-            } finally {
-                unjottedWins.addAndGet(-wins.size());
-            }
-        });
+    public void copy(long page, NoticeFields win) {
+        recent.add(page, win);
     }
 
     @Override
     public void removePage(long page) {
-        jotter.execute(() -> {
-            try {
-                spool.removePage(page);
-            } catch (IOException e) {
-                LOG.debug("A page of recent wins stays, for the next start to forward again", e);
-            }
-        });
+        recent.removeUpTo(page);
     }
 
     @Override
@@ -197,16 +171,11 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     @Override
     public void close() {
         counter.shutdownNow();
-        jotter.shutdown();
         writer.shutdownNow();
         reader.shutdownNow();
         rereader.shutdownNow();
         deleter.shutdown();
-        try {
-            var _ = jotter.awaitTermination(100, TimeUnit.MILLISECONDS);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        }
+        recent.close();
     }
 
     private <T extends @Nullable Object> CompletableFuture<T> on(Executor thread, Supplier<T> access) {

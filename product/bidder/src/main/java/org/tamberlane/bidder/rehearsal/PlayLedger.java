@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.message.Wire;
@@ -78,7 +79,7 @@ final class PlayLedger {
         public void remove(long segment) {}
 
         @Override
-        public void jot(long page, List<Notice> wins) {}
+        public void copy(long page, NoticeFields win) {}
 
         @Override
         public void removePage(long page) {}

@@ -316,9 +316,8 @@ class NoticeCommitterTest {
     }
 
     @Test
-    void aWinOutlastsAKillFromTheTickThatTakesIt() throws Exception {
+    void aWinOutlastsAKillBeforeAnyTickTakesIt() throws Exception {
         submit(win(1));
-        tick("a", 0, 0);
         while (files().isEmpty() || Files.size(files().getFirst()) == 0) {
             Thread.sleep(5);
         }

@@ -342,6 +342,9 @@ class RouterTest {
         }
 
         @Override
+        public void expectWins() {}
+
+        @Override
         public void allow(long nanos) {}
 
         @Override

@@ -30,7 +30,7 @@ public final class NoticeCommitter {
     /** How long a notice waits for its receipt, unless it is a win and those of others are coming. */
     public static final long PATIENCE_NANOS = NoticeSender.STALL_NANOS;
 
-    /** The longest that a win waits then. Load balancers give it 10 s. */
+    /** The longest that a win waits then. Senders often give it 10 s. */
     private static final long LONGEST_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(7);
 
     public static final int SHED_LOSSES_AT = 20_000;
@@ -90,7 +90,7 @@ public final class NoticeCommitter {
                 new NoticeSender<>(shard, outbox, firstId + (2L << 40), nowNanos),
                 batch -> batch.senders.answerAll(NoticeOutcome.UNSAVED));
         pending = new PendingWins(disk, this::asForwarded, MOST_REMEMBERED, nowNanos);
-        recent = new RecentWins(disk, wins, pending);
+        recent = new RecentWins(disk, wins, pending, nowNanos);
         forwarder = new NoticeSender<>(shard, outbox, firstId + (1L << 40), nowNanos);
         throttle = new BidThrottle(nowNanos);
         repeater = new ClaimRepeater(outbox);
@@ -99,12 +99,17 @@ public final class NoticeCommitter {
 
     /** It takes any win, so the caller must hold further ones back while it {@link #isFull}. */
     public void submit(NoticeFields notice, Sender sender, int ticket) {
-        boolean isLoss = notice.isLoss();
-        if (isLoss && inMemory.get() >= SHED_LOSSES_AT) {
-            sender.answer(ticket, NoticeOutcome.UNSAVED);
-        } else {
+        if (!notice.isLoss()) {
             inMemory.incrementAndGet();
-            (isLoss ? newLosses : newWins).add(notice, sender, ticket);
+            synchronized (recent) {
+                newWins.add(notice, sender, ticket);
+                recent.add(notice);
+            }
+        } else if (inMemory.get() < SHED_LOSSES_AT) {
+            inMemory.incrementAndGet();
+            newLosses.add(notice, sender, ticket);
+        } else {
+            sender.answer(ticket, NoticeOutcome.UNSAVED);
         }
     }
 
@@ -195,9 +200,13 @@ public final class NoticeCommitter {
 
     private void takeNew(Custody custody, boolean hurry) {
         boolean overloaded = isOverloaded();
-        for (Intake.Batch batch : newWins.take(custody, hurry || overloaded, tickNanos)) {
+        List<Intake.Batch> batches;
+        synchronized (recent) {
+            batches = newWins.take(custody, hurry || overloaded, tickNanos);
+            recent.tick(!batches.isEmpty(), tickNanos);
+        }
+        for (Intake.Batch batch : batches) {
             taken += batch.senders().size();
-            recent.add(batch.notices(), tickNanos);
             if (overloaded) {
                 keep(batch.notices(), batch.senders(), WaitingWins.UNCOUNTED);
             } else {

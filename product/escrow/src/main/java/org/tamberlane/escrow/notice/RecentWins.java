@@ -1,13 +1,12 @@
 package org.tamberlane.escrow.notice;
 
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeFields;
 
 /**
- * Keeps a copy of each win on disk from when it is taken until it is committed or spooled, so that a kill does not lose
- * it. The control thread owns it.
+ * Keeps a copy of each win on disk from its arrival until it is committed or spooled, so that a crash does not lose it. Any
+ * thread may {@link #add}, and the rest belongs to the control thread.
  */
 final class RecentWins {
     /** A page goes only when all its wins are safe, so this bounds the repeats that a restart forwards. */
@@ -18,7 +17,10 @@ final class RecentWins {
     private static final class Page {
         final long number;
         final long firstNanos;
+        /** When the last of its wins left the intake. */
         long lastNanos;
+
+        boolean inIntake;
         /** Those of its wins that got no receipt are pending up to here. */
         long position = AWAITED;
 
@@ -33,36 +35,54 @@ final class RecentWins {
     private final PendingWins pending;
     private final ArrayDeque<Page> pages = new ArrayDeque<>();
     private long lastPage;
+    private long tickNanos;
+    private boolean diskFailing;
 
-    RecentWins(SpoolDisk disk, AwaitedNotices awaited, PendingWins pending) {
+    RecentWins(SpoolDisk disk, AwaitedNotices awaited, PendingWins pending, long nowNanos) {
         this.disk = disk;
         this.awaited = awaited;
         this.pending = pending;
+        tickNanos = nowNanos;
     }
 
     /** While the spool is failing no page can go, and retries would fill the disk with them. */
-    void add(List<Notice> wins, long nowNanos) {
-        if (pending.isDiskFailing(nowNanos)) {
+    synchronized void add(NoticeFields win) {
+        if (diskFailing) {
             return;
         }
         Page page = pages.peekLast();
-        if (page == null || page.position != AWAITED || nowNanos - page.firstNanos >= PAGE_NANOS) {
-            page = new Page(++lastPage, nowNanos);
+        if (page == null || !takesMore(page)) {
+            page = new Page(++lastPage, tickNanos);
             pages.add(page);
         }
-        page.lastNanos = nowNanos;
-        disk.jot(page.number, wins);
+        page.inIntake = true;
+        disk.copy(page.number, win);
     }
 
-    /** Call it when every win that was added is awaited, pending or committed. */
-    void removeSafe() {
+    private boolean takesMore(Page page) {
+        return page.inIntake || (page.position == AWAITED && tickNanos - page.firstNanos < PAGE_NANOS);
+    }
+
+    /** {@code taken} says that every win added so far has just left the intake. */
+    synchronized void tick(boolean taken, long nowNanos) {
+        tickNanos = nowNanos;
+        Page page = pages.peekLast();
+        if (taken && page != null && page.inIntake) {
+            page.inIntake = false;
+            page.lastNanos = nowNanos;
+        }
+    }
+
+    /** Call it when every win that has left the intake is awaited, pending or committed. */
+    synchronized void removeSafe() {
+        diskFailing = pending.isDiskFailing(tickNanos);
         while (!pages.isEmpty() && isSafe(pages.element())) {
             disk.removePage(pages.remove().number);
         }
     }
 
     private boolean isSafe(Page page) {
-        if (page.position == AWAITED && !awaited.hasWaited(0, page.lastNanos)) {
+        if (page.position == AWAITED && !page.inIntake && !awaited.hasWaited(0, page.lastNanos)) {
             page.position = pending.lastPosition();
         }
         return page.position != AWAITED && pending.isSafeUpTo(page.position);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeFields;
 
 /**
  * One shard's uncommitted wins on a bidder's disk, in segments that are numbered from 1. No call blocks. A result
@@ -31,11 +32,12 @@ public interface SpoolDisk {
     }
 
     /**
-     * Writes wins to a page without a sync, so that they outlast the process. The next one inherits each page that is left
-     * as a segment. A disk that fails or stalls leaves them out.
+     * Has a win written to a page at once, and synced soon after. Any thread may call it, and pages' numbers only rise. The next
+     * process inherits each page that is left as a segment. A disk that fails or stalls leaves wins out.
      */
-    void jot(long page, List<Notice> wins);
+    void copy(long page, NoticeFields win);
 
+    /** Pages are removed in order. */
     void removePage(long page);
 
     /** Runs its tasks in order. They add up waiting wins, which takes too long for the thread that renews leases. */

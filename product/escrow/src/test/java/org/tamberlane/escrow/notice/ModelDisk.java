@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeFields;
 
 /** A spool in memory, whose calls finish when it is told to {@link #work}. */
 final class ModelDisk implements SpoolDisk {
@@ -98,9 +99,9 @@ final class ModelDisk implements SpoolDisk {
     }
 
     @Override
-    public void jot(long page, List<Notice> wins) {
+    public void copy(long page, NoticeFields win) {
         if (!full) {
-            pages.computeIfAbsent(page, _ -> new ArrayList<>()).addAll(wins);
+            pages.computeIfAbsent(page, _ -> new ArrayList<>()).add(win.notice());
         }
     }
 

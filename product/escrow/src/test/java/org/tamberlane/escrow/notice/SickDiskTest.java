@@ -157,6 +157,20 @@ class SickDiskTest {
     }
 
     @Test
+    void aWinThatNoTickHasTakenKeepsItsCopyThoughTheRestOfItsPageIsCommitted() {
+        ledgerAnswers = true;
+        submit(1);
+        committer.tick("broker", 0, LedgerTerms.UNKNOWN, nowNanos);
+        submit(2);
+        sent.forEach(this::deliver);
+        sent.clear();
+        assertThat(onRecord.stream()).containsExactly(1);
+
+        unanswered--;
+        assertAllAreRecordedAfterARestart();
+    }
+
+    @Test
     void theCopiesOfRecentWinsGoOnceTheyAreSpooledOrCommitted() {
         run(1, 10, each -> each);
         assertThat(disk.pages).isNotEmpty();

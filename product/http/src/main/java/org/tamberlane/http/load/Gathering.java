@@ -3,7 +3,7 @@ package org.tamberlane.http.load;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides how long a thread naps between turns, where no arrival can wake it. Waking and warming the caches cost as much as ten
+ * Decides how long a thread naps between turns, where no bid request can wake it. Waking and warming the caches cost as much as ten
  * requests, so the lighter the load, the longer a turn.
  *
  * <p>A thread that is behind never naps. Nor does one whose naps gather too few requests to save anything, or whose

@@ -44,6 +44,7 @@ public final class ClientSocket {
     private final SenderLag lag;
     private SocketThread thread;
     private int watched;
+    private int watchedInNaps;
     private boolean reading;
     private long arrivalNanos;
     /** The arrival of a TLS record that is not whole yet. */
@@ -113,7 +114,15 @@ public final class ClientSocket {
         setReading(false);
     }
 
+    /** Has its input reported during naps too, until the next {@link #unwatch}. */
+    public void watchInNaps(boolean read) {
+        int wanted = read ? Poller.READ | Poller.EDGE_TRIGGERED : 0;
+        thread.napPoller.watch(fd, watchedInNaps, wanted);
+        watchedInNaps = wanted;
+    }
+
     public void unwatch() {
+        watchInNaps(false);
         watch(0);
     }
 

@@ -14,6 +14,9 @@ import org.tamberlane.http.tls.Records;
 /** What the sockets of one thread share. */
 public final class SocketThread implements AutoCloseable {
     public final Poller poller = new Poller();
+    /** The sockets whose input does not wait for the end of a nap. They are in both sets. */
+    public final Poller napPoller = new Poller();
+
     public final PollClock clock = new PollClock(System.nanoTime());
 
     final Records.Scratch plaintext = new Records.Scratch();
@@ -51,6 +54,7 @@ public final class SocketThread implements AutoCloseable {
     @Override
     public void close() {
         poller.close();
+        napPoller.close();
         if (guard != null) {
             guard.close();
         }
