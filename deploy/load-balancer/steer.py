@@ -7,10 +7,12 @@ It never touches a connection. While it is stopped, the kernel goes on with the 
 import argparse
 import asyncio
 import ipaddress
+import re
 import socket
 import subprocess
 import sys
 import tomllib
+from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -25,6 +27,9 @@ TABLE_CHECK_S = 1.0
 # Where new connections go: the first of these that has a bidder. Each is a check, and whether the bidder is far.
 BID_CHOICES = (("bids", False), ("alive", False), ("alive", True))
 NOTICE_CHOICES = tuple((check, far) for check in ("ledger", "notices", "alive") for far in (False, True))
+
+Ip = ipaddress.IPv4Address | ipaddress.IPv6Address
+HOST_NAME = re.compile(r"([\w-]{1,63}\.)*[\w-]{1,63}\.?", re.ASCII)
 
 RULES = """\
 table inet tamberlane
@@ -53,7 +58,7 @@ table inet tamberlane {{
 
 @dataclass(frozen=True)
 class Address:
-    host: ipaddress.IPv4Address | ipaddress.IPv6Address
+    host: Ip
     port: int
 
 
@@ -78,16 +83,19 @@ class Region:
 def read_region(file: Path) -> Region:
     settings = tomllib.loads(file.read_text(encoding="utf-8"))
     allow(settings, "bids", "notices", "bid_port", "http_port", "near", "far")
+    bids, notices = read_address(settings, "bids"), read_address(settings, "notices")
+    if bids.host.version != notices.host.version:
+        raise ValueError("bids and notices must both be IPv4 or both be IPv6")
     bidders = [
-        read_bidder(entry, settings, far=place == "far")
+        read_bidder(entry, settings, bids.host.version, far=place == "far")
         for place in ("near", "far")
         for entry in read_list(settings, place)
     ]
     if all(bidder.far for bidder in bidders):
         raise ValueError("near must list a bidder")
-    bids, notices = read_address(settings, "bids"), read_address(settings, "notices")
-    if bids.host.version != notices.host.version:
-        raise ValueError("bids and notices must both be IPv4 or both be IPv6")
+    for (host, port), count in Counter((each.host, each.bid_port) for each in bidders).items():
+        if count > 1:
+            raise ValueError(f"{host}:{port} is listed twice")
     return Region(bids, notices, bidders)
 
 
@@ -106,9 +114,16 @@ def read_list(settings: dict[str, object], name: str) -> list[object]:
 def read_address(settings: dict[str, object], name: str) -> Address:
     try:
         parts = urlsplit(f"//{settings.get(name)}")
-        return Address(ipaddress.ip_address(parts.hostname or ""), read_port({name: parts.port}, name))
+        address = Address(ipaddress.ip_address(parts.hostname or ""), read_port({name: parts.port}, name))
     except ValueError:
         raise ValueError(f"{name} must be an IP address and a port, such as 192.0.2.10:443") from None
+    require_routed(address.host)
+    return address
+
+
+def require_routed(ip: Ip) -> None:
+    if ip.is_loopback or ip.is_unspecified:
+        raise ValueError(f"{ip} is not an address that other machines can use")
 
 
 def read_port(table: dict[str, object], name: str) -> int:
@@ -118,12 +133,21 @@ def read_port(table: dict[str, object], name: str) -> int:
     return port
 
 
-def read_bidder(entry: object, settings: dict[str, object], far: bool) -> Bidder:
+def read_bidder(entry: object, settings: dict[str, object], ip_version: int, far: bool) -> Bidder:
     own = entry if isinstance(entry, dict) else {"host": entry}
     allow(own, "host", "bid_port", "http_port")
     host = own.get("host")
-    if not isinstance(host, str) or not host.encode("idna"):
-        raise ValueError(f"{entry!r} is no host")
+    if not isinstance(host, str):
+        raise ValueError(f"{entry!r} names no host")
+    try:
+        ip = ipaddress.ip_address(host)
+    except ValueError:
+        if not HOST_NAME.fullmatch(host):
+            raise ValueError(f"{host!r} must be a host's name or address alone") from None
+    else:
+        require_routed(ip)
+        if ip.version != ip_version:
+            raise ValueError(f"{host} must be IPv{ip_version}, as bids is")
     return Bidder(host, read_port(settings | own, "bid_port"), read_port(settings | own, "http_port"), far)
 
 

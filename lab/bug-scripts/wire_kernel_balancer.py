@@ -12,10 +12,11 @@ import threading
 import time
 from collections import Counter
 from contextlib import ExitStack, suppress
+from pathlib import Path
 
-from lib.check import eventually, in_parallel, require, run, run_parts
+from lib.check import command, eventually, in_parallel, require, run, run_parts
 from lib.fixtures import campaign
-from wire_network import BIDS, NEAR, NOTICES, Network, inside, leave_the_machines_network, network, shell
+from wire_network import BIDS, NEAR, NOTICES, SHIPPED, Network, inside, leave_the_machines_network, network, shell
 from wire_tools import Wire, bid_request, get_bids, metric, notice_request, on_record, port_of
 
 MAX_AGE_S = 6
@@ -177,6 +178,20 @@ class Trial:
         self.net.await_targets(BIDS, *self.cluster.bidders[:2])
 
 
+def wrong_files_are_refused(file: Path) -> None:
+    example = (SHIPPED / "steer.example.toml").read_text()
+    check_file = lambda: command(sys.executable, SHIPPED / "steer.py", "--check", file, must_succeed=False)
+    file.write_text(example)
+    require(check_file().returncode == 0, "the example is refused")
+    host = "bidder-1.us-west.example.com"
+    faults = [
+        (host, each) for each in ("10.0.0.1:80", "http://b", "2001:db8::1", "127.0.0.1", host.replace("we", "ea"))
+    ]
+    for right, wrong in [*faults, ("192.0.2.10", "0.0.0.0"), ("far =", "afar ="), ("9103", "true")]:
+        file.write_text(example.replace(right, wrong))
+        require(check_file().stderr.startswith(f"{file}: "), f"{wrong} gets no plain refusal")
+
+
 def check() -> str:
     leave_the_machines_network()
     https = ["--https"] if "--https" in sys.argv else []
@@ -194,6 +209,7 @@ def check() -> str:
         steering = start_steering()
         return run_parts(
             {
+                "wrong files": lambda: wrong_files_are_refused(net.cluster.scratch / "wrong.toml"),
                 "blank lines after bodies": trial.blank_lines_after_bodies,
                 "a proxy's stamp": trial.a_stamp_passes,
                 "senders that leave": trial.senders_that_leave,
