@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A bidder that loses power must keep all but the newest of its unanswered wins, even while the ledger takes none.
 
-It gets 2,000 wins and 2,000 bid requests a second, and nothing is sent twice. Each crash's figures are the wins that were
-lost, and the age of the oldest. With --kill it is only killed, and its broker is well. ROUNDS and RATE vary it.
+It gets 2,000 wins and 2,000 bid requests a second, and nothing is sent twice. Each crash's figures are the wins that
+were lost, and the age of the oldest. With --kill it is only killed, and its broker is well. ROUNDS and RATE vary it.
 """
 
 import os

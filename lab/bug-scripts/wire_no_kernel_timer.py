@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""In a sandbox that allows neither io_uring nor AIO, nothing could stop a late bid. So a bidder makes none, and says why.
+"""In a sandbox that allows neither io_uring nor AIO, nothing could stop a late bid.
 
-It still takes wins.
+So a bidder makes none, and says why. It still takes wins.
 """
 
 import ctypes

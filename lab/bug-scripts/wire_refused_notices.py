@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A request whose line names a win is saved or counted, whatever else is wrong with it, and so are the wins behind it."""
+"""A request whose line names a win is saved or counted, whatever else is wrong with it. So are those behind it."""
 
 from functools import partial
 
