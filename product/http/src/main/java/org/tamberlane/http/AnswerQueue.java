@@ -29,7 +29,7 @@ final class AnswerQueue implements Responder {
 
     private enum State {
         OPEN,
-        /** The newest request's answer will be the last, unless another request comes before it is sent. */
+        /** The newest request's answer asks the client to close. If it sends another all the same, that is answered too. */
         RETIRING,
         /** It takes no more answers. Those in it are still sent. */
         ENDED
@@ -58,8 +58,10 @@ final class AnswerQueue implements Responder {
 
     /** Makes ready for the next request's answer, and returns whether the client will hear it. */
     boolean next(boolean isLast) {
-        if (state == State.RETIRING && lastWaiting != null) {
-            lastWaiting.last = false;
+        if (state == State.RETIRING) {
+            if (lastWaiting != null) {
+                lastWaiting.last = false;
+            }
             state = State.OPEN;
         }
         route = hasEnded() || socket.hasOutputEnded() ? Route.NOWHERE : waiting > 0 ? Route.QUEUE : Route.OUTBOX;
@@ -147,7 +149,11 @@ final class AnswerQueue implements Responder {
     }
 
     boolean hasEnded() {
-        return state != State.OPEN;
+        return state == State.ENDED;
+    }
+
+    boolean isRetiring() {
+        return state == State.RETIRING;
     }
 
     boolean isEmpty() {

@@ -26,6 +26,8 @@ final class Connection {
     private static final int MOST_UNSENT_BYTES = 64 * 1024;
     /** How long input is still read after the output has ended. It may have been on its way, and would draw a reset. */
     static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** How long a client that was asked to close has to do so, or to show that it will not. */
+    private static final long RETIRING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A connection only moves down this list. */
     private enum Life {
@@ -120,7 +122,7 @@ final class Connection {
         traffic.startRead(to - from);
         int handled = 0;
         for (Request next; (next = peek(requests)) != null; requests.advance(), handled++) {
-            if (handled > 0 || !answers.isEmpty()) {
+            if (handled > 0 || !answers.isEmpty() || answers.isRetiring()) {
                 traffic.sawPipelining();
             }
             startAnswer(next.closes() || (worker.isDraining() && !requests.hasMore()));
@@ -148,7 +150,7 @@ final class Connection {
         }
     }
 
-    /** A client that pipelines stays, since the requests that cross a last answer would get none. */
+    /** A client that pipelines stays, since it would not read the answers that follow a last one. */
     private boolean isDueToRetire() {
         return !traffic.pipelines() && worker.retirement.isDue(openedNanos, lifeNanos, socket.arrivalNanos());
     }
@@ -211,6 +213,10 @@ final class Connection {
             reader.dropLargeBody();
         }
         countHeld();
+        if (answers.isRetiring() && answered) {
+            long byNanos = System.nanoTime() + RETIRING_NANOS;
+            cutAtNanos = byNanos - cutAtNanos < 0 ? byNanos : cutAtNanos;
+        }
         if (answers.hasEnded() && answered && !socket.hasOutputEnded()) {
             life = Life.LINGERING;
             socket.endOutput();

@@ -44,7 +44,7 @@ final class Traffic {
         }
     }
 
-    /** A request came before the one ahead of it was answered. */
+    /** A request came before the one ahead of it was answered, or in spite of that answer. */
     void sawPipelining() {
         pipelines = true;
     }

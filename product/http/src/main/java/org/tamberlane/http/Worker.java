@@ -217,8 +217,8 @@ final class Worker {
         if (unread || stopping || hasWorkLeft()) {
             gathering.skipNap(startNanos);
         } else {
-            long napNanos =
-                    gathering.endTurn(startNanos, nowNanos, Math.max(0, ready), rations.requests(), connectionCount.get());
+            long napNanos = gathering.endTurn(
+                    startNanos, nowNanos, Math.max(0, ready), rations.requests(), connectionCount.get());
             napUntil(nowNanos + napNanos);
         }
     }

@@ -591,6 +591,15 @@ class HttpListenerTest extends ListenerRig {
     }
 
     @Test
+    void aClientThatIgnoresBeingSentAwayIsStillAnswered() throws Exception {
+        RawClient client = connect();
+        assertThat(client.send(echo("a")).read().body()).isEqualTo("a");
+        listener.setReady(false);
+        assertThat(client.send(echo("b")).read().head()).contains("Connection: close");
+        assertThat(client.send(echo("c")).read().head()).contains("200 OK").doesNotContain("Connection: close");
+    }
+
+    @Test
     void aClientThatStartsToPipelineAsItIsSentAwayGetsAllItsAnswers() throws Exception {
         RawClient client = connect();
         assertThat(client.send(echo("a")).read().body()).isEqualTo("a");
