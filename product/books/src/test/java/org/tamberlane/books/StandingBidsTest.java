@@ -68,6 +68,23 @@ class StandingBidsTest {
     }
 
     @Test
+    void aDeadBrokersBiddersAreNotCountedBesideTheirNewLeases() {
+        story.put(Story.campaign(40_000));
+        var other = story.holder();
+        other.renew();
+        pacer.propose(story.books.state(), story.books.state().lease(other.lease), renewal(other.lease, 75));
+        pace(100, 75);
+        pacer.propose(story.books.state(), story.books.state().lease(other.lease), renewal(other.lease, 75));
+        pace(2_000, 75);
+        assertThat(pacer.bidders()).isEqualTo(150);
+
+        for (int second = 0; second < 15; second++) {
+            pace(1_000, 150);
+            assertThat(pacer.bidders()).isEqualTo(150);
+        }
+    }
+
+    @Test
     void aScarceCampaignKeepsOneBidReady() {
         pace(2_000, 100);
         int generation = story.book().listing().generation();
@@ -107,8 +124,7 @@ class StandingBidsTest {
 
     /** Returns the standing bids that were set meanwhile. */
     private List<Integer> pace(long millis, int bidders) {
-        var renewal = new Renewal(
-                0, broker.lease, 1, 0, 0, false, Renewal.NO_WATERMARK, List.of(), Story.KEY, bidders, false, counted);
+        Renewal renewal = renewal(broker.lease, bidders);
         List<Integer> changes = new ArrayList<>();
         for (long left = millis; left > 0; left -= 100) {
             story.pass(100, broker);
@@ -121,6 +137,11 @@ class StandingBidsTest {
             }
         }
         return changes;
+    }
+
+    private Renewal renewal(long lease, int bidders) {
+        return new Renewal(
+                0, lease, 1, 0, 0, false, Renewal.NO_WATERMARK, List.of(), Story.KEY, bidders, false, counted);
     }
 
     private int standingBids() {

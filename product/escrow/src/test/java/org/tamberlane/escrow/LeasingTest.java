@@ -1,7 +1,6 @@
 package org.tamberlane.escrow;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tamberlane.escrow.Rig.BID;
 import static org.tamberlane.escrow.Rig.REVISION;
 
@@ -465,7 +464,7 @@ class LeasingTest {
 
     /** A starved thread takes 40 microseconds for each slice that it opens, and does nothing else meanwhile. */
     @Test
-    void aStarvedBidderStillLosesItsPermitWhileItOpensALease() {
+    void aStarvedBidderKeepsItsPermitWhileItOpensALease() {
         rig.listMore(40_000);
         rig.run(3_000);
         rig.lost = hop -> hop.broker().equals("a");
@@ -480,10 +479,8 @@ class LeasingTest {
             busyMillis = Math.max(0, busyMillis - 10) + rig.pricesHeard / 25;
             withoutPermit += rig.wallet.permit().isValid(rig.nowNanos) ? 0 : 10;
         }
-        int gapMillis = withoutPermit;
-        assertThat(gapMillis).isLessThan(1_200);
-        assertThatThrownBy(() -> assertThat(gapMillis).isLessThan(250), "expected to fail")
-                .isInstanceOf(AssertionError.class);
+        assertThat(withoutPermit).isLessThan(250);
+        assertThat(rig.wallet.permit().fundingState(39_999)).isEqualTo(FundingState.FUNDED);
     }
 
     /** The other broker is slow, but not silent for so long that it is given up. */

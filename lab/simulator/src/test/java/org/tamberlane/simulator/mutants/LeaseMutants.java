@@ -36,7 +36,7 @@ final class LeaseMutants {
                                 "return unspentNanoUsd();")),
                 new Mutant(
                         "a lease closes only with all its use reported",
-                        new Edit("escrow/lease/Holder", "if (closing) { reportAllUse(); }", "")),
+                        new Edit("escrow/broker/RegionLease", "if (isClosing()) { reportAllUse(); }", "")),
                 new Mutant(
                         "a row is cleared in every lease before another pool gets it",
                         new Edit(BIDDER_LEASE, "rows.clear(row);", "")),

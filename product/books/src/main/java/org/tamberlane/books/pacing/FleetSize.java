@@ -1,6 +1,7 @@
 package org.tamberlane.books.pacing;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import org.tamberlane.books.state.BrokerLease;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.message.LeaseMessage.Renewal;
@@ -11,6 +12,10 @@ final class FleetSize {
     private static final long SETTLED_MILLIS = 1_000;
 
     private final Long2IntOpenHashMap biddersByLease = new Long2IntOpenHashMap();
+
+    /** A dead broker's bidders are counted twice until its lease ends, so only a count that every broker confirms settles. */
+    private final LongOpenHashSet confirmingLeases = new LongOpenHashSet();
+
     private int bidders;
     private int earlierBidders;
     private boolean counted;
@@ -19,6 +24,7 @@ final class FleetSize {
 
     void hear(BrokerLease lease, Renewal renewal) {
         biddersByLease.put(lease.id(), renewal.bidders());
+        confirmingLeases.add(lease.id());
         earlierBidders = earlierBidders > 0 ? earlierBidders : renewal.fleetBidders();
     }
 
@@ -27,6 +33,7 @@ final class FleetSize {
             BrokerLease lease = state.lease(id);
             return lease == null || lease.hasEnded();
         });
+        confirmingLeases.retainAll(biddersByLease.keySet());
         if (state.leases().stream()
                 .anyMatch(
                         lease -> lease.wasRenewed() && !lease.hasEnded() && !biddersByLease.containsKey(lease.id()))) {
@@ -38,7 +45,9 @@ final class FleetSize {
         if (isFar(sum, settling)) {
             settling = sum;
             settlingSinceMillis = now;
-        } else if (now - settlingSinceMillis >= SETTLED_MILLIS) {
+            confirmingLeases.clear();
+        } else if (now - settlingSinceMillis >= SETTLED_MILLIS
+                && confirmingLeases.containsAll(biddersByLease.keySet())) {
             bidders = isFar(sum, bidders) ? sum : bidders;
             counted = true;
         }

@@ -129,9 +129,6 @@ public abstract class Holder<A extends HeldAccount> {
      * @param bidders how many it lends to
      */
     protected final Renewal renew(boolean mayClose, int room, int bidders, boolean wantsStanding, long nowNanos) {
-        if (closing) {
-            reportAllUse();
-        }
         sequence++;
         hurried = false;
         askedNanos = nowNanos;
@@ -234,12 +231,11 @@ public abstract class Holder<A extends HeldAccount> {
         onListed(account, listing, account.standingNanoUsd() - standingBefore, nowNanos);
     }
 
-    /** Opens the accounts of a new lease. The size of the fleet is as the last lease had it, or zero. */
-    public final void listAll(int knownFleetBidders, long nowNanos) {
-        fleetBidders = knownFleetBidders;
-        for (int campaign = 0; campaign < listings.campaignCount(); campaign++) {
+    /** Opens a new lease's accounts for these campaigns, unless it has them. */
+    public final void listRange(int fromCampaign, int toCampaign, long nowNanos) {
+        for (int campaign = fromCampaign; campaign < toCampaign; campaign++) {
             Listing listing = listings.get(campaign);
-            if (listing != null) {
+            if (listing != null && accounts.current(campaign) == null) {
                 list(listing, nowNanos);
             }
         }
@@ -249,7 +245,7 @@ public abstract class Holder<A extends HeldAccount> {
     protected final void hearOfFleet(int bidders) {
         if (bidders > 0 && bidders != fleetBidders) {
             fleetBidders = bidders;
-            restoodCampaigns = 0;
+            restoodCampaigns = accounts.size() == 0 ? Integer.MAX_VALUE : 0;
         }
     }
 
@@ -428,7 +424,7 @@ public abstract class Holder<A extends HeldAccount> {
         reports.add(account.row, pressing);
     }
 
-    private void reportAllUse() {
+    protected final void reportAllUse() {
         for (int row = 0; row < accounts.size(); row++) {
             reportUse(accounts.at(row));
         }
