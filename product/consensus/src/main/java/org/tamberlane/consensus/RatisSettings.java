@@ -22,7 +22,7 @@ final class RatisSettings {
             // By default a deposed leader sits out for 10 s.
             Map.entry("raft.server.leaderelection.leader.step-down.wait-time", "2s"),
             Map.entry("raft.server.read.option", "LINEARIZABLE"),
-            // Ratis confirms a leader once for each commit index. Mandate does so for each read.
+            // Ratis confirms a leader once for each commit index. Leadership does so for each read.
             Map.entry("raft.server.read.leader.heartbeat-check.enabled", "false"),
             Map.entry("raft.server.read.timeout", "5s"),
             // A follower is locked while it writes a chunk.

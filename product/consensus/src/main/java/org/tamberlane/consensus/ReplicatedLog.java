@@ -111,7 +111,7 @@ public final class ReplicatedLog<R> {
                 || (members().size() == 1 && leadingTerm().isEmpty())) {
             return CompletableFuture.failedFuture(new IOException("this replica has not caught up"));
         }
-        CompletableFuture<Void> confirmed = guard.mandate().confirmIfLeading();
+        CompletableFuture<Void> confirmed = guard.leadership().confirmIfLeading();
         return submit(CallId.getAndIncrement(), RaftClientRequest.readRequestType(), Message.EMPTY)
                 .thenCompose(ReplicatedLog::succeeded)
                 .thenCompose(_ -> confirmed)
@@ -132,7 +132,7 @@ public final class ReplicatedLog<R> {
 
     /** Falls silent as the leader of a term, which needs neither the disk nor a lock, and leaves elections to the others for a while. */
     public void resign(long term, Duration rest) {
-        guard.mandate().resign(term, rest);
+        guard.leadership().resign(term, rest);
     }
 
     /** On the leader, whose settings must name the same members. Returns when new ones have caught up and may vote. */
@@ -261,7 +261,7 @@ public final class ReplicatedLog<R> {
 
     /** On the leader, the last entry that a follower is known to have applied. It asks again, for the next call. */
     public long appliedElsewhereIndex() {
-        return guard.mandate().askAppliedIndex();
+        return guard.leadership().askAppliedIndex();
     }
 
     public LogStatus status() {

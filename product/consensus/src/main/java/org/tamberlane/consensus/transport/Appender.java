@@ -68,7 +68,7 @@ final class Appender extends LogAppenderBase {
     private final ScheduledExecutorService thread;
     private final FollowerInfo follower;
     private final AppendEntriesRequestProto blank;
-    private final Mandate mandate;
+    private final Leadership leadership;
     private final Heartbeats heartbeats;
     private final Deque<Sent> unanswered = new ArrayDeque<>();
     private volatile boolean started;
@@ -87,14 +87,14 @@ final class Appender extends LogAppenderBase {
             RaftServer.Division server,
             LeaderState leader,
             FollowerInfo follower,
-            Mandate mandate,
+            Leadership leadership,
             Peer peer,
             ScheduledExecutorService thread,
             Strain strain) {
         super(server, leader, follower);
         this.heartbeats = new Heartbeats(strain, System.nanoTime());
         this.follower = follower;
-        this.mandate = mandate;
+        this.leadership = leadership;
         this.peer = peer;
         this.thread = thread;
         this.blank = Messages.blankAppend(
@@ -104,7 +104,7 @@ final class Appender extends LogAppenderBase {
     @Override
     public void start() {
         started = true;
-        mandate.join(this);
+        leadership.join(this);
         thread.execute(this::run);
     }
 
@@ -112,7 +112,7 @@ final class Appender extends LogAppenderBase {
     public boolean isRunning() {
         return started
                 && !stopped
-                && !mandate.hasResigned(blank.getLeaderTerm())
+                && !leadership.hasResigned(blank.getLeaderTerm())
                 && getServer().getInfo().getCurrentTerm() == blank.getLeaderTerm();
     }
 
@@ -122,14 +122,14 @@ final class Appender extends LogAppenderBase {
         stopped = true;
         thread.execute(() -> {
             closeStreams();
-            mandate.leave(this);
+            leadership.leave(this);
         });
         return CompletableFuture.completedFuture(LifeCycle.State.CLOSED);
     }
 
     @Override
     public long getCallId() {
-        return mandate.nextCallId();
+        return leadership.nextCallId();
     }
 
     @Override
@@ -270,7 +270,7 @@ final class Appender extends LogAppenderBase {
 
     private void send(AppendEntriesRequestProto.Builder append) {
         AppendEntriesRequestProto request = append.setServerRequest(
-                        blank.getServerRequest().toBuilder().setCallId(mandate.takeCallId()))
+                        blank.getServerRequest().toBuilder().setCallId(leadership.takeCallId()))
                 .setLeaderCommit(getRaftLog().getLastCommittedIndex())
                 .setInitializing(getLeaderState().isFollowerBootstrapping(follower))
                 .build();
@@ -297,7 +297,7 @@ final class Appender extends LogAppenderBase {
         follower.updateLastRpcResponseTime();
         long firstIndex = reply.getIsHearbeat() ? RaftLog.INVALID_LOG_INDEX : unanswered.getFirst().firstIndex;
         if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
-            mandate.hear(follower.getId(), blank.getLeaderTerm(), reply);
+            leadership.hear(follower.getId(), blank.getLeaderTerm(), reply);
         }
         switch (reply.getResult()) {
             case SUCCESS -> accept(reply);

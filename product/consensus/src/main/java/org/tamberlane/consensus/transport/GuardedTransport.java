@@ -100,10 +100,10 @@ public final class GuardedTransport implements ServerFactory, AutoCloseable {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-        Mandate mandate = Objects.requireNonNull(
+        Leadership leadership = Objects.requireNonNull(
                         guardsByGroup.get(server.getMemberId().getGroupId()))
-                .mandate();
-        return new Appender(server, leader, follower, mandate, peer(follower.getId()), loop.next(), strain);
+                .leadership();
+        return new Appender(server, leader, follower, leadership, peer(follower.getId()), loop.next(), strain);
     }
 
     @Override

@@ -55,8 +55,8 @@ public final class ShardGuard {
     private final Poll poll;
     private final LogWrites writes;
     private final SnapshotIntake snapshots;
-    private final Canvass canvass;
-    private final Mandate mandate;
+    private final VoteRequests voteRequests;
+    private final Leadership leadership;
     /** Appends share it; a fence takes it alone, so that no append slips between the fence and the testimony. */
     private final ReadWriteLock appending = new ReentrantReadWriteLock();
 
@@ -92,8 +92,8 @@ public final class ShardGuard {
         this.gate = new Gate(files);
         this.writes = new LogWrites(division);
         this.snapshots = new SnapshotIntake(division, writes, appending.writeLock(), folder.incoming());
-        this.canvass = new Canvass(division);
-        this.mandate = new Mandate(division);
+        this.voteRequests = new VoteRequests(division);
+        this.leadership = new Leadership(division);
         if (members == 1 && !gate.isWitness()) {
             throw new IOException("The only replica has no log: found a cluster, or restore a backup");
         }
@@ -177,8 +177,8 @@ public final class ShardGuard {
         return poll.progress();
     }
 
-    public Mandate mandate() {
-        return mandate;
+    public Leadership leadership() {
+        return leadership;
     }
 
     ShardFolder folder() {
@@ -214,8 +214,8 @@ public final class ShardGuard {
         if (!gate.mayVote(electionTerm, Messages.position(request.getCandidateLastEntry()))) {
             return Messages.refusal(request, gate.fenceTerm());
         }
-        if (request.getPreVote() && canvass.isOursToAnswer(request)) {
-            return canvass.answerPreVote(request, lastPosition(), overdueSilence());
+        if (request.getPreVote() && voteRequests.isOursToAnswer(request)) {
+            return voteRequests.answerPreVote(request, lastPosition(), overdueSilence());
         }
         disk.begin(System.nanoTime());
         try {
@@ -258,7 +258,7 @@ public final class ShardGuard {
 
     CompletableFuture<ReadIndexReplyProto> onReadIndex(ReadIndexRequestProto request, RaftServer server)
             throws IOException {
-        CompletableFuture<Void> confirmed = mandate.confirmIfLeading();
+        CompletableFuture<Void> confirmed = leadership.confirmIfLeading();
         return server.readIndexAsync(request)
                 .thenCompose(
                         reply -> confirmed.handle((_, failure) -> failure == null ? reply : Messages.withdrawn(reply)));
@@ -332,23 +332,23 @@ public final class ShardGuard {
                     && overdueSilence().toMillis() < division.properties().minRpcTimeoutMs();
             return mayBeSlow
                     ? refusal
-                    : canvass.await(canvass.ask(request, peer)).orElse(refusal);
+                    : voteRequests.await(voteRequests.ask(request, peer)).orElse(refusal);
         }
         candidacy.ask(electionTerm, System.nanoTime());
         // A leader counts itself by the flush index, which is too high while a truncation waits.
         if (!writes.awaitAll(LAST_WRITE)) {
             return refusal;
         }
-        Future<RequestVoteReplyProto> answer = canvass.ask(request, peer);
+        Future<RequestVoteReplyProto> answer = voteRequests.ask(request, peer);
         // Its own vote must be durable before any other counts, but the voters can sync theirs meanwhile.
         files.syncLogNames();
-        RequestVoteReplyProto reply = canvass.await(answer).orElse(refusal);
+        RequestVoteReplyProto reply = voteRequests.await(answer).orElse(refusal);
         return candidacy.mayCount(electionTerm, System.nanoTime()) ? reply : refusal;
     }
 
     /** With no leader since it started, the others are probably replaying too, and the election need not wait. */
     public boolean isFitToLead() {
-        return stage() == Gate.Stage.OPEN && !(heardLeader && isReplaying()) && !mandate.isResting(leaderSilence());
+        return stage() == Gate.Stage.OPEN && !(heardLeader && isReplaying()) && !leadership.isResting(leaderSilence());
     }
 
     private RequestVoteReplyProto testify(RequestVoteRequestProto probe) throws IOException {

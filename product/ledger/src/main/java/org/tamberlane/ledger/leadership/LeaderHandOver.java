@@ -17,7 +17,7 @@ import org.tamberlane.node.Watcher;
 import org.tamberlane.node.config.LedgerConfig;
 
 /**
- * Has a leader hand its shard over when it stops, and when it makes too little {@link Headway}: it commits nothing that
+ * Has a leader hand its shard over when it stops, and when it makes too little {@link LeaderProgress}: it commits nothing that
  * it has not written itself, and answers nothing that it has not applied, yet its heartbeats would keep it in office.
  */
 public final class LeaderHandOver {
@@ -44,7 +44,7 @@ public final class LeaderHandOver {
         this.log = replica.log(shard);
         this.replica = replica;
         this.leader = leader;
-        this.watch = Watcher.start("headway-" + shard, this::watch);
+        this.watch = Watcher.start("progress-" + shard, this::watch);
     }
 
     /** Does nothing unless this node leads the shard. */
@@ -110,21 +110,22 @@ public final class LeaderHandOver {
 
     /** Nothing here waits for the disk, the books or the node's own log output. */
     private void watchTerm(long term) throws InterruptedException {
-        var headway = new Headway(sample());
+        var progress = new LeaderProgress(sample());
         while (true) {
-            Thread.sleep(Headway.INTERVAL);
+            Thread.sleep(LeaderProgress.INTERVAL);
             if (!log.electedTerm().equals(OptionalLong.of(term))) {
                 return;
             }
-            Headway.Verdict verdict = headway.judge(sample(), log.leadingTerm().isPresent());
-            if (verdict == Headway.Verdict.STUCK) {
+            LeaderProgress.Verdict verdict =
+                    progress.judge(sample(), log.leadingTerm().isPresent());
+            if (verdict == LeaderProgress.Verdict.STUCK) {
                 // Ratis refuses to hand over before the term's first entry is applied, and during a change of members.
                 var _ = startHandOver("This node is stuck, and gives up shard {}")
                         .join(HANDING_OVER);
                 log.resign(term, REST);
                 return;
             }
-            if (verdict == Headway.Verdict.SLOW_DISK && System.nanoTime() - restedNanos >= 0) {
+            if (verdict == LeaderProgress.Verdict.SLOW_DISK && System.nanoTime() - restedNanos >= 0) {
                 restedNanos = System.nanoTime() + REST.toNanos();
                 var _ = startHandOver("The disk is too slow to lead shard {}");
             }
@@ -140,10 +141,10 @@ public final class LeaderHandOver {
         });
     }
 
-    private Headway.Sample sample() {
+    private LeaderProgress.Sample sample() {
         long committed = log.committedIndex();
         long applied = log.appliedIndex();
-        return new Headway.Sample(
+        return new LeaderProgress.Sample(
                 log.durableIndex(),
                 log.durableElsewhereIndex(),
                 committed,

@@ -17,7 +17,7 @@ import org.apache.ratis.server.RaftServer;
 import org.tamberlane.consensus.gate.Position;
 
 /** Asks for votes, and answers pre-votes, so that an election which needs every surviving replica ends soon. */
-final class Canvass {
+final class VoteRequests {
     /** A round trip to the furthest replica, and well under the time between a candidate's rounds. */
     private static final long CROSSING_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -26,7 +26,7 @@ final class Canvass {
     private final RaftServer.Division division;
     private volatile long askedNanos = System.nanoTime() - CROSSING_NANOS;
 
-    Canvass(RaftServer.Division division) {
+    VoteRequests(RaftServer.Division division) {
         this.division = division;
     }
 

@@ -1,16 +1,16 @@
 package org.tamberlane.ledger.leadership;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tamberlane.ledger.leadership.Headway.Verdict.SLOW_DISK;
-import static org.tamberlane.ledger.leadership.Headway.Verdict.STUCK;
+import static org.tamberlane.ledger.leadership.LeaderProgress.Verdict.SLOW_DISK;
+import static org.tamberlane.ledger.leadership.LeaderProgress.Verdict.STUCK;
 
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
-import org.tamberlane.ledger.leadership.Headway.Sample;
+import org.tamberlane.ledger.leadership.LeaderProgress.Sample;
 
-class HeadwayTest {
+class LeaderProgressTest {
     private static final int NEVER = -1;
-    private static final long BUSY = Headway.INTERVAL.toNanos() / 20;
+    private static final long BUSY = LeaderProgress.INTERVAL.toNanos() / 20;
 
     @Test
     void aLeaderThatKeepsUpOrHasNothingToDoStays() {
@@ -48,7 +48,7 @@ class HeadwayTest {
 
     @Test
     void oneThatSpinsHasUnderThreeOnceTheTermIsUnderWay() {
-        long spin = Headway.INTERVAL.toNanos();
+        long spin = LeaderProgress.INTERVAL.toNanos();
         var fine = new Sample(5, 5, 5, 5, 5, 0, 0, 0);
         assertThat(firstAt(STUCK, n -> n <= 100 ? fine : new Sample(6, 6, 6, 5, 6, (n - 100) * spin, 1, 0)))
                 .isBetween(115, 120);
@@ -59,13 +59,13 @@ class HeadwayTest {
     /** Expected to fail, as a fix would take under 4 s. */
     @Test
     void knownIssueOneThatSpinsAsItTakesOfficeHasTenSeconds() {
-        assertThat(firstAt(STUCK, n -> new Sample(5, 5, 5, 5, 5, 0, 1, n * Headway.INTERVAL.toNanos())))
+        assertThat(firstAt(STUCK, n -> new Sample(5, 5, 5, 5, 5, 0, 1, n * LeaderProgress.INTERVAL.toNanos())))
                 .isEqualTo(67);
     }
 
     @Test
     void longTicksThatEndDoNotAddUp() {
-        long spin = Headway.INTERVAL.toNanos();
+        long spin = LeaderProgress.INTERVAL.toNanos();
         assertThat(firstAt(STUCK, n -> new Sample(5, 5, 5, 5, 5, 0, 1 + n / 15, n * spin)))
                 .isEqualTo(NEVER);
     }
@@ -92,14 +92,14 @@ class HeadwayTest {
         assertThat(firstAt(STUCK, 100, _ -> new Sample(5, 6, 5, 5, 5, 0, 0, 0))).isEqualTo(10);
     }
 
-    private static int firstAt(Headway.Verdict verdict, IntFunction<Sample> samples) {
+    private static int firstAt(LeaderProgress.Verdict verdict, IntFunction<Sample> samples) {
         return firstAt(verdict, 0, samples);
     }
 
-    private static int firstAt(Headway.Verdict verdict, int readyAt, IntFunction<Sample> samples) {
-        var headway = new Headway(samples.apply(0));
+    private static int firstAt(LeaderProgress.Verdict verdict, int readyAt, IntFunction<Sample> samples) {
+        var progress = new LeaderProgress(samples.apply(0));
         for (int n = 1; n < 200; n++) {
-            if (headway.judge(samples.apply(n), n >= readyAt) == verdict) {
+            if (progress.judge(samples.apply(n), n >= readyAt) == verdict) {
                 return n;
             }
         }

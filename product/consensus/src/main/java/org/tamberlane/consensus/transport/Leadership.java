@@ -18,7 +18,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 
 /** What one shard's followers tell its leader about its office. Its appenders share it. Safe for any thread. */
-public final class Mandate {
+public final class Leadership {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     /** Time enough for the others to elect a leader, if they can. */
@@ -36,7 +36,7 @@ public final class Mandate {
     private final AtomicLong appliedElsewhere = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
     private volatile Resignation resignation = new Resignation(-1, System.nanoTime(), Duration.ZERO);
 
-    Mandate(RaftServer.Division division) {
+    Leadership(RaftServer.Division division) {
         this.division = division;
     }
 

@@ -7,7 +7,7 @@ import java.time.Duration;
  * process counts once. Writing and applying are measured against the followers, so work that slows every replica does
  * not count.
  */
-final class Headway {
+final class LeaderProgress {
     static final Duration INTERVAL = Duration.ofMillis(150);
 
     private static final int SLOW_WRITES_IN_A_ROW = 4;
@@ -50,7 +50,7 @@ final class Headway {
     private long samples;
     private long spunNanos;
 
-    Headway(Sample first) {
+    LeaderProgress(Sample first) {
         last = first;
         owedIndex = first.appliedElsewhere;
     }
