@@ -21,7 +21,9 @@ public sealed interface QuorumMessage extends Message {
         }
 
         static PermitQuery read(WireReader in, int shard) {
-            return new PermitQuery(shard, in.number(), in.record(FeedPosition::read));
+            var query = new PermitQuery(shard, in.number(), in.record(FeedPosition::read));
+            var _ = in.flag();
+            return query;
         }
     }
 
