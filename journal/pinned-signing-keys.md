@@ -21,6 +21,8 @@ Only the last was built.
 A separate file can be left behind, which a field can't. Two rules cover that. A bidder refuses a key that has no fingerprint. And where the fleet already has an authority but no fingerprints,
 `config keygen` refuses to make the key that signs, since that is how a second value came to exist in `keys_new_region_passes_wrong_key`.
 
+A pinned key whose file is missing is named and left alone. Our first version failed the whole command there, but the machine with the authority's key has no need of the signing keys to renew a certificate.
+
 ## The upgrade
 
 `config keygen` writes the file from the keys in use. Until it reaches a bidder, that bidder may start with the values that 0.2.0-beta.2 noted in its folder, so a fleet rolls with no change to its files.

@@ -2,7 +2,7 @@
 """The bidder of a new region must not serve with another value of a signing key than the fleet has (M3, O23).
 
 A region with a broker and a bidder is added. The key's file is missing where `config keygen` is run for that, which
-must refuse to make another. The operator then writes one by hand. The new bidder may stop, stay unready or answer 503,
+must not make another. The operator then writes one by hand. The new bidder may stop, stay unready or answer 503,
 but a 403 loses the win. With --control, the file stays.
 """
 
@@ -27,7 +27,7 @@ def check() -> str:
         fleet.settings["brokers"].append(fleet.entry(broker) | {"region": "west"})
         fleet.save()
         key = fleet.dir / "secrets/signing-1"
-        fleet.cli("config", "keygen", fleet.file, must_succeed=CONTROL)
+        fleet.cli("config", "keygen", fleet.file)
         require(key.exists() == CONTROL, "config keygen made another value for a key in use")
         if not CONTROL:
             key.write_text("a new value of more than thirty-two characters\n")

@@ -106,15 +106,18 @@ public final class Credentials {
         Signing signing = fleet.signing();
         boolean fleetExists = Files.exists(tls.caFile());
         for (SigningKey key : signing.keys()) {
-            boolean mayBeInUse = signing.isPinned(key)
-                    || (fleetExists && signing.fingerprintsById().isEmpty() && key.id() == signing.signWith());
-            if (mayBeInUse && !Files.exists(key.secret().file())) {
-                throw new UserError(key.secret().setting() + ": " + key.secret().file() + " is missing, and a new value"
-                        + " would refuse the fleet's wins. Nothing was made. Copy it from a bidder, or if it is lost,"
-                        + " give the key a new id and file");
-            }
-            if (signing.isPinned(key)) {
+            boolean exists = Files.exists(key.secret().file());
+            String missing = key.secret().setting() + ": " + key.secret().file() + " is missing, and a new value would"
+                    + " refuse the fleet's wins. Copy it from a bidder, or if it is lost, give the key a new id and file.";
+            if (signing.isPinned(key) && exists) {
                 signing.requirePinned(key);
+            } else if (signing.isPinned(key)) {
+                done.add(missing);
+            } else if (!exists
+                    && fleetExists
+                    && signing.fingerprintsById().isEmpty()
+                    && key.id() == signing.signWith()) {
+                throw new UserError(missing + " Nothing was made.");
             }
         }
     }
@@ -123,7 +126,10 @@ public final class Credentials {
     private void pinSigningKeys() throws IOException {
         var pins = new StringBuilder("# Written by tamberlane config keygen. Keep and copy it with the fleet file.\n");
         for (SigningKey key : fleet.signing().keys()) {
-            pins.append(key.id()).append('=').append(key.reread().fingerprint()).append('\n');
+            String fingerprint = fleet.signing().isPinned(key)
+                    ? fleet.signing().fingerprintsById().getProperty(String.valueOf(key.id()))
+                    : key.reread().fingerprint();
+            pins.append(key.id()).append('=').append(fingerprint).append('\n');
         }
         Path file = fleet.signing().fingerprintsFile();
         if (fleet.signing().fingerprintsById().size() != fleet.signing().keys().size()
@@ -136,7 +142,9 @@ public final class Credentials {
 
     private void createSecrets() throws IOException {
         List<Secret> secrets = new ArrayList<>();
-        fleet.signing().keys().forEach(key -> secrets.add(key.secret()));
+        fleet.signing().keys().stream()
+                .filter(key -> !fleet.signing().isPinned(key))
+                .forEach(key -> secrets.add(key.secret()));
         fleet.adminTokens().forEach(token -> secrets.add(token.secret()));
         fleet.exchanges().forEach(exchange -> secrets.addAll(exchange.keys()));
         SecureRandom random = new SecureRandom();

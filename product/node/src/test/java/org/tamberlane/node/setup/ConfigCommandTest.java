@@ -110,8 +110,11 @@ class ConfigCommandTest {
         Files.writeString(secret("signing-1"), "another value".repeat(3));
         assertThat(run("keygen")).contains("holds another value");
         Files.delete(secret("signing-1"));
-        assertThat(run("keygen")).contains("signing-1 is missing", "Nothing was made");
+        assertThat(run("keygen")).contains("signing-1 is missing").doesNotContain("Made");
         assertThat(pins).hasContent(pinned);
+        TestFleet.edit(file, "    - {id: 1,", "    - {id: 2, file: secrets/signing-2}\n    - {id: 1,");
+        assertThat(run("keygen")).contains("signing-1 is missing", "Made " + secret("signing-2"));
+        assertThat(pins).content().contains(pinned.lines().toList().getLast(), "2=");
         Files.delete(pins);
         assertThat(run("keygen")).contains("signing-1 is missing", "Nothing was made");
 
