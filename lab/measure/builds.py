@@ -38,7 +38,6 @@ class Build:
     def start(self, campaigns: Path, https: bool) -> None:
         shape = "--regions 1 --ledgers 1 --bidder-threads 1 --win-window 10s --states-gdpr"
         self.run("cluster", "up", *shape.split(), *(["--https"] if https else []))
-        self.keep_connections()
         self.run("campaigns", "import", str(campaigns))
         nodes = {node["role"]: node for node in json.loads((self.cluster / "cluster.json").read_text())["nodes"]}
         self.pids = {role: node["pid"] for role, node in nodes.items()}
@@ -50,17 +49,6 @@ class Build:
             if time.monotonic() > end:
                 raise SystemExit(f"{self.name}: the bidder did not get all campaigns")
             time.sleep(0.3)
-
-    def keep_connections(self) -> None:
-        """The tools never connect again, so connections must not age out. Earlier builds have no such setting."""
-        fleet = self.cluster / "fleet.yaml"
-        trial = fleet.with_name("trial.yaml")
-        trial.write_text(fleet.read_text().replace("\nbidders:\n", "\nbidders:\n  max_connection_age: 1d\n"))
-        if subprocess.run([self.folder / "bin/tamberlane", "config", "check", trial], capture_output=True).returncode:
-            return
-        trial.replace(fleet)
-        self.run("cluster", "down")
-        self.run("cluster", "up")
 
     def stop(self) -> None:
         if self.cluster.exists():
