@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request's path and query, read as {@code …/KIND/NAME?QUERY}. What precedes the kind is ignored, so that a {@code
  * notice_url} may have a path of its own. Exchanges, players and proxies rewrite notice URLs, so percent escapes are undone
- * before it is split, and empty segments and a segment's parameters are passed over. Reused by one thread.
+ * before it is split, and empty segments, a segment's parameters and any path after a token are passed over. Reused by one thread.
  */
 public final class Target {
     private static final String[] KINDS = {"bid", "win", "loss"};
@@ -123,30 +123,37 @@ public final class Target {
     private void split(byte[] text, int from, int to) {
         bytes = text;
         this.to = to;
-        int kindFrom = from;
-        int kindTo = from;
+        kind = "";
         nameFrom = from;
         nameTo = from;
+        String previous = "";
         for (int at = from; at < to && text[at] != '?' && text[at] != '#'; at++) {
-            if (text[at] == '/') {
-                int start = at + 1;
-                while (at + 1 < to && text[at + 1] != '/' && !isSeparator(text[at + 1])) {
-                    at++;
-                }
-                if (at > start || (at == start && text[at] != '.')) {
-                    kindFrom = nameFrom;
-                    kindTo = nameTo;
-                    nameFrom = start;
-                    nameTo = at + 1;
-                }
+            if (text[at] != '/') {
+                continue;
             }
+            int start = at + 1;
+            while (at + 1 < to && text[at + 1] != '/' && !isSeparator(text[at + 1])) {
+                at++;
+            }
+            if (at < start || (at == start && text[at] == '.')) {
+                continue;
+            }
+            if (!previous.isEmpty() || kind.equals("bid")) {
+                kind = previous;
+                nameFrom = start;
+                nameTo = at + 1;
+            }
+            previous = kindAt(start, at + 1);
         }
-        kind = "";
+    }
+
+    private String kindAt(int from, int to) {
         for (String known : KINDS) {
-            if (kindTo - kindFrom == known.length() && has(kindFrom, known)) {
-                kind = known;
+            if (to - from == known.length() && has(from, known)) {
+                return known;
             }
         }
+        return "";
     }
 
     private static boolean isSeparator(byte character) {

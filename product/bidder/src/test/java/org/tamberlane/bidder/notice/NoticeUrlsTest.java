@@ -108,6 +108,8 @@ class NoticeUrlsTest {
     @ParameterizedTest
     @CsvSource({
         "?, /?",
+        "?, /pixel.gif?",
+        "/win/, /bid/win/",
         "?, //?",
         "?, /.?",
         "?, ;jsessionid=7?",
