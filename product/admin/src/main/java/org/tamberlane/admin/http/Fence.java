@@ -65,7 +65,7 @@ public final class Fence {
             // The replica may have caught up since it woke, and before the request was read.
             fence = stallsOnArrival.getFirst().before();
             if (fence == null) {
-                throw givenUp();
+                return EditPosition.UNKNOWN;
             }
         }
         return call.seen().partOf(fence, shard);
@@ -90,7 +90,8 @@ public final class Fence {
 
     public void requireWaiting() {
         if (!isWaiting()) {
-            throw givenUp();
+            throw new UnavailableException(
+                    "the caller has closed its connection, or this node stood still, so the edit may be older than one that it would undo");
         }
     }
 
@@ -110,11 +111,6 @@ public final class Fence {
         return call.request().hasClientLeft()
                 && (!call.request().closedWithRequest()
                         || stalls.around(queuedNanos).stream().anyMatch(Stalls.Stall::isLong));
-    }
-
-    private static UnavailableException givenUp() {
-        return new UnavailableException(
-                "the caller has closed its connection, or this node stood still, so the edit may be older than one that it would undo");
     }
 
     private static Position parse(String text, Seen seen) {

@@ -10,6 +10,9 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param count of the writes and stops so far
  */
 public record EditPosition(long epoch, long count) {
+    /** In no books' past, so as a fence it lets nothing be loosened. */
+    public static final EditPosition UNKNOWN = new EditPosition(0, Long.MAX_VALUE);
+
     public static void write(WireWriter out, EditPosition position) {
         out.number(position.epoch).number(position.count);
     }
