@@ -1,7 +1,7 @@
 package org.tamberlane.books;
 
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.message.TakenBy;
 
 /** Takes the rows of the win log as the books make them. */
 @FunctionalInterface
@@ -10,6 +10,6 @@ public interface WinSink {
 
     /** Takes a win's first row. The notice is valid only during the call. */
     default void add(String campaign, NoticeFields notice, RecordedWin win, long ledgerMillis) {
-        add(new WinRow(campaign, notice.notice().in(Custody.NONE), win, null, ledgerMillis));
+        add(new WinRow(campaign, notice.notice().in(TakenBy.NONE), win, null, ledgerMillis));
     }
 }

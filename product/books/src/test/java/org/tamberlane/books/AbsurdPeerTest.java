@@ -24,13 +24,13 @@ import org.tamberlane.escrow.broker.Broker;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.DefinitionMessage;
 import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.quorum.ReplicaEndpoint;
 import org.tamberlane.escrow.quorum.ReplicaView;
@@ -153,7 +153,7 @@ class AbsurdPeerTest {
                 new DefinitionMessage.FetchDefinitions(0, 0, false),
                 new NoticeMessage.Claims(0, 7, stampMillis, List.of(claim), BitSet.valueOf(new long[] {1}), 1),
                 new NoticeMessage.Notices(0, 1, List.of(win, new Notice(Notice.Kind.FINAL_LOSS, bid, 0, 0))),
-                new NoticeMessage.Notices(0, 2, List.of(win.in(new Custody(7, stampMillis, true)))));
+                new NoticeMessage.Notices(0, 2, List.of(win.in(new TakenBy(7, stampMillis, true)))));
     }
 
     private long open(Consumer<Message> send) {

@@ -22,9 +22,9 @@ import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.wire.Format;
 
 /**
@@ -138,7 +138,7 @@ class AnyOrderTest {
             for (Notice notice : possible) {
                 for (int copies = random.nextInt(4) - 1; copies > 0; copies--) {
                     waiting.add(notice.in(
-                            new Custody(7, bid.stampMillis() + random.nextLong(horizonSeconds * 1_000), true)));
+                            new TakenBy(7, bid.stampMillis() + random.nextLong(horizonSeconds * 1_000), true)));
                     billed.put(bid, notice.costNanoUsd());
                 }
             }

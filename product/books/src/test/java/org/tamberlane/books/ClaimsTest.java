@@ -23,10 +23,10 @@ import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.ClaimGroup;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
+import org.tamberlane.escrow.message.TakenBy;
 
 /** Three bids are sent, and the budget is cut to nothing. The win of one waits at a bidder until its period has closed. */
 class ClaimsTest {
@@ -37,7 +37,7 @@ class ClaimsTest {
     private final Story.Holder holder = story.holder().want(3);
     private final Bid waiting = holder.bid();
     private final Bid other = holder.bid();
-    private final Custody inTime = new Custody(TAKER, waiting.stampMillis(), false);
+    private final TakenBy inTime = new TakenBy(TAKER, waiting.stampMillis(), false);
     private final Claim claim = new Claim(AccountId.of(waiting), DOLLAR);
 
     @BeforeEach
@@ -121,7 +121,7 @@ class ClaimsTest {
     void aSilentBrokerKeepsItsLastBidsMoneyForTheWinsThatWereTakenInTime() {
         story.pass(WINDOW_MILLIS + 33_000);
         story.restart();
-        win(other, new Custody(TAKER, stampMillis(), true));
+        win(other, new TakenBy(TAKER, stampMillis(), true));
         win(waiting, inTime);
         assertThat(story.wins).extracting(WinRow::chargedNanoUsd).containsExactly(0L, DOLLAR);
         assertThat(story.held()).isEqualTo(2);
@@ -172,8 +172,8 @@ class ClaimsTest {
         Bid young = second.bid();
         story.put(Story.campaign(0));
         story.pass(5_000);
-        win(old, new Custody(TAKER, old.stampMillis(), true));
-        win(young, new Custody(TAKER, young.stampMillis(), true));
+        win(old, new TakenBy(TAKER, old.stampMillis(), true));
+        win(young, new TakenBy(TAKER, young.stampMillis(), true));
 
         assertThat(story.wins).extracting(WinRow::chargedNanoUsd).containsExactly(0L, DOLLAR);
     }
@@ -190,7 +190,7 @@ class ClaimsTest {
     @Test
     void whileNoPeriodClosesItFollowsTheClaimAndPaysForNoOtherWin() {
         claimUntilClosingPauses(new Claim(claim.account(), 2 * DOLLAR));
-        var late = new Custody(TAKER, stampMillis(), false);
+        var late = new TakenBy(TAKER, stampMillis(), false);
         claimFor(7_000, claim);
         assertThat(story.held()).isEqualTo(1);
 
@@ -202,7 +202,7 @@ class ClaimsTest {
     @Test
     void aWinThatWasNotClaimedCannotTakeTheMoney() {
         claimFor(Story.UNTIL_CLOSED, claim);
-        win(other, new Custody(TAKER, stampMillis(), false));
+        win(other, new TakenBy(TAKER, stampMillis(), false));
         win(waiting, inTime);
 
         assertThat(story.wins).extracting(WinRow::chargedNanoUsd).containsExactly(0L, DOLLAR);
@@ -213,7 +213,7 @@ class ClaimsTest {
         claimFor(Story.UNTIL_CLOSED, claim);
         story.apply(new NoticeCommand.Keep(new Claims(0, TAKER + 1, stampMillis(), List.of(claim), new BitSet(), 0)));
         claimFor(10_000, claim);
-        win(other, new Custody(TAKER + 1, other.stampMillis(), true));
+        win(other, new TakenBy(TAKER + 1, other.stampMillis(), true));
         win(waiting, inTime);
 
         assertThat(story.wins).extracting(WinRow::chargedNanoUsd).containsExactly(0L, DOLLAR);
@@ -222,7 +222,7 @@ class ClaimsTest {
     @Test
     void aLateRepeatThatOvertakesTheWinIsChargedAfterAll() {
         claimFor(Story.UNTIL_CLOSED, claim);
-        win(waiting, new Custody(TAKER + 1, stampMillis(), false));
+        win(waiting, new TakenBy(TAKER + 1, stampMillis(), false));
         win(waiting, inTime);
         win(waiting, inTime);
 
@@ -244,7 +244,7 @@ class ClaimsTest {
     void norDoesItTakeAnotherBidsMoneyBehindALateRepeat() {
         story.lose(waiting);
         claimFor(Story.UNTIL_CLOSED, new Claim(claim.account(), 2 * DOLLAR));
-        win(waiting, new Custody(TAKER + 1, stampMillis(), false));
+        win(waiting, new TakenBy(TAKER + 1, stampMillis(), false));
         win(waiting, inTime);
 
         assertThat(story.spend().totals().chargedNanoUsd()).isZero();
@@ -256,7 +256,7 @@ class ClaimsTest {
     void norOnceItHasWaitedPastTheHorizon(long waitMillis) {
         story.lose(waiting);
         claimFor(waitMillis, new Claim(claim.account(), 2 * DOLLAR));
-        var spooled = new Notice(Notice.Kind.WIN, waiting, DOLLAR, 0, new Custody(TAKER, waiting.stampMillis(), true));
+        var spooled = new Notice(Notice.Kind.WIN, waiting, DOLLAR, 0, new TakenBy(TAKER, waiting.stampMillis(), true));
         story.apply(new NoticeCommand.Settle("broker", new Notices(0, 1, List.of(spooled))));
 
         assertThat(story.spend().totals().wins()).isOne();
@@ -278,8 +278,8 @@ class ClaimsTest {
         }
     }
 
-    private void win(Bid bid, Custody custody) {
-        story.notify(new Notice(Notice.Kind.WIN, bid, DOLLAR, 0, custody));
+    private void win(Bid bid, TakenBy takenBy) {
+        story.notify(new Notice(Notice.Kind.WIN, bid, DOLLAR, 0, takenBy));
     }
 
     private long stampMillis() {

@@ -25,10 +25,10 @@ import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.wire.Format;
 
 /** A spooled notice does to a win what it would have done at once, whatever has expired or changed meanwhile. */
@@ -238,7 +238,7 @@ class LastingWinsTest {
     }
 
     private static Notice takenAfter(Bid bid, long minutes) {
-        return new Notice(WIN, bid, HALF, 0, new Custody(7, bid.stampMillis() + minutes * 60_000, true));
+        return new Notice(WIN, bid, HALF, 0, new TakenBy(7, bid.stampMillis() + minutes * 60_000, true));
     }
 
     private void startIn(int format) {

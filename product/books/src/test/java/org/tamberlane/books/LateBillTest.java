@@ -17,9 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.Refused;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.wire.Format;
 
 /** What is written off for lateness counts against the budgets before any more is granted. */
@@ -99,7 +99,7 @@ class LateBillTest {
         story.win(bid, 1);
         assertThat(story.book().budget().freeNanoUsd(story.book().today())).isEqualTo(4 * DOLLAR);
 
-        story.notify(new Notice(Notice.Kind.WIN, bid, DOLLAR, 0, new Custody(7, bid.stampMillis(), true)));
+        story.notify(new Notice(Notice.Kind.WIN, bid, DOLLAR, 0, new TakenBy(7, bid.stampMillis(), true)));
         story.win(bid, 1);
 
         assertThat(story.charged()).isEqualTo(1);
@@ -162,7 +162,7 @@ class LateBillTest {
         passToJanuary(date);
         DaySpend ofBid = story.spend("2027-01-04");
 
-        story.notify(new Notice(Notice.Kind.WIN, bid, DOLLAR, 0, new Custody(7, bid.stampMillis(), true)));
+        story.notify(new Notice(Notice.Kind.WIN, bid, DOLLAR, 0, new TakenBy(7, bid.stampMillis(), true)));
         story.restart();
 
         assertThat(story.spend("2027-01-04")).isEqualTo(ofBid);

@@ -13,7 +13,6 @@ import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.leader.Leader;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 import org.tamberlane.escrow.message.LeaseMessage.Reply;
@@ -22,6 +21,7 @@ import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.message.TakenBy;
 
 class LeaderTest {
     private static final long MILLI = 1_000_000;
@@ -193,7 +193,7 @@ class LeaderTest {
         var win = new Notice(Notice.Kind.UNPRICED_WIN, story.holder().want(1).bid(), 1, 0);
         for (int batch = 0; batch < 200; batch++) {
             leader.receive("live", new Notices(0, batch, Collections.nCopies(100, win)));
-            leader.receive("spool", new Notices(0, batch, Collections.nCopies(100, win.in(new Custody(7, 0, true)))));
+            leader.receive("spool", new Notices(0, batch, Collections.nCopies(100, win.in(new TakenBy(7, 0, true)))));
         }
 
         assertThat(pollFor(1_000, true).stream()

@@ -22,10 +22,10 @@ import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.wire.Format;
 
 /** However many wins await a further notice, each gets it, and the bill stays within the budget. */
@@ -43,10 +43,10 @@ class ManyCorrectionsTest {
         for (int second = 0; second < 200; second++) {
             bidder.want(bidder.used + 5);
             List<Bid> bids = bids(bidder, bidder.granted - bidder.used);
-            settle(bids, Notice.Kind.WIN_WITHOUT_MULTIPLIER, 0, Custody.NONE);
+            settle(bids, Notice.Kind.WIN_WITHOUT_MULTIPLIER, 0, TakenBy.NONE);
             bySecond.add(bids);
             if (bySecond.size() > 60) {
-                settle(bySecond.remove(), Notice.Kind.WIN, DOLLAR, Custody.NONE);
+                settle(bySecond.remove(), Notice.Kind.WIN, DOLLAR, TakenBy.NONE);
             }
             story.pass(1_000, bidder);
         }
@@ -57,9 +57,9 @@ class ManyCorrectionsTest {
     @ValueSource(longs = {0, DOLLAR / 4})
     void everyWinIsRaisedToItsPrice(long firstNanoUsd) throws IOException {
         List<Bid> bids = bids(holder, WINS);
-        settle(bids, Notice.Kind.WIN_WITHOUT_MULTIPLIER, firstNanoUsd, Custody.NONE);
+        settle(bids, Notice.Kind.WIN_WITHOUT_MULTIPLIER, firstNanoUsd, TakenBy.NONE);
         story.books = Books.read(new ByteArrayInputStream(Story.bytes(story.books.capture())));
-        settle(bids, Notice.Kind.WIN, DOLLAR, Custody.NONE);
+        settle(bids, Notice.Kind.WIN, DOLLAR, TakenBy.NONE);
         assertThat(story.spend().totals()).isEqualTo(new Totals(WINS * DOLLAR, 0, 0, 0, WINS, 0));
         assertThat(story.held()).isZero();
     }
@@ -82,7 +82,7 @@ class ManyCorrectionsTest {
             story.pass(2 * Story.UNTIL_CLOSED);
         }
 
-        settle(bids, kind, firstNanoUsd, Custody.NONE);
+        settle(bids, kind, firstNanoUsd, TakenBy.NONE);
         story.wins.clear();
 
         assertThat(Story.bytes(story.books.capture())).hasSizeLessThan(1_300_000);
@@ -92,9 +92,9 @@ class ManyCorrectionsTest {
                 .distinct()
                 .mapToObj(bids::get)
                 .toList();
-        settle(some, Notice.Kind.WIN_WITHOUT_MULTIPLIER, DOLLAR / 4, Custody.NONE);
-        settle(some, Notice.Kind.WIN, DOLLAR / 2, Custody.NONE);
-        settle(some, Notice.Kind.WIN, DOLLAR, Custody.NONE);
+        settle(some, Notice.Kind.WIN_WITHOUT_MULTIPLIER, DOLLAR / 4, TakenBy.NONE);
+        settle(some, Notice.Kind.WIN, DOLLAR / 2, TakenBy.NONE);
+        settle(some, Notice.Kind.WIN, DOLLAR, TakenBy.NONE);
         long addedNanoUsd = writtenOff ? 0 : some.size() * (DOLLAR / 2 - firstNanoUsd);
         assertThat(story.spend().totals())
                 .isEqualTo(
@@ -106,9 +106,9 @@ class ManyCorrectionsTest {
     @Test
     void everyTimelyWinIsChargedThoughItsLateRepeatCameFirst() {
         List<Bid> bids = bids(holder, WINS);
-        var inTime = new Custody(7, holder.stampMillis, true);
+        var inTime = new TakenBy(7, holder.stampMillis, true);
         claimUntilClosed(bids.getFirst(), 1, WINS * DOLLAR);
-        settle(bids, Notice.Kind.WIN, DOLLAR, Custody.NONE);
+        settle(bids, Notice.Kind.WIN, DOLLAR, TakenBy.NONE);
         assertThat(story.charged()).isZero();
         settle(bids, Notice.Kind.WIN, DOLLAR, inTime);
         assertThat(story.spend().totals()).isEqualTo(new Totals(WINS * DOLLAR, 0, 0, 0, WINS, WINS));
@@ -125,10 +125,10 @@ class ManyCorrectionsTest {
     void aWinFromBeforeTheUpgradeIsStillCorrected() {
         story = new Story(1, Format.PRICE_AFTER_ZERO);
         List<Bid> bids = bids(story.holder().want(1), 1);
-        settle(bids, Notice.Kind.WIN_WITHOUT_MULTIPLIER, 0, Custody.NONE);
+        settle(bids, Notice.Kind.WIN_WITHOUT_MULTIPLIER, 0, TakenBy.NONE);
         assertThat(story.held()).isZero();
         story.upgrade();
-        settle(bids, Notice.Kind.WIN, DOLLAR, Custody.NONE);
+        settle(bids, Notice.Kind.WIN, DOLLAR, TakenBy.NONE);
         assertThat(story.charged()).isEqualTo(1);
     }
 
@@ -147,11 +147,11 @@ class ManyCorrectionsTest {
         return bids;
     }
 
-    private void settle(List<Bid> bids, Notice.Kind kind, long costNanoUsd, Custody custody) {
+    private void settle(List<Bid> bids, Notice.Kind kind, long costNanoUsd, TakenBy takenBy) {
         for (int from = 0; from < bids.size(); from += 2_000) {
             List<Notice> notices = new ArrayList<>();
             for (Bid bid : bids.subList(from, Math.min(bids.size(), from + 2_000))) {
-                notices.add(new Notice(kind, bid, costNanoUsd, 0, custody));
+                notices.add(new Notice(kind, bid, costNanoUsd, 0, takenBy));
             }
             story.apply(new NoticeCommand.Settle("broker", new Notices(0, 1, notices)));
         }

@@ -35,10 +35,10 @@ import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.wire.Format;
 
 /** The bids that are open when a backup is restored, most of which the backup never knew. */
@@ -677,7 +677,7 @@ class OpenBidsAtRestoreTest {
     }
 
     private static Notice spooled(Bid bid) {
-        return new Notice(Notice.Kind.WIN, bid, DOLLAR, 0, new Custody(7, bid.stampMillis(), true));
+        return new Notice(Notice.Kind.WIN, bid, DOLLAR, 0, new TakenBy(7, bid.stampMillis(), true));
     }
 
     private static List<Bid> bids(Story.Holder holder, int count) {

@@ -20,11 +20,11 @@ import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.wire.Format;
 
 /** A bidder forwards wins from its spool after a partition that outlasted the horizon. */
@@ -85,7 +85,7 @@ class PastHorizonTest {
         story.pass(TWO_HOURS);
 
         spool.forward(new Notice(
-                Notice.Kind.WIN_WITHOUT_MULTIPLIER, first, 0, 0, spooled(first).custody()));
+                Notice.Kind.WIN_WITHOUT_MULTIPLIER, first, 0, 0, spooled(first).takenBy()));
         spool.forward(spooled(first));
 
         assertThat(story.spend().totals()).isEqualTo(new Totals(0, 0, 0, DOLLAR / 2, 1, 1));
@@ -107,7 +107,7 @@ class PastHorizonTest {
         story.pass(TWO_HOURS);
 
         assertThat(story.win(first, 0.5)).isEqualTo(Receipt.GONE);
-        assertThat(spool.forward(spooled(second).in(new Custody(7, TWO_HOURS, true))))
+        assertThat(spool.forward(spooled(second).in(new TakenBy(7, TWO_HOURS, true))))
                 .containsExactly(Receipt.GONE);
 
         assertThat(story.wins).isEmpty();

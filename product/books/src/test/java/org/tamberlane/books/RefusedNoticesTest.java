@@ -9,10 +9,10 @@ import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.report.Refusals;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.message.TakenBy;
 
 /** The count of refusals is of what exchanges sent, whatever copies our own nodes make. */
 class RefusedNoticesTest {
@@ -20,7 +20,7 @@ class RefusedNoticesTest {
 
     private final Story story = new Story(10);
     private final Bid bid = story.holder().want(1).bid();
-    private final Notice inTime = new Notice(Notice.Kind.WIN, bid, DOLLAR, 1, new Custody(7, bid.stampMillis(), false));
+    private final Notice inTime = new Notice(Notice.Kind.WIN, bid, DOLLAR, 1, new TakenBy(7, bid.stampMillis(), false));
 
     @Test
     void copiesOfOneArrivalCountOnceAndTheExchangesRepeatCountsAgain() {
@@ -52,7 +52,7 @@ class RefusedNoticesTest {
         assertRefused(1);
         story.restart();
 
-        Notice spooled = inTime.in(new Custody(7, bid.stampMillis(), true));
+        Notice spooled = inTime.in(new TakenBy(7, bid.stampMillis(), true));
         assertThat(new Spool(story).forward(spooled, spooled)).containsOnly(Receipt.SAVED);
         assertRefused(0);
         assertThat(story.books.reports().refusals()).isEmpty();
@@ -75,7 +75,7 @@ class RefusedNoticesTest {
     }
 
     private Notice late(long timeMillis, boolean forwarded) {
-        return new Notice(Notice.Kind.WIN, bid, DOLLAR, timeMillis, new Custody(7, TWO_HOURS, forwarded));
+        return new Notice(Notice.Kind.WIN, bid, DOLLAR, timeMillis, new TakenBy(7, TWO_HOURS, forwarded));
     }
 
     private void assertRefused(long notices) {

@@ -7,11 +7,11 @@ import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.wire.Format;
 
 /**
@@ -29,7 +29,7 @@ final class Spool {
 
     /** One that a bidder took just after its bid. */
     static Notice spooled(Notice.Kind kind, Bid bid, long costNanoUsd) {
-        return new Notice(kind, bid, costNanoUsd, 0, new Custody(7, bid.stampMillis(), true));
+        return new Notice(kind, bid, costNanoUsd, 0, new TakenBy(7, bid.stampMillis(), true));
     }
 
     /** All that is in the win log so far passes its retention. */

@@ -18,10 +18,10 @@ import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.LeaseMessage.Reply;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.wire.Format;
 
 /** The window is 1800 s for a moment, and then 10 s. Only money that was leased for the long one waits for it. */
@@ -150,10 +150,10 @@ class WindowChangeTest {
         setWindow(10);
         story.put(Story.campaign(0));
         claimFor(1_830_000, waiting);
-        var custody = new Custody(TAKER, waiting.stampMillis(), false);
+        var takenBy = new TakenBy(TAKER, waiting.stampMillis(), false);
 
-        story.notify(new Notice(Notice.Kind.WIN, lapsed, DOLLAR, 0, custody));
-        story.notify(new Notice(Notice.Kind.WIN, waiting, DOLLAR, 0, custody));
+        story.notify(new Notice(Notice.Kind.WIN, lapsed, DOLLAR, 0, takenBy));
+        story.notify(new Notice(Notice.Kind.WIN, waiting, DOLLAR, 0, takenBy));
 
         assertThat(story.wins).map(WinRow::timing).containsExactly(Timing.AFTER_WINDOW, Timing.IN_WINDOW);
     }
@@ -166,7 +166,7 @@ class WindowChangeTest {
         claimFor(UNTIL_RETURNED, waiting);
         assertThat(story.held()).isEqualTo(1);
 
-        story.notify(new Notice(Notice.Kind.WIN, waiting, DOLLAR, 0, new Custody(TAKER, waiting.stampMillis(), false)));
+        story.notify(new Notice(Notice.Kind.WIN, waiting, DOLLAR, 0, new TakenBy(TAKER, waiting.stampMillis(), false)));
 
         assertThat(story.wins.getLast().timing()).isEqualTo(Timing.IN_WINDOW);
         assertThat(story.held()).isZero();

@@ -16,9 +16,9 @@ import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
+import org.tamberlane.escrow.message.TakenBy;
 
 /** Two bids are sent, and 280 s later a third. The budget is then cut to nothing, and a bidder claims and dies. */
 class YoungClaimsTest {
@@ -50,7 +50,7 @@ class YoungClaimsTest {
 
         story.pass(280_000, holder);
         assertThat(story.held()).isEqualTo(1);
-        story.notify(new Notice(Notice.Kind.WIN, young, DOLLAR, 0, new Custody(TAKER, young.stampMillis(), true)));
+        story.notify(new Notice(Notice.Kind.WIN, young, DOLLAR, 0, new TakenBy(TAKER, young.stampMillis(), true)));
         assertThat(story.spend().totals()).isEqualTo(new Totals(DOLLAR, 0, 0, 0, 1, 0));
     }
 

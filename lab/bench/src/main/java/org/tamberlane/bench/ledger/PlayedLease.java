@@ -14,13 +14,13 @@ import org.tamberlane.escrow.lease.HeldAccount;
 import org.tamberlane.escrow.lease.Holder;
 import org.tamberlane.escrow.lease.Totals;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Feed;
 import org.tamberlane.escrow.message.LeaseMessage.Opened;
 import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 import org.tamberlane.escrow.message.LeaseMessage.Reply;
 import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.table.Rows;
 
 /** A broker's lease on one shard, and the bids of its 75 bidders. A few campaigns make most of them. */
@@ -135,7 +135,7 @@ final class PlayedLease extends Holder<HeldAccount> {
                         bid,
                         random.nextLong(listing.bidNanoUsd()),
                         wallMillis,
-                        new Custody(takers[random.nextInt(BIDDERS)], stampMillis, false))
+                        new TakenBy(takers[random.nextInt(BIDDERS)], stampMillis, false))
                 : new Notice(kind, bid, 0, wallMillis);
     }
 

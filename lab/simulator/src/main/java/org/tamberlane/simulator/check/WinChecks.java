@@ -43,7 +43,7 @@ final class WinChecks {
             }
             // A first attempt may be held up until past the horizon. Its bidder has spooled the win long before.
             boolean superseded =
-                    receipts.get(i) == Receipt.GONE && !notice.custody().forwarded();
+                    receipts.get(i) == Receipt.GONE && !notice.takenBy().forwarded();
             if (notice.kind() != Notice.Kind.FINAL_LOSS && !superseded) {
                 taken.committed(sent, notice);
             }

@@ -24,12 +24,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.escrow.message.Claim;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 
@@ -134,7 +134,7 @@ class NoticeCommitterTest {
         controlTasks.take().run();
         tick("a", 1, 3600 * SECOND);
         assertThat(claims.getLast().taker())
-                .isEqualTo(sent.getFirst().notices().getFirst().custody().taker());
+                .isEqualTo(sent.getFirst().notices().getFirst().takenBy().taker());
         assertThat(lastForwarded()).containsExactly(win(1));
         assertThat(spool.bytes()).isPositive();
 
@@ -377,7 +377,7 @@ class NoticeCommitterTest {
     private List<Notice> lastForwarded() {
         assertThat(sent.getLast().isForwarded()).isTrue();
         return sent.getLast().notices().stream()
-                .map(notice -> notice.in(Custody.NONE))
+                .map(notice -> notice.in(TakenBy.NONE))
                 .toList();
     }
 

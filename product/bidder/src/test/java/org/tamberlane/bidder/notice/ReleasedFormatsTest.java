@@ -13,8 +13,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.token.Tokens;
 
@@ -69,14 +69,14 @@ class ReleasedFormatsTest {
 
     @Test
     void theSpoolOf346d2d1IsReadWhole(@TempDir Path dataDir) throws IOException {
-        var custody = new Custody(1_282_707_504_730L, 204_220, false);
+        var takenBy = new TakenBy(1_282_707_504_730L, 204_220, false);
         Bid priced = bidOf346d2d1(36, 4_039_286_485_518L);
         Bid unpriced = bidOf346d2d1(37, 4_039_286_485_520L);
 
         assertThat(winsIn(SPOOL_FILE_OF_346D2D1, 0, dataDir))
                 .containsExactly(
-                        new Notice(Notice.Kind.WIN, priced, 17_500_000, 4_039_286_488_732L, custody),
-                        new Notice(Notice.Kind.UNPRICED_WIN, unpriced, 100_000_000, 4_039_286_491_255L, custody));
+                        new Notice(Notice.Kind.WIN, priced, 17_500_000, 4_039_286_488_732L, takenBy),
+                        new Notice(Notice.Kind.UNPRICED_WIN, unpriced, 100_000_000, 4_039_286_491_255L, takenBy));
     }
 
     @Test

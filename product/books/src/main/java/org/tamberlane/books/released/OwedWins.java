@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -42,7 +42,7 @@ public final class OwedWins {
     public void add(NoticeFields notice, int shards) {
         if (bytes < MOST_BYTES / Math.max(1, shards)) {
             var out = new WireWriter();
-            Notice.write(out, notice.notice().in(Custody.NONE));
+            Notice.write(out, notice.notice().in(TakenBy.NONE));
             add(notice, out.toBytes());
         }
     }

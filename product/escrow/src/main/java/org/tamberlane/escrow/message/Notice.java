@@ -10,15 +10,15 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param costNanoUsd what the exchange bills for a win, which may exceed the amount reserved
  * @param timeMillis the wall time at which a bidder took the notice, for the win log only
  */
-public record Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis, Custody custody) {
+public record Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis, TakenBy takenBy) {
     private static final Kind[] KINDS = Kind.values();
 
     public Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis) {
-        this(kind, bid, costNanoUsd, timeMillis, Custody.NONE);
+        this(kind, bid, costNanoUsd, timeMillis, TakenBy.NONE);
     }
 
-    public Notice in(Custody newCustody) {
-        return new Notice(kind, bid, costNanoUsd, timeMillis, newCustody);
+    public Notice in(TakenBy newTakenBy) {
+        return new Notice(kind, bid, costNanoUsd, timeMillis, newTakenBy);
     }
 
     public enum Kind {
@@ -44,8 +44,8 @@ public record Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis, Cust
         out.choice(tooNew ? Notice.Kind.WIN : notice.kind()).record(notice.bid(), Bid::write);
         out.number(notice.costNanoUsd()).number(notice.timeMillis());
         if (out.has(Format.RECORDS)) {
-            Custody custody = notice.custody();
-            out.number(custody.taker()).number(custody.takenStampMillis()).flag(custody.forwarded());
+            TakenBy takenBy = notice.takenBy();
+            out.number(takenBy.taker()).number(takenBy.takenStampMillis()).flag(takenBy.forwarded());
         }
     }
 
@@ -55,6 +55,6 @@ public record Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis, Cust
                 in.record(Bid::read),
                 in.amount(),
                 in.number(),
-                in.more() ? new Custody(in.amount(), in.amount(), in.flag()) : Custody.NONE);
+                in.more() ? new TakenBy(in.amount(), in.amount(), in.flag()) : TakenBy.NONE);
     }
 }

@@ -96,7 +96,7 @@ public class NoticeFields {
         requestId.set(bid.requestId());
         impId.set(bid.impId());
         return setOutcome(notice.kind(), notice.costNanoUsd(), bid.timeMillis(), notice.timeMillis())
-                .setCustody(notice.custody());
+                .setTakenBy(notice.takenBy());
     }
 
     public final NoticeFields setAccount(int shard, int newCampaign, int generation, int day, long epoch) {
@@ -162,10 +162,10 @@ public class NoticeFields {
         };
     }
 
-    public final NoticeFields setCustody(Custody custody) {
-        numbers[TAKER] = custody.taker();
-        numbers[TAKEN_STAMP] = custody.takenStampMillis();
-        numbers[FORWARDED] = custody.forwarded() ? 1 : 0;
+    public final NoticeFields setTakenBy(TakenBy takenBy) {
+        numbers[TAKER] = takenBy.taker();
+        numbers[TAKEN_STAMP] = takenBy.takenStampMillis();
+        numbers[FORWARDED] = takenBy.forwarded() ? 1 : 0;
         return this;
     }
 
@@ -190,7 +190,7 @@ public class NoticeFields {
                 epoch(),
                 source());
         return new Notice(
-                kind(), bid, costNanoUsd, timeMillis(), new Custody(taker(), takenStampMillis(), isForwarded()));
+                kind(), bid, costNanoUsd, timeMillis(), new TakenBy(taker(), takenStampMillis(), isForwarded()));
     }
 
     public final Notice.Kind kind() {

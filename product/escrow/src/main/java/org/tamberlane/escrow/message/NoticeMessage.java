@@ -42,7 +42,7 @@ public sealed interface NoticeMessage extends Message {
      * Up, to the ledger, repeated: what a bidder's uncommitted wins have reserved, which must not lapse. It covers all
      * that were taken under an older stamp and are nearly due, and replaces any claims with an older stamp.
      *
-     * @param taker as in those wins' {@link Custody}
+     * @param taker as in those wins' {@link TakenBy}
      * @param stampMillis about the newest that the bidder has heard, so the claims of one that has gone deaf expire
      * @param largest at most {@link #MOST_LISTED}, which include the largest accounts'. One account may have several
      * @param otherCampaigns those of the accounts that are neither listed nor in a group

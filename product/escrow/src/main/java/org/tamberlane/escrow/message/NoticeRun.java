@@ -49,7 +49,7 @@ public final class NoticeRun {
         this.omitted = omitted;
     }
 
-    /** One that writes neither sources nor custody. */
+    /** One that writes neither sources nor takers. */
     public static NoticeRun ofWinRows() {
         return new NoticeRun(1 << NoticeFields.SOURCE
                 | 1 << NoticeFields.TAKER

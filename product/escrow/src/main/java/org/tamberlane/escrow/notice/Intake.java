@@ -2,9 +2,9 @@ package org.tamberlane.escrow.notice;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.message.PackedNotices;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.notice.NoticeCommitter.Sender;
 
 /**
@@ -24,16 +24,16 @@ final class Intake {
     private final PackedNotices.Packer packer = new PackedNotices.Packer();
     private Senders senders = new Senders();
     private int size;
-    private Custody custody;
+    private TakenBy takenBy;
     private long nextSmallNanos = Long.MIN_VALUE;
 
-    Intake(long gapNanos, Custody custody) {
+    Intake(long gapNanos, TakenBy takenBy) {
         this.gapNanos = gapNanos;
-        this.custody = custody;
+        this.takenBy = takenBy;
     }
 
     synchronized void add(NoticeFields notice, Sender sender, int ticket) {
-        packer.add(notice.setCustody(custody));
+        packer.add(notice.setTakenBy(takenBy));
         senders.add(sender, ticket);
         size++;
         if (packer.size() == MOST_IN_BATCH) {
@@ -42,8 +42,8 @@ final class Intake {
     }
 
     /** The batches that are due, which are all of them in a {@code hurry}. Later notices are taken in {@code next}. */
-    synchronized List<Batch> take(Custody next, boolean hurry, long nowNanos) {
-        custody = next;
+    synchronized List<Batch> take(TakenBy next, boolean hurry, long nowNanos) {
+        takenBy = next;
         if (size < (hurry || nowNanos >= nextSmallNanos ? 1 : WORTH_A_MESSAGE)) {
             return List.of();
         }

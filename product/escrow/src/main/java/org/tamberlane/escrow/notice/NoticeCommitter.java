@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
@@ -12,6 +11,7 @@ import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.message.PackedNotices;
+import org.tamberlane.escrow.message.TakenBy;
 
 /**
  * Gets one shard's notices committed, and tells each sender how that went. It never drops a win. One that has no receipt in
@@ -81,8 +81,8 @@ public final class NoticeCommitter {
     public NoticeCommitter(int shard, SpoolDisk disk, Outbox outbox, RandomGenerator random, long nowNanos) {
         long firstId = random.nextLong(1L << 48);
         taker = random.nextLong(1, TAKERS);
-        newWins = new Intake(WIN_GAP_NANOS, new Custody(taker, 0, false));
-        newLosses = new Intake(LOSS_GAP_NANOS, Custody.NONE);
+        newWins = new Intake(WIN_GAP_NANOS, new TakenBy(taker, 0, false));
+        newLosses = new Intake(LOSS_GAP_NANOS, TakenBy.NONE);
         wins = new AwaitedNotices(
                 new NoticeSender<>(shard, outbox, firstId, nowNanos),
                 batch -> keep(batch.notices, batch.senders, batch.claimFromMillis));
@@ -125,8 +125,8 @@ public final class NoticeCommitter {
         boolean overdue = wins.hasWaited(ClaimSender.OVERDUE_NANOS, nowNanos) || !pending.isEmpty();
         boolean claiming = claims.isDue(stampMillis, overdue, nowNanos);
         // Claims must count every win that was taken under an older stamp than theirs.
-        var custody = new Custody(taker, claims.stampMillis(stampMillis) + (claiming ? 1 : 0), false);
-        takeNew(custody, claiming);
+        var takenBy = new TakenBy(taker, claims.stampMillis(stampMillis) + (claiming ? 1 : 0), false);
+        takeNew(takenBy, claiming);
 
         boolean moving = wins.sender.isMoving(nowNanos);
         wins.tick(broker, moving && !hurried ? LONGEST_PATIENCE_NANOS : PATIENCE_NANOS, nowNanos);
@@ -139,7 +139,7 @@ public final class NoticeCommitter {
         }
         fullAt = moving && throttle.seesMostlyRepeats() ? FULL_OF_REPEATS_AT : FULL_AT;
         if (claiming) {
-            claim(custody.takenStampMillis(), overdue, terms);
+            claim(takenBy.takenStampMillis(), overdue, terms);
         }
         claims.sendCounted(nowNanos);
     }
@@ -198,11 +198,11 @@ public final class NoticeCommitter {
         return inMemory.get() >= SPOOL_WINS_AT;
     }
 
-    private void takeNew(Custody custody, boolean hurry) {
+    private void takeNew(TakenBy takenBy, boolean hurry) {
         boolean overloaded = isOverloaded();
         List<Intake.Batch> batches;
         synchronized (recent) {
-            batches = newWins.take(custody, hurry || overloaded, tickNanos);
+            batches = newWins.take(takenBy, hurry || overloaded, tickNanos);
             recent.tick(!batches.isEmpty(), tickNanos);
         }
         for (Intake.Batch batch : batches) {
@@ -213,7 +213,7 @@ public final class NoticeCommitter {
                 wins.add(batch, tickNanos);
             }
         }
-        for (Intake.Batch batch : newLosses.take(Custody.NONE, false, tickNanos)) {
+        for (Intake.Batch batch : newLosses.take(TakenBy.NONE, false, tickNanos)) {
             taken += batch.senders().size();
             losses.add(batch, tickNanos);
         }
@@ -261,11 +261,11 @@ public final class NoticeCommitter {
 
     /** A spool in the first format names no taker, so its wins are claimed under the number after this process's. */
     private Notice asForwarded(Notice win) {
-        Custody custody = win.custody();
-        long itsTaker = custody.taker() == 0 ? taker + 1 : custody.taker();
+        TakenBy takenBy = win.takenBy();
+        long itsTaker = takenBy.taker() == 0 ? taker + 1 : takenBy.taker();
         if (itsTaker != taker) {
             claims.inherit(itsTaker);
         }
-        return win.in(new Custody(itsTaker, custody.takenStampMillis(), true));
+        return win.in(new TakenBy(itsTaker, takenBy.takenStampMillis(), true));
     }
 }

@@ -78,7 +78,7 @@ final class PendingWins {
     private record Content(long taker, long epoch, long lease, int thread, long number, Notice.Kind kind, long cost) {
         static Content of(Notice win) {
             Bid bid = win.bid();
-            long taker = win.custody().taker();
+            long taker = win.takenBy().taker();
             return new Content(
                     taker, bid.epoch(), bid.lease(), bid.thread(), bid.number(), win.kind(), win.costNanoUsd());
         }

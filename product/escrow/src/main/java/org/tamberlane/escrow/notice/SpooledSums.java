@@ -49,6 +49,6 @@ final class SpooledSums {
     }
 
     private Map<AccountId, Long> sumsOf(Notice win) {
-        return byTaker.computeIfAbsent(win.custody().taker(), _ -> new HashMap<>());
+        return byTaker.computeIfAbsent(win.takenBy().taker(), _ -> new HashMap<>());
     }
 }

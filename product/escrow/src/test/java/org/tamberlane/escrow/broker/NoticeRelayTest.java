@@ -8,12 +8,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.escrow.flow.Lane;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.notice.NoticeSender;
 
 class NoticeRelayTest {
@@ -83,8 +83,8 @@ class NoticeRelayTest {
         relay.sendTo("leader");
         relay.add("x", batch(1, Notice.Kind.WIN, 4_000), 0);
         var win = new Notice(Notice.Kind.WIN, BID, 0, 0);
-        List<Notice> newer = Collections.nCopies(100, win.in(new Custody(7, 2_000, false)));
-        List<Notice> older = Collections.nCopies(100, win.in(new Custody(8, 1_000, false)));
+        List<Notice> newer = Collections.nCopies(100, win.in(new TakenBy(7, 2_000, false)));
+        List<Notice> older = Collections.nCopies(100, win.in(new TakenBy(8, 1_000, false)));
         for (int repeat = 0; repeat < 3; repeat++) {
             relay.add("y", new Notices(0, 1, newer), 0);
             relay.add("z", new Notices(0, 1, older), 0);

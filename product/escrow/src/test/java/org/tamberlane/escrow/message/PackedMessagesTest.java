@@ -119,7 +119,7 @@ class PackedMessagesTest {
                 -77L << 40,
                 Bid.NO_SOURCE);
         return win
-                ? new Notice(Notice.Kind.WIN, bid, price, now, new Custody(1L << 40, 900_000_000, false))
+                ? new Notice(Notice.Kind.WIN, bid, price, now, new TakenBy(1L << 40, 900_000_000, false))
                 : new Notice(Notice.Kind.FINAL_LOSS, bid.forLoss(), 0, now);
     }
 

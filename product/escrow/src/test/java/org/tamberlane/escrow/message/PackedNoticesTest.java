@@ -93,7 +93,7 @@ class PackedNoticesTest {
                 text());
         return random.nextInt(4) == 0
                 ? new Notice(Notice.Kind.FINAL_LOSS, bid.forLoss(), 0, 8)
-                : new Notice(Notice.Kind.WIN, bid, random.nextInt(1_999, 2_002), 8, new Custody(7, 5, false));
+                : new Notice(Notice.Kind.WIN, bid, random.nextInt(1_999, 2_002), 8, new TakenBy(7, 5, false));
     }
 
     private String text() {

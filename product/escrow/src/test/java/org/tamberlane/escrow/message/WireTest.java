@@ -53,7 +53,7 @@ class WireTest {
                 new DefinitionMessage.PackedDefinitions(1, 2, 3, new byte[40]),
                 new DefinitionMessage.Definitions(1, 2, List.of(new Definition(3, 4, new byte[1_000]))),
                 new NoticeMessage.Notices(
-                        1, 2, List.of(new Notice(Notice.Kind.UNPRICED_WIN, bid, 12, 13, new Custody(14, 15, true)))),
+                        1, 2, List.of(new Notice(Notice.Kind.UNPRICED_WIN, bid, 12, 13, new TakenBy(14, 15, true)))),
                 new NoticeMessage.Claims(
                         1,
                         2,

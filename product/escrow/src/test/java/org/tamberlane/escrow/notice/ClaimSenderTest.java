@@ -17,7 +17,6 @@ import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.ClaimGroup;
-import org.tamberlane.escrow.message.Custody;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
@@ -25,6 +24,7 @@ import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.wire.Format;
 
@@ -192,13 +192,13 @@ class ClaimSenderTest {
         Claims claims = sent.getFirst();
         assertThat(claims.largest()).extracting(Claim::nanoUsd).containsExactly(210L);
         assertThat(batches.stream().flatMap(batch -> batch.notices().stream()))
-                .allMatch(win -> win.custody().takenStampMillis() < claims.stampMillis()
+                .allMatch(win -> win.takenBy().takenStampMillis() < claims.stampMillis()
                         == win.bid().number() < 2);
     }
 
     @Test
     void anEarlierProcessesClaimsAreReplacedOnlyOnceItsWholeSpoolIsRead() {
-        disk = new ModelDisk(8_000, List.of(List.of(win(1, 5, 600_000).in(new Custody(3, 600_000, true)))));
+        disk = new ModelDisk(8_000, List.of(List.of(win(1, 5, 600_000).in(new TakenBy(3, 600_000, true)))));
         committer = start();
         diskWorks = false;
         tickAt(1_000);

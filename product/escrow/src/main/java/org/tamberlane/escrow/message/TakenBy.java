@@ -7,6 +7,6 @@ package org.tamberlane.escrow.message;
  * @param takenStampMillis the newest stamp that the process had heard, or had made claims under, by then
  * @param forwarded its sender was told to try again, so it must go on record even past the horizon
  */
-public record Custody(long taker, long takenStampMillis, boolean forwarded) {
-    public static final Custody NONE = new Custody(0, 0, false);
+public record TakenBy(long taker, long takenStampMillis, boolean forwarded) {
+    public static final TakenBy NONE = new TakenBy(0, 0, false);
 }
