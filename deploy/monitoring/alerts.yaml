@@ -44,6 +44,18 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Shard {{ $labels.shard }} has no leader, so it commits nothing, and its campaigns have stopped bidding."
+      - alert: LedgerAwaitsTime
+        expr: max by (shard) (tamberlane_ledger_awaits_time) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} can't tell how long it was down, and nothing is bid until `ledger confirm-time`."
+      - alert: LedgerClocksDisagree
+        expr: min by (shard) (abs(tamberlane_ledger_clocks_ahead_seconds)) > 10
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Most ledger nodes' wall clocks differ from the time by which shard {{ $labels.shard }} turns its days."
       - alert: ReplicaBehind
         expr: tamberlane_ledger_applied_index < on (shard) group_left () max by (shard) (tamberlane_ledger_committed_index offset 1m)
         for: 5m

@@ -47,12 +47,13 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Every node that the returned object starts gets these variables. */
     public static LocalCluster up(Path dir, ClusterSpec spec, Map<String, String> environment) {
-        if (!Files.exists(dir.resolve(ClusterFile.NAME))) {
+        boolean isNew = !Files.exists(dir.resolve(ClusterFile.NAME));
+        if (isNew) {
             Founder.found(dir, spec);
         }
         LocalCluster cluster = open(dir);
         cluster.environment = environment;
-        cluster.startAll();
+        cluster.startAll(isNew);
         return cluster;
     }
 
@@ -251,7 +252,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** If the cluster does not become ready, the nodes that this call started are ended again. */
-    private void startAll() {
+    private void startAll(boolean isNew) {
         List<ClusterFile.Node> stopped = file().nodes().stream()
                 .filter(node -> processOf(node).isEmpty())
                 .toList();
@@ -262,6 +263,7 @@ public final class LocalCluster implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(onInterrupt);
         try {
             stopped.forEach(node -> start(node.name()));
+            confirmTime(isNew);
             awaitReady();
         } catch (RuntimeException e) {
             undo.run();
@@ -269,6 +271,16 @@ public final class LocalCluster implements AutoCloseable {
         } finally {
             Runtime.getRuntime().removeShutdownHook(onInterrupt);
         }
+    }
+
+    /** A new cluster's nodes may have other clocks than this process, which prepared them. */
+    private void confirmTime(boolean isNew) {
+        ClusterFile file = file();
+        var _ = Processes.await(READY_LIMIT, () -> {
+            file.nodes().forEach(this::requireRunning);
+            return file.withRole("ledger").stream()
+                    .anyMatch(ledger -> Probe.confirmTime(ledger, file.adminToken(), isNew));
+        });
     }
 
     private synchronized void killIfPresent() {

@@ -11,18 +11,18 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.tamberlane.command.ClusterFile;
 
-/** Asks a node whether it is ready. */
+/** The calls that bring a cluster up. */
 final class Probe {
     private static final int TIMEOUT_MILLIS = 2_000;
+
+    /** It takes a commit in every shard. */
+    private static final int CONFIRMATION_MILLIS = 60_000;
 
     private Probe() {}
 
     static Optional<String> whyNotReady(ClusterFile.Node node) {
         try {
-            HttpURLConnection http = (HttpURLConnection)
-                    URI.create(node.url() + "/readyz").toURL().openConnection(Proxy.NO_PROXY);
-            http.setConnectTimeout(TIMEOUT_MILLIS);
-            http.setReadTimeout(TIMEOUT_MILLIS);
+            HttpURLConnection http = open(node, "/readyz");
             boolean ready = http.getResponseCode() == HttpURLConnection.HTTP_OK;
             try (InputStream body = ready ? http.getInputStream() : http.getErrorStream()) {
                 String checks = body == null ? "" : new String(body.readAllBytes(), UTF_8);
@@ -35,5 +35,30 @@ final class Probe {
         } catch (IOException e) {
             return Optional.of("not answering");
         }
+    }
+
+    /**
+     * Does what {@code ledger confirm-time} does. Returns false if the ledger can't answer yet. A refusal is an answer:
+     * an older build or format follows its clocks anyway, and readiness tells of any other cause.
+     */
+    static boolean confirmTime(ClusterFile.Node ledger, String adminToken, boolean mayGoBack) {
+        try {
+            HttpURLConnection http = open(ledger, "/v1/ledger/confirm-time?back=" + mayGoBack);
+            http.setRequestMethod("POST");
+            http.setReadTimeout(CONFIRMATION_MILLIS);
+            http.setRequestProperty("Authorization", "Bearer " + adminToken);
+            int status = http.getResponseCode();
+            http.disconnect();
+            return status != HttpURLConnection.HTTP_UNAVAILABLE;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private static HttpURLConnection open(ClusterFile.Node node, String path) throws IOException {
+        var http = (HttpURLConnection) URI.create(node.url() + path).toURL().openConnection(Proxy.NO_PROXY);
+        http.setConnectTimeout(TIMEOUT_MILLIS);
+        http.setReadTimeout(TIMEOUT_MILLIS);
+        return http;
     }
 }

@@ -52,6 +52,7 @@ class SimulationTest {
         "RESTORES, 50, WINS_REFUSED",
         "MALFORMED, 100, FAULTS",
         "WRONG_DATE, 50, WINS",
+        "SLOW_COMMITS, 50, BIDS",
         "ODD_MIDNIGHT, 30, RESTORES",
         "LATE_EDITS, 100, EDITS_REFUSED",
         "WINDOWS, 40, EXPIRED_LEASES",

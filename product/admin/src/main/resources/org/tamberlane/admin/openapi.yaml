@@ -358,6 +358,16 @@ paths:
           description: What was and is written off, and the days that still have such write-offs
           content: {application/json: {schema: {type: object}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/ledger/confirm-time:
+    post:
+      summary: Set the ledger's time by its nodes' clocks; safe to repeat
+      description: Answers 409 if the clocks are behind that time and `back` is not set, or a shard is at a format before 7.
+      x-role: operate
+      parameters:
+        - {name: back, in: query, description: Also accept clocks that are behind, schema: {type: boolean, default: false}}
+      responses:
+        "200": {$ref: "#/components/responses/Members"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/ledger/backup:
     get:
       summary: Download every shard's books and win log, for `tamberlane ledger restore`
@@ -430,6 +440,8 @@ components:
                     leader: {type: [string, "null"]}
                     applied_index: {type: integer}
                     state: {type: string, description: "ready, or what the replica waits for"}
+                    time: {type: string, format: date-time, description: "The time by which the shard's days turn"}
+                    clocks: {type: string, format: date-time, description: "What a majority of the ledger nodes' wall clocks show, if they agree. Absent before format 7"}
                     members: {type: array, items: {type: string}}
     Problem:
       description: 400 invalid, 401 no valid token, 403 too low a role, 404 unknown, 412 stale, 413 too large, 415 wrong type, 503 try again
@@ -689,7 +701,7 @@ components:
             properties:
               code:
                 enum: [paused, archived, not_started, ended, outside_hours, shown_too_late, budget_too_small, total_budget_spent,
-                  daily_budget_spent, budget_written_off, budget_held, wrong_date, restored, unusable_list, all_blocked, unknown_exchanges, stopped, no_bidders]
+                  daily_budget_spent, budget_written_off, budget_held, wrong_date, restored, unconfirmed_time, unusable_list, all_blocked, unknown_exchanges, stopped, no_bidders]
               detail: {type: string}
         since: {$ref: "#/components/schemas/Time", description: "The start of its day, or of this node if that is later"}
         warnings: {$ref: "#/components/schemas/Warnings"}

@@ -131,6 +131,9 @@ final class RandomHistory {
         for (String replica : Story.REPLICAS) {
             story.apply(new TimeCommand.WallTime(replica, trueMillis + clockErrorMillis, Story.REPLICAS, settings));
         }
+        if (story.books.state().timeline().wallClock().isPast(trueMillis + clockErrorMillis)) {
+            story.apply(new TimeCommand.ConfirmTime(trueMillis + clockErrorMillis));
+        }
     }
 
     private void put() {

@@ -156,6 +156,12 @@ final class Story {
         apply(new TimeCommand.WallTime(replica, Instant.parse(time).toEpochMilli(), REPLICAS));
     }
 
+    /** The wall clocks are set to this time, and an operator confirms them. */
+    void confirm(String time) {
+        wall(time);
+        apply(new TimeCommand.ConfirmTime(Instant.parse(time).toEpochMilli()));
+    }
+
     /** Advances ledger time, while these brokers keep their leases alive. */
     void pass(long millis, Holder... renewing) {
         for (long left = millis; left > 0; left -= 1_000) {
@@ -207,8 +213,8 @@ final class Story {
         return new Holder(((Opened) answer.message()).lease(), book().listing());
     }
 
-    /** The dollars that the pacer gives a new broker, which wants any amount and whose clock has this time. */
-    long grantAt(String time) {
+    /** The dollars that the pacer gives a new broker, which wants any amount. */
+    long grant() {
         var pacer = new DemandPacer();
         long lease = holder().lease;
         var want = new Report(0, book().listing().generation(), 0, 0, 100 * DOLLAR, true, 0);
@@ -216,9 +222,8 @@ final class Story {
             pass(100);
             ShardState state = books.state();
             pacer.review(state).forEach(this::apply);
-            Renewal renewal = new Renewal(
-                            0, lease, sequence, sequence - 1, 0, false, sequence == 2 ? List.of(want) : List.of())
-                    .seenAt(Instant.parse(time).toEpochMilli());
+            Renewal renewal =
+                    new Renewal(0, lease, sequence, sequence - 1, 0, false, sequence == 2 ? List.of(want) : List.of());
             apply(new LeaseCommand.Renew("broker", renewal, pacer.propose(state, state.lease(lease), renewal)));
         }
         return books.state().lease(lease).heldNanoUsd().longValueExact() / DOLLAR;

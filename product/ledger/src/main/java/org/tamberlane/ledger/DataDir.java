@@ -3,13 +3,18 @@ package org.tamberlane.ledger;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.command.UserError;
 import org.tamberlane.consensus.storage.Durable;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.node.Node;
 
 /** The layout of a ledger node's data folder. */
 public record DataDir(Path root) {
-    private static final int FORMAT = 1;
+    /** The folder's own version, which is not that of the shards in it. Their number follows. */
+    private static final String LAYOUT = "format 1, shards ";
 
     public Path log() {
         return root.resolve("log");
@@ -21,6 +26,23 @@ public record DataDir(Path root) {
 
     public Path history(int shard) {
         return root.resolve("history-" + shard);
+    }
+
+    /** Keeps the clocks that the operator was shown at {@code ledger init}. */
+    void saveInitClocks(ClockReading clocks) throws IOException {
+        var out = new WireWriter();
+        clocks.write(out);
+        Files.write(initClocksFile(), out.toBytes());
+        Durable.sync(initClocksFile());
+        Durable.sync(root);
+    }
+
+    /** Null unless {@code ledger init} prepared this folder. */
+    @Nullable
+    ClockReading initClocks() throws IOException {
+        return Files.exists(initClocksFile())
+                ? ClockReading.read(new WireReader(Files.readAllBytes(initClocksFile())))
+                : null;
     }
 
     public void requireUnused() {
@@ -44,11 +66,14 @@ public record DataDir(Path root) {
 
     /** Passes a folder that is missing or unused, and changes nothing. */
     void requireLayout(int shards) throws IOException {
-        String layout = layout(shards);
-        String found = hasLayout() ? Files.readString(layoutFile()).strip() : layout;
-        if (!found.equals(layout)) {
+        String found = hasLayout() ? Files.readString(layoutFile()).strip() : layout(shards);
+        if (!found.startsWith(LAYOUT)) {
+            throw new UserError("data_dir: %s has a layout that this release does not know: %s".formatted(root, found));
+        }
+        if (!found.equals(layout(shards))) {
             throw new UserError(
-                    "shards: %s was written with %s, and this node would use %s".formatted(root, found, layout));
+                    "shards: is %d, and the ledger in %s was founded with %s. That can't change, so set it back"
+                            .formatted(shards, root, found.substring(LAYOUT.length())));
         }
     }
 
@@ -56,11 +81,15 @@ public record DataDir(Path root) {
         return Files.exists(layoutFile()) && Files.size(layoutFile()) > 0;
     }
 
+    private Path initClocksFile() {
+        return root.resolve("init-clocks");
+    }
+
     private Path layoutFile() {
         return root.resolve("layout");
     }
 
     private static String layout(int shards) {
-        return "format " + FORMAT + ", shards " + shards;
+        return LAYOUT + shards;
     }
 }

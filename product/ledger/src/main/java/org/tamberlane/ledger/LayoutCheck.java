@@ -1,6 +1,9 @@
 package org.tamberlane.ledger;
 
 import java.io.IOException;
+import java.util.List;
+import org.tamberlane.command.UserError;
+import org.tamberlane.consensus.storage.ShardFolder;
 import org.tamberlane.node.StartCheck;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.LedgerConfig;
@@ -16,7 +19,14 @@ public final class LayoutCheck implements StartCheck {
     @Override
     public void check(FleetConfig fleet) throws IOException {
         for (LedgerConfig ledger : fleet.ledgers()) {
-            new DataDir(ledger.dataDir()).requireLayout(fleet.shards());
+            var folder = new DataDir(ledger.dataDir());
+            folder.requireLayout(fleet.shards());
+            List<String> members = new ShardFolder(folder.log(), 0).members();
+            if (!members.isEmpty() && members.size() != fleet.ledgers().size()) {
+                throw new UserError(
+                        "ledgers: lists %d nodes, and the ledger has %d: %s. Listing a node or leaving one out changes no vote; see `ledger replace`"
+                                .formatted(fleet.ledgers().size(), members.size(), String.join(", ", members)));
+            }
         }
     }
 }

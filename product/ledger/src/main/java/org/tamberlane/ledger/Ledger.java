@@ -33,11 +33,11 @@ import org.tamberlane.ledger.link.LeaderOutbox;
 import org.tamberlane.ledger.link.PeerCall;
 import org.tamberlane.ledger.link.PeerCopies;
 import org.tamberlane.ledger.link.Peers;
+import org.tamberlane.ledger.shard.ClockReporter;
 import org.tamberlane.ledger.shard.HostedShard;
 import org.tamberlane.ledger.shard.ShardBooks;
 import org.tamberlane.ledger.shard.ShardEndpoint;
 import org.tamberlane.ledger.shard.ShardLeader;
-import org.tamberlane.ledger.shard.WallClock;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.Service;
 import org.tamberlane.node.config.FleetConfig;
@@ -59,7 +59,7 @@ public final class Ledger implements Service {
     private final FormatUpgrade upgrade;
     private final List<HostedShard> shards = new ArrayList<>();
     private final List<ShardEndpoint> endpoints = new ArrayList<>();
-    private final List<WallClock> clocks = new ArrayList<>();
+    private final List<ClockReporter> clocks = new ArrayList<>();
     private final List<PreferredLeader> preferredLeaders = new ArrayList<>();
     private final List<LeaderWatch> watches = new ArrayList<>();
     private final List<LeaderHandOver> handOvers = new ArrayList<>();
@@ -110,7 +110,7 @@ public final class Ledger implements Service {
             handOvers.add(new LeaderHandOver(node, replica, state.shard(), leader));
             watches.add(new LeaderWatch(node, state.shard(), log, peers));
             preferredLeaders.add(new PreferredLeader(node, shard));
-            clocks.add(new WallClock(self.name(), () -> booksSettings(node.fleet()), shard));
+            clocks.add(new ClockReporter(self.name(), () -> booksSettings(node.fleet()), shard, dataDir::initClocks));
             node.readiness().add("shard-" + state.shard(), shard::whyNotReady);
         }
         peers.onMessage(this::deliver);
@@ -146,7 +146,7 @@ public final class Ledger implements Service {
         admin.stop();
         preferredLeaders.forEach(PreferredLeader::close);
         watches.forEach(LeaderWatch::close);
-        clocks.forEach(WallClock::close);
+        clocks.forEach(ClockReporter::close);
         handOvers.forEach(LeaderHandOver::close);
         for (HostedShard shard : shards) {
             shard.leader().close();

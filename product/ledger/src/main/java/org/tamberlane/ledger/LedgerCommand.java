@@ -6,6 +6,7 @@ import org.tamberlane.command.Subcommand;
 import org.tamberlane.command.UserError;
 import org.tamberlane.escrow.wire.NewerFormatException;
 import org.tamberlane.ledger.cli.BackupCommand;
+import org.tamberlane.ledger.cli.ConfirmTimeCommand;
 import org.tamberlane.ledger.cli.InitCommand;
 import org.tamberlane.ledger.cli.MembersCommand;
 import org.tamberlane.ledger.cli.ReplaceCommand;
@@ -29,6 +30,7 @@ import picocli.CommandLine.Option;
             MembersCommand.class,
             ReplaceCommand.class,
             VouchCommand.class,
+            ConfirmTimeCommand.class,
             UpgradeCommand.class,
             BackupCommand.class,
             RestoreCommand.class,

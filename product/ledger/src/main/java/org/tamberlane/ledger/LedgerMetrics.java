@@ -10,6 +10,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import org.tamberlane.books.report.EpochSpan;
 import org.tamberlane.books.report.Totals;
+import org.tamberlane.books.state.Timeline;
 import org.tamberlane.consensus.Replica;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.wire.Format;
@@ -75,6 +76,21 @@ final class LedgerMetrics {
                 "closing_delay_seconds",
                 "How much later than usual some money returns, because wins that bidders are behind with claim it.",
                 shard -> shard.books().withBooks(books -> books.state().closingDelayMillis()) / 1e3);
+        gauge(
+                shards,
+                "awaits_time",
+                "1 while the shard can't tell how long it was down, and waits for `ledger confirm-time`.",
+                shard -> shard.books().awaitsTime() ? 1 : 0);
+        gauge(
+                shards,
+                "clocks_ahead_seconds",
+                "How far a majority's wall clocks are ahead of the shard's time, or behind if negative.",
+                shard -> shard.books().withBooks(books -> {
+                            Timeline timeline = books.state().timeline();
+                            return timeline.wallClock().clocksMillis().orElse(timeline.wallMillis())
+                                    - timeline.wallMillis();
+                        })
+                        / 1e3);
         gauge(shards, "commands_not_applied", "Commands in the log that this process refused or failed at.", shard ->
                 (double) shard.books().commandsNotApplied());
         gauge(

@@ -17,6 +17,7 @@ import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
+import org.tamberlane.books.state.Timeline;
 import org.tamberlane.consensus.LogStatus;
 import org.tamberlane.consensus.gate.Gate;
 import org.tamberlane.escrow.wire.Format;
@@ -35,6 +36,7 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
                 Route.get(PATH + "members", this::members).in(Lane.STATUS),
                 new Route("POST", PATH + "replace", Role.OPERATE, List.of("old", "new"), this::replace),
                 new Route("POST", PATH + "vouch", Role.OPERATE, List.of("node"), this::vouch),
+                new Route("POST", PATH + "confirm-time", Role.OPERATE, List.of("back"), this::confirmTime),
                 new Route("POST", PATH + "upgrade", Role.OPERATE, List.of(), this::upgrade),
                 new Route(
                         "POST",
@@ -61,8 +63,20 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
                     .put("applied_index", status.appliedIndex())
                     .put("state", shard.whyNotReady().orElse("ready"));
             status.members().forEach(row.putArray("members")::add);
+            shard.read(books -> putTimes(row, books.state().timeline()));
         }
         call.reply().json(200, view);
+    }
+
+    private static ObjectNode putTimes(ObjectNode row, Timeline timeline) {
+        if (timeline.wallMillis() > 0) {
+            row.put("time", Instant.ofEpochMilli(timeline.wallMillis()).toString());
+        }
+        timeline.wallClock()
+                .clocksMillis()
+                .ifPresent(
+                        millis -> row.put("clocks", Instant.ofEpochMilli(millis).toString()));
+        return row;
     }
 
     private void replace(Call call) throws IOException {
@@ -122,6 +136,12 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
                 throw new Problem(Problem.Status.STALE, "shard " + shard.books().shard() + ": " + e.getMessage());
             }
         }
+        members(call);
+    }
+
+    private void confirmTime(Call call) throws IOException {
+        Instant time = TimeConfirmation.confirm(shards, call.query().flag("back"));
+        LOG.info("{} confirmed that the time is {}", call.actor(), time);
         members(call);
     }
 

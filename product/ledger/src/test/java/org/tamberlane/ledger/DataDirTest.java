@@ -1,6 +1,7 @@
 package org.tamberlane.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -54,9 +55,34 @@ class DataDirTest {
 
             changeShards();
 
-            assertThat(configCheck()).contains("was written with format 1, shards 2");
-            assertThat(configCheck("--name", "a")).contains("was written with format 1, shards 2");
+            assertThat(configCheck())
+                    .contains("shards: is 3", "was founded with 2")
+                    .doesNotContain("format", "keygen");
+            assertThat(configCheck("--name", "a")).contains("was founded with 2");
             assertThat(configCheck("--role", "broker")).contains("is valid");
+        }
+    }
+
+    @Test
+    void configCheckRefusesMoreNodesThanTheLedgerHasVotes() throws Exception {
+        try (var fleet = new TestFleet(folder, "a")) {
+            fleet.onDisk("a", "init");
+            fleet.start("a");
+            fleet.awaitReady("a");
+            assertThat(configCheck()).contains("is valid");
+
+            fleet.describe("a", "b", "c");
+
+            assertThat(configCheck()).contains("ledgers: lists 3 nodes, and the ledger has 1: a.");
+        }
+    }
+
+    @Test
+    void initRefusesAClockOnAnotherDateAndChangesNothing() throws Exception {
+        try (var fleet = new TestFleet(folder, "a")) {
+            assertThatThrownBy(() -> fleet.onDisk("a", "init", "--date", "2020-02-02"))
+                    .hasMessageContaining("not on 2020-02-02");
+            assertThat(folder.resolve("data")).doesNotExist();
         }
     }
 

@@ -47,7 +47,13 @@ final class Calendar {
         Instant midnight = soon.truncatedTo(ChronoUnit.HOURS).plus(1, ChronoUnit.HOURS);
         long secondsAhead = soon.until(midnight, ChronoUnit.SECONDS);
         clocks.set(nodes, secondsAhead);
-        Thread.sleep(3000);
+        Thread.sleep(3500);
+        cluster.run(List.of(
+                "bin/tamberlane",
+                "ledger",
+                "confirm-time",
+                "--dir",
+                cluster.dir().toString()));
         return new Calendar(history, zoneWhereHourIs(0, midnight), secondsAhead);
     }
 

@@ -12,22 +12,22 @@ import org.tamberlane.promisecheck.cluster.Node;
 import org.tamberlane.promisecheck.cluster.WallClocks;
 import org.tamberlane.promisecheck.history.History;
 
-/** A midnight among other faults, and a majority of wrong clocks. */
+/** A midnight among other faults, and a majority of wrong clocks, which must leave the date alone. */
 record ClockFaults(Cluster cluster, Disruptions disrupt, Targets targets, Calendar calendar, RandomGenerator random) {
     /** How long after midnight a bid may still be booked to the old day. */
     private static final long MIDNIGHT_DOUBT = SECOND / 4;
-    /** How long the date may take to come back, once the clocks are right. */
+    /** How long the run goes on once the clocks are right. */
     private static final long RECOVERY = 10 * SECOND;
 
-    /** The ledger ignores a leap for 30 s. */
-    private static final long UNTIL_BELIEVED = 36 * SECOND;
+    /** Long enough for a ledger that ignored only brief leaps to follow. */
+    private static final long LASTING = 36 * SECOND;
 
     void cause(Fault fault) throws IOException, InterruptedException {
         switch (fault) {
             case MIDNIGHT -> midnight();
             case CLOCKS_AHEAD_BRIEFLY -> wrongClocks(Duration.ofDays(365), 2 * SECOND);
-            case CLOCKS_A_YEAR_AHEAD -> wrongClocks(Duration.ofDays(365), UNTIL_BELIEVED);
-            case CLOCKS_A_DAY_AHEAD -> wrongClocks(Duration.ofDays(1), UNTIL_BELIEVED);
+            case CLOCKS_A_YEAR_AHEAD -> wrongClocks(Duration.ofDays(365), LASTING);
+            case CLOCKS_A_DAY_AHEAD -> wrongClocks(Duration.ofDays(1), LASTING);
             case CLOCKS_BEHIND -> wrongClocks(Duration.ofDays(-2), 2 * SECOND);
             default -> throw new IllegalArgumentException(fault.name());
         }
@@ -58,13 +58,13 @@ record ClockFaults(Cluster cluster, Disruptions disrupt, Targets targets, Calend
     private void wrongClocks(Duration error, long lasting) throws IOException, InterruptedException {
         var clocks = new WallClocks(cluster);
         List<Node> majority = targets.ledgers().subList(0, 3);
-        calendar.endCertainty(History.now());
+
         clocks.set(majority, calendar.secondsAhead() + error.toSeconds());
         sleepUntil(History.now() + lasting);
         targets.cuts().singly(targets.ledgers());
         Thread.sleep(random.nextInt(3000, 8000));
         clocks.set(majority, calendar.secondsAhead());
-        calendar.beginCertainty(History.now() + RECOVERY);
+
         sleepUntil(History.now() + RECOVERY + 3 * SECOND);
     }
 

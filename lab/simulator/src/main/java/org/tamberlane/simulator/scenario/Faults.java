@@ -200,7 +200,10 @@ final class Faults {
     }
 
     private void crash(Node node, long millis) {
-        during(millis, node::crash, node::start);
+        during(
+                millis,
+                node instanceof LedgerNode ledger && dice.chance(0.5) ? ledger::reboot : node::crash,
+                node::start);
         if (node instanceof BrokerNode broker && dice.chance(0.5)) {
             world.bidders().forEach(bidder -> bidder.disconnect(broker));
         }

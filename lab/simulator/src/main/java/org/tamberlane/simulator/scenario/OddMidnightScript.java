@@ -8,6 +8,7 @@ import org.tamberlane.books.BooksSettings;
 import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.state.Day;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
@@ -18,7 +19,6 @@ import org.tamberlane.simulator.check.Tally.Figure;
 import org.tamberlane.simulator.check.Violation;
 import org.tamberlane.simulator.world.Geography;
 import org.tamberlane.simulator.world.Layout;
-import org.tamberlane.simulator.world.LedgerNode;
 import org.tamberlane.simulator.world.Node;
 import org.tamberlane.simulator.world.Observer;
 import org.tamberlane.simulator.world.ShardLog;
@@ -59,12 +59,12 @@ final class OddMidnightScript extends Script implements Observer {
         scheduler.every(0, 200, () -> dice.pick(world.bidders()).bid(ID));
         scheduler.runFor(dice.between(1_000, 10_000));
 
-        trace("the ledger's clocks leap ahead");
+        trace("the ledger's clocks leap ahead, and the operator confirms them");
         tally.add(Figure.FAULTS, 1);
         long errorMillis = dice.spread(DAY_MILLIS, 400 * DAY_MILLIS);
-        restartLedger(errorMillis);
+        confirmClocks(errorMillis);
         scheduler.runFor(dice.between(3_000, 6_000));
-        restartLedger(0);
+        confirmClocks(0);
         scheduler.runFor(Math.max(0, MIDNIGHT_MILLIS - world.wallMillis()) + dice.between(5_000, 20_000));
         settle();
 
@@ -78,13 +78,10 @@ final class OddMidnightScript extends Script implements Observer {
         sendEveryWinAgain();
     }
 
-    /** A running node would ignore so brief a leap. */
-    private void restartLedger(long wallErrorMillis) {
-        for (LedgerNode node : world.ledgers()) {
-            node.setWallError(wallErrorMillis);
-            node.crash();
-            node.start();
-        }
+    private void confirmClocks(long wallErrorMillis) {
+        world.ledgers().forEach(node -> node.setWallError(wallErrorMillis));
+        scheduler.runFor(2_000);
+        shard.submit(new TimeCommand.ConfirmTime(world.wallMillis() + wallErrorMillis));
     }
 
     private void settle() {

@@ -13,6 +13,7 @@ import org.tamberlane.books.BooksSettings;
 import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Offer;
@@ -27,10 +28,12 @@ import org.tamberlane.simulator.world.Layout;
 import org.tamberlane.simulator.world.LedgerNode;
 import org.tamberlane.simulator.world.Node;
 import org.tamberlane.simulator.world.Observer;
+import org.tamberlane.simulator.world.ShardLog;
 
 /**
- * Most of the ledger's wall clocks leap ahead for a while, and some nodes may start on them. Nothing may be lost, the
- * date must come back by itself, a flight must go on, and the day must not bill two budgets. A real outage of days must then start the right day.
+ * Most of the ledger's wall clocks leap for a while, and their processes or machines may restart on them. The ledger's
+ * time must not follow, nothing may be lost, a flight must go on, and the day must not bill two budgets. An outage of days
+ * must then start the right day, which takes an operator only if the machines booted. So does taking back a false date.
  */
 final class WrongDateScript extends Script implements Observer {
     private static final String ID = "in-flight";
@@ -38,9 +41,15 @@ final class WrongDateScript extends Script implements Observer {
     private static final long SMALL_BIDS = 100;
     private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
     private static final long RECOVERY_MILLIS = 60_000;
+    private static final long BELIEVED_MILLIS = Duration.ofMinutes(15).toMillis();
 
     private final SortedMap<LocalDate, Long> chargedByDay = new TreeMap<>();
+    private final ShardLog shard = world.shards().getFirst();
     private long smallBids;
+    private long bids;
+
+    /** How far the ledger's time may be ahead of the truth. */
+    private long allowedLeadMillis = TimeChecks.WALL_SKEW_MILLIS;
 
     WrongDateScript(Setup setup) {
         super(setup, layout(setup));
@@ -75,7 +84,7 @@ final class WrongDateScript extends Script implements Observer {
         scheduler.every(0, 200, () -> dice.pick(world.bidders()).bid(ID));
         operator.put(campaign(SMALL, "10", "1"));
         scheduler.every(0, 200, () -> world.bidders().getFirst().bid(SMALL));
-        scheduler.every(0, 7_000, world.shards().getFirst().store()::capture);
+        scheduler.every(0, 7_000, shard.store()::capture);
         scheduler.runFor(5_000);
 
         leapAndComeBack();
@@ -84,38 +93,99 @@ final class WrongDateScript extends Script implements Observer {
             throw new Violation("one real day paid for %d bids, and its budget for %d", smallBids, SMALL_BIDS);
         }
 
-        long days = dice.between(1, 20);
-        trace("everything stops for " + days + " days");
-        world.nodes().forEach(Node::crash);
-        world.skipWallTime(days * DAY_MILLIS);
-        world.nodes().forEach(Node::start);
+        stopForDays();
+        awaitTheRightDate();
+
+        if (dice.chance(0.5)) {
+            creep();
+        } else {
+            confirmAFalseDate();
+        }
+        world.ledgers().forEach(node -> node.setWallError(0));
+        confirmClocks(0);
+        allowedLeadMillis = TimeChecks.WALL_SKEW_MILLIS;
         awaitTheRightDate();
     }
 
     private void leapAndComeBack() {
-        long error = dice.spread(DAY_MILLIS, 3_650 * DAY_MILLIS);
+        boolean boots = dice.chance(0.3);
+        boolean restarts = boots || dice.chance(0.5);
         long millis = dice.spread(1_000, 90_000);
         List<LedgerNode> wrong = new ArrayList<>(world.ledgers());
         for (int right = dice.count(0, 2); right > 0; right--) {
             wrong.remove(dice.pick(wrong));
         }
-        boolean restart = dice.chance(0.5);
-        trace("%s are %d ms ahead for %d ms%s".formatted(wrong, error, millis, restart ? ", and restart" : ""));
+        // Only with no machine left running is a small leap taken for an outage.
+        long least = boots && wrong.size() == world.ledgers().size() ? BELIEVED_MILLIS + 1_000 : 20_000;
+        long error = dice.spread(least, 3_650 * DAY_MILLIS) * (dice.chance(0.8) ? 1 : -1);
+        trace("%s are %d ms ahead for %d ms; restart: %s, boot: %s".formatted(wrong, error, millis, restarts, boots));
         tally.add(Figure.FAULTS, 1);
         for (LedgerNode node : wrong) {
             node.setWallError(error);
-            if (restart) {
+            if (boots) {
+                node.reboot();
+            } else if (restarts) {
                 node.crash();
-                node.start();
             }
+            node.start();
         }
         scheduler.runFor(millis);
         wrong.forEach(node -> node.setWallError(0));
     }
 
+    private void stopForDays() {
+        long days = dice.between(1, 20);
+        boolean boots = dice.chance(0.5);
+        trace("everything stops for " + days + " days" + (boots ? ", and the machines boot" : ""));
+        world.nodes().forEach(Node::crash);
+        if (boots) {
+            world.ledgers().forEach(LedgerNode::reboot);
+        }
+        world.skipWallTime(days * DAY_MILLIS);
+        world.nodes().forEach(Node::start);
+        if (boots) {
+            long before = bids;
+            scheduler.runFor(dice.between(10_000, 30_000));
+            if (bids > before) {
+                throw new Violation("%d bids were made before the time was confirmed", bids - before);
+            }
+            confirmClocks(0);
+        }
+    }
+
+    private void creep() {
+        trace("the machines boot again and again, each time with clocks that are further ahead");
+        allowedLeadMillis = BELIEVED_MILLIS;
+        long error = 0;
+        for (int boot = 0; boot < 4; boot++) {
+            error += dice.between(60_000, BELIEVED_MILLIS);
+            for (LedgerNode node : world.ledgers()) {
+                node.setWallError(error);
+                node.reboot();
+                node.start();
+            }
+            scheduler.runFor(10_000);
+        }
+    }
+
+    private void confirmAFalseDate() {
+        long error = dice.spread(DAY_MILLIS, 3_650 * DAY_MILLIS);
+        trace("the operator confirms clocks that are " + error + " ms ahead");
+        allowedLeadMillis = error + TimeChecks.WALL_SKEW_MILLIS;
+        world.ledgers().forEach(node -> node.setWallError(error));
+        confirmClocks(error);
+        scheduler.runFor(dice.between(1_000, 30_000));
+    }
+
+    private void confirmClocks(long errorMillis) {
+        scheduler.runFor(3_000);
+        shard.submit(new TimeCommand.ConfirmTime(world.wallMillis() + errorMillis));
+        scheduler.runFor(2_000);
+    }
+
     private void awaitTheRightDate() {
         LocalDate today = LocalDate.ofEpochDay(world.wallMillis() / DAY_MILLIS);
-        // A node may go on reporting what it last believed for a while.
+
         scheduler.runFor(RECOVERY_MILLIS);
         DaySpend spend = world.reports(ID).spend(ID, null).orElseThrow();
         if (!spend.day().equals(today)) {
@@ -132,6 +202,7 @@ final class WrongDateScript extends Script implements Observer {
 
     @Override
     public void sent(String campaign, Bid bid, long windowMillis) {
+        bids++;
         smallBids += campaign.equals(SMALL) ? 1 : 0;
         (campaign.equals(SMALL) ? world.bidders().getFirst() : dice.pick(world.bidders()))
                 .take(new Notice(Notice.Kind.WIN, bid, bid.reservedNanoUsd(), world.wallMillis()), outcome -> {
@@ -142,11 +213,15 @@ final class WrongDateScript extends Script implements Observer {
     }
 
     @Override
-    public void committed(int shard, List<Command> entry, List<Result> results, List<WinRow> wins, Books books) {
+    public void committed(int number, List<Command> entry, List<Result> results, List<WinRow> wins, Books books) {
         wins.stream()
                 .filter(row -> row.campaign().equals(ID))
                 .forEach(row -> chargedByDay.merge(row.day(), row.chargedNanoUsd(), Long::sum));
         tally.add(Figure.WINS, wins.size());
+        long leadMillis = books.reports().wallMillis() - world.wallMillis();
+        if (leadMillis > allowedLeadMillis) {
+            throw new Violation("the ledger's wall time is %d ms ahead", leadMillis);
+        }
         long aheadMillis = books.state().timeline().reachedWallMillis() - world.wallMillis();
         if (aheadMillis > TimeChecks.WALL_SKEW_MILLIS) {
             throw new Violation("the time by which old data is deleted is %d ms ahead", aheadMillis);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.escrow.message.Message;
 
@@ -11,6 +12,14 @@ import org.tamberlane.escrow.message.Message;
 public final class LedgerNode extends Node {
     private final List<Replica> replicas = new ArrayList<>();
     private long wallErrorMillis;
+    private long boot = 1;
+
+    /** The machine's monotonic clock, less the process's. */
+    private long machineOffsetMillis;
+
+    /** How far the machine's monotonic clock was ahead of the true time when it was last read. */
+    private long machineLeadMillis;
+
     private boolean busy;
     private BooksSettings inFleetFile = world.layout().settings();
 
@@ -21,6 +30,13 @@ public final class LedgerNode extends Node {
     /** Steps the wall clock to this far ahead of the truth. */
     public void setWallError(long millis) {
         wallErrorMillis = millis;
+    }
+
+    /** Ends the process and boots its machine, whose monotonic clock forgets the time. */
+    public void reboot() {
+        crash();
+        boot++;
+        machineLeadMillis = -world.wallMillis();
     }
 
     /** While it is busy, some edits wait in a queue, and some name a campaign that it has yet to hear of. */
@@ -52,12 +68,23 @@ public final class LedgerNode extends Node {
         return world.wallMillis() + wallErrorMillis;
     }
 
+    ClockReading readClocks() {
+        long monotonicMillis = processMillis() + machineOffsetMillis;
+        machineLeadMillis = monotonicMillis - world.wallMillis();
+        return new ClockReading(wallMillis(), boot, monotonicMillis);
+    }
+
+    private long processMillis() {
+        return Math.floorDiv(clockNanos(), Scheduler.NANOS_PER_MILLI);
+    }
+
     Replica replica(int shard) {
         return replicas.get(shard);
     }
 
     @Override
     void onStart() {
+        machineOffsetMillis = world.wallMillis() + machineLeadMillis - processMillis();
         replicas.clear();
         world.shards().forEach(log -> replicas.add(new Replica(world, this, log, inFleetFile)));
     }

@@ -8,7 +8,6 @@ import org.tamberlane.books.BooksSettings;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.leader.Leader;
-import org.tamberlane.books.leader.SteadyClock;
 import org.tamberlane.books.pacing.DemandPacer;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.quorum.Forwarding;
@@ -29,7 +28,7 @@ final class Replica {
     private final World world;
     private final LedgerNode node;
     private final BooksSettings settings;
-    private final SteadyClock wallClock;
+
     private @Nullable Leader leader;
     private long term;
     private long nextEndpointTickMillis;
@@ -40,7 +39,7 @@ final class Replica {
         this.node = node;
         this.log = log;
         this.settings = settings;
-        wallClock = new SteadyClock(node.wallMillis(), node.clockNanos());
+
         endpoint = new ReplicaEndpoint(
                 log.number(),
                 node.name(),
@@ -130,7 +129,8 @@ final class Replica {
             Objects.requireNonNull(target.replica(log.number()).leader)
                     .report(new TimeCommand.WallTime(
                             node.name(),
-                            wallClock.read(node.wallMillis(), node.clockNanos()),
+                            node.readClocks(),
+                            log.books().reports().wallMillis(),
                             log.members(),
                             settings));
         }

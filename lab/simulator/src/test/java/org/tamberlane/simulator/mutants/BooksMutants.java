@@ -20,17 +20,6 @@ final class BooksMutants {
     static List<Mutant> all() {
         return List.of(
                 new Mutant(
-                                "a false date shares the real day's budget",
-                                new Edit(TIMELINE, "witnessedMillis == 0 ?", "true ?"))
-                        .in(Scenario.WRONG_DATE),
-                new Mutant(
-                                "the real day leaves room for what a false date has spent",
-                                new Edit(
-                                        "books/state/RealDay",
-                                        "day.lastStampMillis >= fromStampMillis",
-                                        "day.equals(today)"))
-                        .in(Scenario.WRONG_DATE),
-                new Mutant(
                         "a bidder turns the day by its own clock",
                         new Edit("escrow/message/Listing", "? day + 1 : day", "? day : day")),
                 new Mutant(

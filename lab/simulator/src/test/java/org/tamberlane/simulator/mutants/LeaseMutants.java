@@ -12,6 +12,7 @@ final class LeaseMutants {
     private static final String LEDGER_LEASES = "books/state/Leases";
     private static final String OUTCOMES = "books/state/Outcomes";
     private static final String CHARGES = "books/state/Charges";
+    private static final String REPLICA_CLOCK = "books/state/ReplicaClock";
     private static final String WALL_CLOCK = "books/state/WallClock";
     private static final String LATE_CHARGE = "long covered =";
 
@@ -85,8 +86,22 @@ final class LeaseMutants {
                 new Mutant(
                         "at most one step of ledger time is uncommitted",
                         new Edit("books/leader/EntryFlow", "inFlight.size() < MOST_ENTRIES_IN_FLIGHT", "true"),
-                        new Edit("books/leader/LedgerClock", "ledgerMillis == proposedFromMillis", "false"),
+                        new Edit("books/leader/LedgerClock", "isOverdue ? RETRY_MILLIS : SLOW_MILLIS", "leastMillis"),
                         new Edit("books/state/TimeHandler", "step.fromMillis() == timeline.ledgerMillis()", "true")),
+                new Mutant(
+                                "ledger time keeps up with slow commits",
+                                new Edit(
+                                        "books/leader/LedgerClock",
+                                        "slowBeforeNanos = slowNanos; slowNanos = nowNanos;",
+                                        ""))
+                        .in(Scenario.SLOW_COMMITS),
+                new Mutant(
+                                "an outage is no slow commit",
+                                new Edit(
+                                        "books/leader/LedgerClock",
+                                        "!isOverdue && !hasFallenBehind && elapsedMillis <= patienceMillis",
+                                        "!isOverdue"))
+                        .in(Scenario.SLOW_COMMITS),
                 new Mutant(
                         "wins and losses have separate bitmaps",
                         new Edit(OUTCOMES, "!won.contains(notice) && lost.add(notice)", "won.add(notice)")),
@@ -211,19 +226,47 @@ final class LeaseMutants {
                                         "leases.releaseAll(); time.advance(restoreMillis - backupMillis);"))
                         .in(Scenario.RESTORES),
                 new Mutant(
-                                "a majority can take a wrong date back",
-                                new Edit(WALL_CLOCK, "objecting.size() < majority", "true"))
+                                "a leap of a wall clock is ignored",
+                                new Edit(REPLICA_CLOCK, "-most, most) : counted;", "-most, most) : wallMillis;"))
+                        .in(Scenario.WRONG_DATE),
+                new Mutant(
+                                "a count ends with its machine's boot",
+                                new Edit(
+                                        REPLICA_CLOCK,
+                                        "state = State.LOST; } else",
+                                        "countedMillis = reading.wallMillis(); } else"))
+                        .in(Scenario.WRONG_DATE),
+                new Mutant(
+                                "a machine that has booted takes the time from the others",
+                                new Edit(
+                                        WALL_CLOCK,
+                                        "clock.countFrom(seenMillis);",
+                                        "clock.countFrom(reading.wallMillis());"))
+                        .in(Scenario.WRONG_DATE),
+                new Mutant(
+                                "only a brief outage is taken on trust",
+                                new Edit(WALL_CLOCK, "&& totalMillis <= MOST_BELIEVED_MILLIS", ""))
+                        .in(Scenario.WRONG_DATE),
+                new Mutant(
+                                "outages that are taken on trust add up",
+                                new Edit(WALL_CLOCK, "believedMillis = totalMillis;", ""))
+                        .in(Scenario.WRONG_DATE),
+                new Mutant(
+                                "nothing is bid until the time is known",
+                                new Edit("books/state/Leases", "timeline.wallClock.awaitsTime()", "false"))
+                        .in(Scenario.WRONG_DATE),
+                new Mutant(
+                                "an operator can take a false date back",
+                                new Edit(WALL_CLOCK, "return goesBack;", "return false;"))
                         .in(Scenario.WRONG_DATE),
                 new Mutant(
                                 "no wall clock moves the time by which data is deleted",
-                                new Edit(
-                                        WALL_CLOCK,
-                                        "Math.min(reachedMillis + byMillis, millis + errorMillis)",
-                                        "millis"))
+                                new Edit(WALL_CLOCK, "reachedMillis == 0 ? millis : reachedMillis", "millis"))
                         .in(Scenario.WRONG_DATE),
                 new Mutant(
                         "days follow the median clock",
-                        new Edit(WALL_CLOCK, "latestFirst.get(majority - 1)", "latestFirst.get(0)")));
+                        new Edit(WALL_CLOCK, "counts[(counts.length - 1) / 2]", "counts[counts.length - 1]"),
+                        new Edit(WALL_CLOCK, "times[times.length - majority()]", "times[times.length - 1]")));
     }
 
     private static String resolveIf(String condition) {

@@ -43,6 +43,10 @@ final class Diagnosis {
                 "restored",
                 "The ledger was restored, and its money waits for the wins of bids that were open then. That takes a win"
                         + " window and up to 25 s more.");
+        check(
+                situation.awaitsTime(),
+                "unconfirmed_time",
+                "The whole ledger was down, and can't tell for how long. It waits for `ledger confirm-time`.");
         Targeting targeting = campaign.offer().targeting();
         check(
                 !targeting.properties().isEmpty()
@@ -125,7 +129,7 @@ final class Diagnosis {
                     standing.limitedByOtherDates()
                             ? new Obstacle(
                                     "wrong_date",
-                                    "The rest of its budget was bid under another date, since the ledger's clocks are or were ahead, or a restore lost a change of its time zone.")
+                                    "The rest of its budget was bid under another date, since a restore lost a change of its time zone.")
                             : new Obstacle("budget_held", "The rest of its budget is held for bids that may yet win."));
         }
     }

@@ -26,6 +26,7 @@ record Situation(
         String zoneEdition,
         Stops stops,
         boolean awaitsRestoredBids,
+        boolean awaitsTime,
         long wallMillis) {
 
     static Optional<Situation> read(Books books, String id) {
@@ -44,6 +45,7 @@ record Situation(
                 book.zone().edition(),
                 books.reports().stops(),
                 books.state().timeline().awaitsRestoredBids(book.number()),
+                books.state().timeline().wallClock().awaitsTime(),
                 books.reports().wallMillis()));
     }
 

@@ -27,12 +27,14 @@ public enum CommandType {
     FOUND,
     STATE_BUDGETS,
     CHARGE_WRITE_OFFS,
-    PIECE;
+    PIECE,
+    CONFIRM_TIME;
 
     Command read(WireReader in, int format) {
         return switch (this) {
             case STEP -> TimeCommand.Step.read(in);
             case WALL_TIME -> TimeCommand.WallTime.read(in);
+            case CONFIRM_TIME -> TimeCommand.ConfirmTime.read(in);
             case CONFIGURE -> TimeCommand.Configure.read(in);
             case OPEN_LEASE -> LeaseCommand.OpenLease.read(in);
             case RENEW -> LeaseCommand.Renew.read(in, format);

@@ -40,18 +40,30 @@ public sealed interface TimeCommand extends Command {
     }
 
     /**
-     * One replica's wall time, which each logs every second.
+     * One replica's clocks, which each logs every second.
      *
+     * @param seenMillis the wall time of its books, from before it read the clocks
      * @param members the names of all the shard's replicas, a majority of which must pass a midnight
      * @param settings those in the replica's fleet file, which apply once a majority has them
      */
     record WallTime(
             String replica,
-            long wallMillis,
+            ClockReading clocks,
+            long seenMillis,
             List<String> members,
-            @Nullable BooksSettings settings) implements TimeCommand {
+            @Nullable BooksSettings settings)
+            implements TimeCommand {
+        /** Of a replica whose two clocks keep in step. */
+        public WallTime(String replica, long wallMillis, List<String> members, @Nullable BooksSettings settings) {
+            this(replica, new ClockReading(wallMillis, 1, wallMillis), 0, members, settings);
+        }
+
         public WallTime(String replica, long wallMillis, List<String> members) {
             this(replica, wallMillis, members, null);
+        }
+
+        public long wallMillis() {
+            return clocks.wallMillis();
         }
 
         @Override
@@ -61,16 +73,44 @@ public sealed interface TimeCommand extends Command {
 
         @Override
         public void write(WireWriter out) {
-            out.text(replica).number(wallMillis).list(members, WireWriter::text);
+            out.text(replica).number(wallMillis()).list(members, WireWriter::text);
             out.optional(settings, BooksSettings::write);
+            if (out.has(Format.STEADY_TIME)) {
+                out.number(clocks.boot()).number(clocks.monotonicMillis()).number(seenMillis);
+            }
         }
 
         static WallTime read(WireReader in) {
-            return new WallTime(
-                    in.text(),
-                    in.number(),
-                    in.list(WireReader::text),
-                    in.more() ? in.optional(BooksSettings::read) : null);
+            String replica = in.text();
+            long wallMillis = in.number();
+            List<String> members = in.list(WireReader::text);
+            BooksSettings settings = in.more() ? in.optional(BooksSettings::read) : null;
+            return in.more()
+                    ? new WallTime(
+                            replica,
+                            new ClockReading(wallMillis, in.number(), in.number()),
+                            in.amount(),
+                            members,
+                            settings)
+                    : new WallTime(
+                            replica, new ClockReading(wallMillis, ClockReading.NO_BOOT, 0), 0, members, settings);
+        }
+    }
+
+    /** An operator's word that the replicas' wall clocks, which showed about this time, are right. */
+    record ConfirmTime(long wallMillis) implements TimeCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.CONFIRM_TIME;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.number(wallMillis);
+        }
+
+        static ConfirmTime read(WireReader in) {
+            return new ConfirmTime(in.amount());
         }
     }
 

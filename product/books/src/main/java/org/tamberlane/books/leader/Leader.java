@@ -19,6 +19,7 @@ import org.tamberlane.books.pacing.Pacer;
 import org.tamberlane.books.state.BrokerLease;
 import org.tamberlane.books.state.CommandCheck;
 import org.tamberlane.books.state.ShardState;
+import org.tamberlane.books.state.Timeline;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.DefinitionMessage.FetchDefinitions;
 import org.tamberlane.escrow.message.LeaseMessage;
@@ -49,6 +50,8 @@ public final class Leader {
     private static final int MOST_LEASES = 4_096;
 
     private static final long ZONE_CHECK_NANOS = 60_000 * Terms.NANOS_PER_MILLI;
+
+    private static final long HOLDERS_SKEW_MILLIS = 300_000;
 
     private final ShardState state;
 
@@ -121,11 +124,7 @@ public final class Leader {
         }
         List<Command> entry = new ArrayList<>(wallTimeByReplica.values());
         wallTimeByReplica.clear();
-        TimeCommand.Step step =
-                clock.step(state.timeline().ledgerMillis(), backlog.isEmpty() ? IDLE_STEP_MILLIS : 1, nowNanos);
-        if (step != null) {
-            entry.add(step);
-        }
+        entry.addAll(clock.steps(state.timeline().ledgerMillis(), backlog.isEmpty() ? IDLE_STEP_MILLIS : 1, nowNanos));
         if (nowNanos - lastZoneCheckNanos >= ZONE_CHECK_NANOS) {
             lastZoneCheckNanos = nowNanos;
             offerNewerZones(entry);
@@ -195,9 +194,17 @@ public final class Leader {
 
     private LeaseCommand.Renew withGrants(LeaseCommand.Renew renew) {
         BrokerLease lease = state.lease(renew.renewal().lease());
-        if (lease == null || lease.hasEnded()) {
+        if (lease == null || lease.hasEnded() || doubtsDate(renew.renewal())) {
             return renew;
         }
         return new LeaseCommand.Renew(renew.peer(), renew.renewal(), pacer.propose(state, lease, renew.renewal()));
+    }
+
+    /** Until its upgrade a shard follows any leap of the ledger's clocks, so a broker or one of its bidders must share the date. */
+    private boolean doubtsDate(Renewal renewal) {
+        Timeline timeline = state.timeline();
+        return !timeline.isSteady()
+                && renewal.wallMillis() > 0
+                && renewal.wallMillis() < timeline.wallMillis() - HOLDERS_SKEW_MILLIS;
     }
 }

@@ -269,7 +269,7 @@ public final class DemandPacer implements Pacer {
             return Need.SOON;
         }
         if (book.budget().isLimitedByOtherDates()) {
-            // The clocks can end that, with no change of its books.
+            // Time can end that, with no change of its books.
             return Need.LATER;
         }
         if (scarce && urgent > free && free < bid) {

@@ -13,7 +13,7 @@ import java.util.SortedMap;
  * @param leasedNanoUsdByRegion granted to brokers, and not yet reported as bid
  * @param freeNanoUsd what the daily and total budgets still allow to be granted
  * @param spentByWriteOffs whether late write-offs leave a budget too little for a bid, whatever held money returns
- * @param limitedByOtherDates whether less is free because wrong clocks have opened several dates in one real day
+ * @param limitedByOtherDates whether nothing is free because a restore lost a move to a time zone that is on a later date
  * @param refusedNotices win notices that came past the horizon, over all days
  */
 public record Standing(

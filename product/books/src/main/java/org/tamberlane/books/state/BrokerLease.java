@@ -33,9 +33,6 @@ public final class BrokerLease {
     /** The newest stamp that the holder may have bid under. */
     long newestStampMillis;
 
-    /** As its last renewal gave it. */
-    long wallMillis;
-
     boolean ended;
 
     private int[] newestByCampaign = {};
@@ -200,9 +197,6 @@ public final class BrokerLease {
     void write(WireWriter out) {
         out.number(id).number(renewedMillis).number(sequence).number(newestStampMillis);
         out.flag(ended).text(holder).text(region).number(key);
-        if (wallMillis > 0) {
-            out.number(wallMillis);
-        }
     }
 
     static BrokerLease read(WireReader in, Accounts accounts) {
@@ -218,7 +212,7 @@ public final class BrokerLease {
         lease.sequence = sequence;
         lease.newestStampMillis = newestStampMillis;
         lease.ended = ended;
-        lease.wallMillis = in.more() ? in.amount() : 0;
+        // Format 6 has a wall clock's reading here, so a new field can't follow until format 7.
         return lease;
     }
 }

@@ -57,14 +57,21 @@ public final class Budget {
         return sums.freeNanoUsd(row, day.row());
     }
 
-    /** What may be granted now: today's free money, as far as the {@link RealDay} has any left. */
+    /** What may be granted now. */
     public long grantableNanoUsd() {
-        return Math.min(freeNanoUsd(book.today()), RealDay.leftNanoUsd(book, timeline));
+        return isLimitedByOtherDates() ? 0 : freeNanoUsd(book.today());
     }
 
-    /** Whether that is less than today's free money. */
+    /**
+     * Whether the books that a restore lost had the campaign on a later date, which has begun in its zone. They had moved
+     * it east, and that date's budget is the one of this real day. Only their wins give a day bills and no bids.
+     */
     public boolean isLimitedByOtherDates() {
-        return RealDay.leftNanoUsd(book, timeline) < freeNanoUsd(book.today());
+        Day last = book.days.last();
+        return last.awaited
+                && last.hasBills()
+                && last.usedNanoUsd() == 0
+                && book.zone().startMillis(last.date()) <= timeline.wallMillis();
     }
 
     long uncommittedNanoUsd(Day day) {

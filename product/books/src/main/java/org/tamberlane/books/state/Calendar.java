@@ -94,17 +94,17 @@ final class Calendar {
         }
     }
 
-    /** The wall time has gone back, so campaigns return to its date, and to flights that it had ended. */
+    /** The wall time was false and has gone back, so campaigns return to its date, and to flights that it had ended. */
     void goBack() {
         for (CampaignBook book : books) {
             book.beforeChange();
-            Day resumed = book.days.dayToResume(timeline.wallMillis(), book.zone(), timeline.oldestStampMillis());
+            Day resumed = book.days.dayToResume(book.zone(), timeline);
             boolean recall = resumed != null || book.days.tomorrow() != null;
             book.days.closeTomorrow(timeline.bidStampMillis());
             if (resumed != null) {
                 book.days.enter(resumed, timeline.wallMillis(), timeline.bidStampMillis());
             }
-            RealDay.noteReturn(book, timeline);
+
             lister.relist(book, recall);
         }
     }
@@ -203,7 +203,7 @@ final class Calendar {
             recall = true;
         }
         book.days.enter(next, wallMillis, timeline.bidStampMillis());
-        RealDay.noteTurn(book, ending, timeline);
+
         return recall;
     }
 

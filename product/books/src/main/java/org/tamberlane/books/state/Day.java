@@ -51,12 +51,6 @@ public final class Day {
     /** The newest stamp that a bid of this day can carry. */
     long lastStampMillis = RUNNING;
 
-    /** Of a false date: the latest real time at which it may have been given money or bid on. */
-    long lastRealMillis = RUNNING;
-
-    /** Of a false date: what it was charged before the real day of that time. */
-    long chargedOnEarlierDaysNanoUsd;
-
     /** Whether it was open, and its date is still to come. */
     boolean awaited;
 
@@ -273,16 +267,12 @@ public final class Day {
         Totals.writeByExchange(out, totals.toMap());
         out.flag(awaited).number(sharedNanoUsd).number(sharedUntilStampMillis);
         out.optional(planMark, PlanMark::write);
-        boolean wasFalse = lastRealMillis != RUNNING || chargedOnEarlierDaysNanoUsd > 0;
-        if (credits.size() > 0 || !refused.equals(Refused.NONE) || wasFalse || unsettled != null) {
+        if (credits.size() > 0 || !refused.equals(Refused.NONE) || unsettled != null) {
             Totals.writeByExchange(out, credits.toMap());
             refused.write(out);
         }
-        if (wasFalse || unsettled != null) {
-            out.number(lastRealMillis).number(chargedOnEarlierDaysNanoUsd);
-        }
         if (unsettled != null) {
-            out.record(unsettled, (item, each) -> each.write(item));
+            out.number(0).number(0).record(unsettled, (item, each) -> each.write(item));
         }
     }
 
@@ -310,8 +300,9 @@ public final class Day {
             day.sumLateWriteOffs();
         }
         if (in.more()) {
-            day.lastRealMillis = in.amount();
-            day.chargedOnEarlierDaysNanoUsd = in.amount();
+            // Format 6 noted here when a false date was used, and for how much.
+            var _ = in.amount();
+            var _ = in.amount();
         }
         day.unsettled = in.more() ? in.record(Unsettled::read) : null;
         return day;

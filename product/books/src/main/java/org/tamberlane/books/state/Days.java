@@ -27,11 +27,6 @@ final class Days {
     /** No date up to this one can be today again. */
     private int newestRemoved;
 
-    /** The epoch day that a leap last ended, or zero. It can be final while it is still the real day. */
-    int leaptFromDay;
-
-    long leaptFromBudgetNanoUsd;
-
     /** The last of them is today. */
     Days(Sums sums, List<Day> oldestFirst) {
         this.sums = sums;
@@ -136,14 +131,28 @@ final class Days {
         byDate.forEach(each -> each.awaited = each.epochDay() > today.epochDay());
     }
 
-    /** The day to go back to now that the wall time has, if any. A final day can't be, so it is one after those. */
+    /**
+     * The day to go back to now that the wall time has, if any. One that the campaign has had keeps its hours, whatever
+     * its zone is now. A final day can't be, so it is one after those.
+     */
     @Nullable
-    Day dayToResume(long wallMillis, Zone zone, long oldestStampMillis) {
-        long epochDay = Math.max(zone.dateAt(wallMillis).toEpochDay(), newestRemoved + 1L);
+    Day dayToResume(Zone zone, Timeline timeline) {
+        long wallMillis = timeline.wallMillis();
+        Day known = null;
         for (Day day : byDate) {
-            epochDay = day.isFinal(oldestStampMillis) ? Math.max(epochDay, day.epochDay() + 1L) : epochDay;
+            known = timeline.isSteady() && day.startMillis() <= wallMillis && wallMillis < day.endMillis ? day : known;
         }
-        return epochDay < today.epochDay() ? Day.on(sums, epochDay, zone, today.budgetNanoUsd()) : null;
+        long epochDay =
+                Math.max(known == null ? zone.dateAt(wallMillis).toEpochDay() : known.epochDay(), newestRemoved + 1L);
+        for (Day day : byDate) {
+            epochDay = day.isFinal(timeline.oldestStampMillis()) ? Math.max(epochDay, day.epochDay() + 1L) : epochDay;
+        }
+        if (epochDay >= today.epochDay()) {
+            return null;
+        }
+        Day resumed = Day.on(sums, epochDay, zone, today.budgetNanoUsd());
+        resumed.endMillis = known != null && known.epochDay() == epochDay ? known.endMillis : resumed.endMillis;
+        return resumed;
     }
 
     /** Hands over the oldest days, each with the next, while they are final. Forgets unused false dates. */
@@ -175,9 +184,6 @@ final class Days {
         out.number(byDate.indexOf(today)).number(byDate.indexOf(tomorrow) + 1L);
         out.number(newestRemoved);
         out.list(byDate, (item, day) -> item.number(byDate.indexOf(day.earlier()) + 1L));
-        if (leaptFromDay != 0) {
-            out.number(leaptFromDay).number(leaptFromBudgetNanoUsd);
-        }
     }
 
     void readOrder(WireReader in) {
@@ -188,10 +194,7 @@ final class Days {
         for (int i = 0; i < byDate.size(); i++) {
             byDate.get(i).setEarlier(optional(earlier.get(i)));
         }
-        if (in.more()) {
-            leaptFromDay = (int) in.number();
-            leaptFromBudgetNanoUsd = in.amount();
-        }
+        // Format 6 may have two numbers of a leap here, so a new field can't follow until format 7.
     }
 
     /** For books of the first formats, which did not note what they removed. */

@@ -115,6 +115,7 @@ final class EpochHandler {
         }
         campaigns.republish(restoreMillis * SEQUENCES_PER_MILLI);
         switches.stopEverything();
+        timeline.wallClock.restart(backupMillis, timeline.reachedWallMillis());
         if (timeline.format() >= Format.RESTORE_WAITS) {
             timeline.restoreWait.begin(
                     campaigns.all(), leases.nextId(), restore.nonce() != EpochCommand.Restore.NO_NONCE);

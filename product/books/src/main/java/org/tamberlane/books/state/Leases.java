@@ -75,16 +75,13 @@ final class Leases {
         lease.acknowledge(Math.min(renewal.lastReply(), lease.sequence));
         lease.sequence = renewal.sequence();
         lease.renewedMillis = timeline.ledgerMillis();
-        if (timeline.format() >= Format.WITNESSED_DATES) {
-            lease.wallMillis = renewal.wallMillis();
-            hearClocks();
-        }
         boolean sound = merge(lease, renewal.reports());
         if (!sound || renewal.closing()) {
             end(lease, !sound);
             return new Ended(renewal.shard(), renewal.lease());
         }
-        grant(lease, allotments);
+        boolean awaitsTime = timeline.wallClock.awaitsTime();
+        grant(lease, awaitsTime ? List.of() : allotments);
         lease.newestStampMillis = Math.max(lease.newestStampMillis, timeline.bidStampMillis());
         List<Listing> page = campaigns.listings.page(renewal.listingsSeen(), Reply.MOST_LISTINGS, _ -> 1);
         return new Reply(
@@ -93,7 +90,7 @@ final class Leases {
                 renewal.sequence(),
                 timeline.brokerPermit(),
                 false,
-                stops,
+                awaitsTime ? new Stops(true, stops.regions(), stops.exchanges()) : stops,
                 lease.sendGrants(),
                 page,
                 !page.isEmpty() && page.getLast().sequence() < campaigns.listings.lastSequence(),
@@ -141,15 +138,6 @@ final class Leases {
     void read(WireReader in) {
         nextId = in.amount();
         in.records(item -> BrokerLease.read(item, accounts)).forEach(lease -> byId.put(lease.id(), lease));
-        hearClocks();
-    }
-
-    private void hearClocks() {
-        long latestMillis = 0;
-        for (BrokerLease lease : byId.values()) {
-            latestMillis = Math.max(latestMillis, lease.ended ? 0 : lease.wallMillis);
-        }
-        timeline.witnessedMillis = latestMillis;
     }
 
     /** Takes an account of a snapshot. Its grant is sent again, in case the holder never heard it. */
@@ -200,9 +188,7 @@ final class Leases {
                 || report.wantedNanoUsd() != accounts.rows.get(account, Accounts.WANTED)
                 || !report.large().equals(accounts.largeWant(account))
                 || report.urgent() != accounts.has(account, Accounts.URGENT)) {
-            if (used > 0) {
-                RealDay.noteUse(accounts, account, timeline);
-            }
+
             long forfeited = accounts.note(account, report, used);
             long stampMillis = Math.min(report.usedStampMillis(), lease.newestStampMillis);
             long forfeitStampMillis = Math.clamp(report.usedStampMillis() - report.forfeitAgeMillis(), 0, stampMillis);
@@ -222,7 +208,7 @@ final class Leases {
     /** @param restIsUsed it ends without the holder's word, so all that it still had counts as used */
     private void end(BrokerLease lease, boolean restIsUsed) {
         lease.ended = true;
-        hearClocks();
+
         lease.acknowledge(lease.sequence);
         for (int account : lease.rows().toIntArray()) {
             long rest = accounts.unspentNanoUsd(account);
@@ -264,7 +250,7 @@ final class Leases {
                 ? asked
                 : room - room % Math.max(1, accounts.book(account).terms.bidNanoUsd());
         if (more > 0) {
-            RealDay.noteUse(accounts, account, timeline);
+
             accounts.grant(account, more);
             lease.announceGrant(account);
         }

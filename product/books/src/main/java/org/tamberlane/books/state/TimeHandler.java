@@ -37,6 +37,12 @@ final class TimeHandler {
         switch (command) {
             case TimeCommand.Step step -> step(step);
             case TimeCommand.WallTime time -> hear(time);
+            case TimeCommand.ConfirmTime confirmed -> {
+                if (timeline.wallClock.confirm(confirmed.wallMillis())) {
+                    campaigns.calendar.goBack();
+                }
+                campaigns.calendar.advance(CAMPAIGNS_PER_WALL_TIME);
+            }
             case TimeCommand.Configure configure ->
                 timeline.configure(
                         configure.settings(), leases.all().stream().anyMatch(lease -> lease.accountCount() > 0));
@@ -52,9 +58,10 @@ final class TimeHandler {
         }
         if (step.fromMillis() == timeline.ledgerMillis()) {
             long millis = Math.min(step.byMillis(), TimeCommand.Step.LONGEST_MILLIS);
-            timeline.wallClock.step(millis);
-            if (timeline.format() >= Format.SILENT_CLOCKS_RUN) {
-                timeline.wallClock.ageReports(millis);
+            if (timeline.isSteady()) {
+                timeline.wallClock.step(millis);
+            } else {
+                timeline.medianClock.step(millis, timeline.format());
             }
             advance(millis);
             campaigns.calendar.advance(Math.min(millis, MOST_CALENDAR_MILLIS) * Calendar.CAMPAIGNS_PER_MILLI);
@@ -72,9 +79,10 @@ final class TimeHandler {
         boolean bidsMayBeOpen = (!campaigns.all().isEmpty() && !leases.all().isEmpty())
                 || (timeline.format() >= Format.LASTING_WINS && kept.awaitsWindow());
         timeline.votes.count(time).ifPresent(agreed -> timeline.configure(agreed, bidsMayBeOpen));
-        if (timeline.wallClock.report(time, timeline.format() < Format.RECORDS)
-                || (timeline.format() >= Format.DATE_RETURNS
-                        && timeline.wallClock.dispute(time, !campaigns.all().isEmpty()))) {
+        if (timeline.isSteady()) {
+            timeline.wallClock.report(time);
+        } else if (timeline.medianClock.hear(
+                time, timeline.format(), !campaigns.all().isEmpty())) {
             campaigns.calendar.goBack();
         }
         campaigns.calendar.advance(CAMPAIGNS_PER_WALL_TIME);

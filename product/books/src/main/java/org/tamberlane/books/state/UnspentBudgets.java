@@ -32,11 +32,6 @@ final class UnspentBudgets {
         }
     }
 
-    /** Any amount, for a day that is not known. */
-    long leftNanoUsd(int epochDay) {
-        return isKnown(epochDay) ? nanoUsdByAge[newestDay - epochDay] : Long.MAX_VALUE;
-    }
-
     /** Returns false, and takes nothing, unless the day is known to have that much left. */
     boolean take(int epochDay, long nanoUsd) {
         if (!covers(epochDay) || nanoUsdByAge[newestDay - epochDay] < nanoUsd) {

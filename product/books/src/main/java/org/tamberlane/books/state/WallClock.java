@@ -1,168 +1,222 @@
 package org.tamberlane.books.state;
 
-import java.util.Comparator;
-import java.util.List;
+import java.time.Duration;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.books.state.ReplicaClock.State;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
 /**
- * The latest wall time that a majority of replicas has reached: their median. A silent replica's last report runs on
- * with ledger time, which is never fast, so the living need not all be right. A
- * minority of wrong clocks can't move it outside the right ones. It goes back only when a majority says that it is well
- * ahead, and names a time that ledger time does not rule out. That rests on the first time, which may have been wrong
- * too, so an earlier one replaces it while the books are empty.
+ * A shard's wall time, which neither leaps nor goes back unless an operator says so. The replicas' wall clocks set it at
+ * a founding, a restore or a confirmation. From then on it is the median of what their monotonic clocks have counted,
+ * which takes in elections, outages and restarts of every process.
+ *
+ * <p>A replica whose machine has booted takes the time from the books, once another has brought them up to date. If a
+ * majority has booted and no other is heard, only the wall clocks can say how long that took. They are believed for
+ * {@link #MOST_BELIEVED_MILLIS}. Beyond that the time stands still, and the shard {@link #awaitsTime waits}.
  */
-final class WallClock {
-    /** A smaller error is waited out. */
-    private static final long WELL_AHEAD_MILLIS = 60_000;
+public final class WallClock {
+    /** For all the outages of a day together, so that repeated boots can't creep. */
+    private static final long MOST_BELIEVED_MILLIS = Duration.ofMinutes(15).toMillis();
 
-    /** The start of 2026, before any ledger existed. A clock that has lost its setting is earlier. */
-    private static final long EARLIEST_MILLIS = 1_767_225_600_000L;
+    private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+    private static final long AGREEING_MILLIS = Duration.ofMinutes(1).toMillis();
 
-    /** Replicas report every second. */
-    private static final long SILENT_MILLIS = 2_000;
+    /** For a replica that still counts to be heard, and for dead ones to fall silent. */
+    private static final long PATIENCE_MILLIS = 5_000;
 
-    private final NavigableMap<String, Long> millisByReplica = new TreeMap<>();
-
-    /** The ledger time since each replica's last report, where there has been any, less how far ahead that was. */
-    private final NavigableMap<String, Long> ageByReplica = new TreeMap<>();
-
-    /** Those whose latest report was well behind when it came. */
-    private final NavigableSet<String> objecting = new TreeSet<>();
-
+    private final NavigableMap<String, ReplicaClock> byReplica = new TreeMap<>();
+    private int members;
     private long millis;
     private long reachedMillis;
 
-    /** How far {@link #reachedMillis} is ahead of the truth, since the first time proved wrong. */
-    private long errorMillis;
+    /** False from a founding, a restore or the upgrade, until the wall clocks agree. */
+    private boolean isSet;
 
-    /** Those whose latest report named a time that ledger time rules out. */
-    private final NavigableSet<String> disputing = new TreeSet<>();
+    /** The ledger time for which it has awaited the time. */
+    private long waitedMillis;
+
+    /** What it has taken on trust since it last went a day without, and when that last was, by {@link #reachedMillis}. */
+    private long believedMillis;
+
+    private long believedAtMillis;
+
+    WallClock() {}
 
     /** Zero until a majority has reported. */
     long millis() {
         return millis;
     }
 
-    /** The first wall time, plus the steps of ledger time since. No later reading of a clock can move it forward. */
+    /** The first wall time, plus the steps of ledger time since. No later reading of a clock moves it. */
     long reachedMillis() {
         return reachedMillis;
     }
 
+    /** Whether an unknown time has passed, so that no day's money may be bid. */
+    public boolean awaitsTime() {
+        return isSet && countOf(State.LOST) >= majority();
+    }
+
+    /** The time on which a majority's wall clocks agree, or their median if every member is heard. */
+    public OptionalLong clocksMillis() {
+        long[] times = wallTimes();
+        for (int first = times.length - majority(); first >= 0; first--) {
+            if (times[first + majority() - 1] - times[first] <= AGREEING_MILLIS) {
+                return OptionalLong.of(times[first]);
+            }
+        }
+        return times.length == members && members > 0 ? OptionalLong.of(times[members / 2]) : OptionalLong.empty();
+    }
+
+    /** Whether confirming this time would take the books back. */
+    public boolean isPast(long wallMillis) {
+        return wallMillis < millis - ReplicaClock.LEAP_MILLIS;
+    }
+
+    /** Whether it is known to be about this time. */
+    public boolean shows(long wallMillis) {
+        return !awaitsTime() && Math.abs(millis - wallMillis) <= AGREEING_MILLIS;
+    }
+
+    /** Goes on from these times, and lets the next wall clocks that agree move it forward. */
+    void restart(long fromMillis, long fromReachedMillis) {
+        millis = fromMillis;
+        reachedMillis = fromReachedMillis;
+        byReplica.clear();
+        isSet = false;
+    }
+
     void step(long byMillis) {
-        reachedMillis = Math.min(reachedMillis + byMillis, millis + errorMillis);
-    }
-
-    /** A report that is well ahead first waits for the others to reach it, or a dead node would stay wrong for good. */
-    void ageReports(long byMillis) {
-        millisByReplica.forEach((replica, reportedMillis) -> {
-            long aheadMillis = reportedMillis - millis > SILENT_MILLIS ? reportedMillis - millis : 0;
-            ageByReplica.put(replica, ageByReplica.getOrDefault(replica, -aheadMillis) + byMillis);
-        });
-    }
-
-    /** The first step after a report may have begun before it, and so does not count. */
-    private long leastMillisOf(String replica, long reportedMillis) {
-        long ageMillis = ageByReplica.getOrDefault(replica, 0L);
-        return ageMillis > SILENT_MILLIS
-                ? reportedMillis + ageMillis - TimeCommand.Step.LONGEST_MILLIS
-                : reportedMillis;
-    }
-
-    /**
-     * Follows {@link #report}, and returns whether the time went back. Clocks that were put right can't be told from
-     * clocks that have fallen behind, and an earlier date has a fresh budget, so only books without campaigns go back.
-     */
-    boolean dispute(TimeCommand.WallTime time, boolean hasCampaigns) {
-        if (millis >= reachedMillis - WELL_AHEAD_MILLIS) {
-            errorMillis = 0;
+        reachedMillis += reachedMillis == 0 ? 0 : byMillis;
+        waitedMillis = awaitsTime() ? waitedMillis + byMillis : 0;
+        for (ReplicaClock clock : byReplica.values()) {
+            clock.age(byMillis);
         }
-        disputing.remove(time.replica());
-        if (time.wallMillis() >= EARLIEST_MILLIS && time.wallMillis() < surelyReachedMillis() - WELL_AHEAD_MILLIS) {
-            disputing.add(time.replica());
+    }
+
+    void report(TimeCommand.WallTime time) {
+        ClockReading reading = time.clocks();
+        if (reading.boot() == ClockReading.NO_BOOT) {
+            return;
         }
-        disputing.retainAll(time.members());
-        if (hasCampaigns || disputing.size() <= time.members().size() / 2) {
+        boolean isNew = !byReplica.containsKey(time.replica());
+        ReplicaClock clock = byReplica.computeIfAbsent(time.replica(), _ -> new ReplicaClock(reading));
+        byReplica.keySet().retainAll(time.members());
+        members = time.members().size();
+        // A report that was on its way may have seen the books before an operator took them back.
+        long seenMillis = Math.min(time.seenMillis(), millis);
+        clock.hear(reading, seenMillis);
+        if (!isSet) {
+            clocksMillis().ifPresent(this::set);
+            return;
+        }
+        if ((isNew || clock.state == State.TOLD) && clock.isNear(millis)) {
+            clock.countFrom(reading.wallMillis());
+        } else if (clock.state == State.TOLD && !isPast(seenMillis)) {
+            clock.countFrom(seenMillis);
+        }
+        if (clock.state == State.COUNTING && heard().count() >= majority()) {
+            followCounts(clock);
+        } else if (awaitsTime() && (waitedMillis >= PATIENCE_MILLIS || countOf(State.LOST) == members)) {
+            clocksMillis().ifPresent(this::believeIfBrief);
+        }
+    }
+
+    /** Takes the wall clocks' time, if that is still what the operator was shown. Returns whether the time went back. */
+    boolean confirm(long shownMillis) {
+        OptionalLong clocksMillis = clocksMillis();
+        if (clocksMillis.isEmpty() || Math.abs(clocksMillis.getAsLong() - shownMillis) > AGREEING_MILLIS) {
             return false;
         }
-        millis = disputing.stream().mapToLong(millisByReplica::get).max().orElseThrow();
-        errorMillis = reachedMillis - millis;
-        disputing.clear();
-        objecting.clear();
-        return true;
+        boolean goesBack = isPast(clocksMillis.getAsLong());
+        millis = goesBack ? clocksMillis.getAsLong() : millis;
+        believedMillis = 0;
+        set(clocksMillis.getAsLong());
+        return goesBack;
     }
 
-    private long surelyReachedMillis() {
-        return reachedMillis - errorMillis;
+    private void followCounts(ReplicaClock reporter) {
+        long[] counts = heard().filter(clock -> clock.state == State.COUNTING)
+                .mapToLong(clock -> clock.countedMillis)
+                .sorted()
+                .toArray();
+        long countedMillis = counts.length == 0 ? millis : counts[(counts.length - 1) / 2];
+        // A count may have begun on a clock that was a little ahead, so a majority's clocks can hold it back that much.
+        long[] times = wallTimes();
+        long passedMillis = times[times.length - majority()];
+        boolean isHeldBack = passedMillis < countedMillis && countedMillis - passedMillis <= ReplicaClock.LEAP_MILLIS;
+        millis = Math.max(millis, isHeldBack ? passedMillis : countedMillis);
+        if (reporter.countedMillis <= millis + ReplicaClock.SILENT_MILLIS) {
+            heard().filter(clock -> clock.state == State.LOST).forEach(clock -> clock.state = State.TOLD);
+        }
     }
 
-    /** Returns whether the time went back. Under the first formats every reading was final. */
-    boolean report(TimeCommand.WallTime time, boolean isFinal) {
-        millisByReplica.put(time.replica(), time.wallMillis());
-        millisByReplica.keySet().retainAll(time.members());
-        ageByReplica.remove(time.replica());
-        ageByReplica.keySet().retainAll(time.members());
-        int majority = time.members().size() / 2 + 1;
-        List<Long> latestFirst = millisByReplica.entrySet().stream()
-                .map(report -> leastMillisOf(report.getKey(), report.getValue()))
-                .sorted(Comparator.reverseOrder())
-                .toList();
-        if (latestFirst.size() >= majority) {
-            millis = Math.max(millis, latestFirst.get(majority - 1));
+    private void believeIfBrief(long clocksMillis) {
+        long earlierMillis = reachedMillis - believedAtMillis < DAY_MILLIS ? believedMillis : 0;
+        long totalMillis = earlierMillis + Math.max(0, clocksMillis - millis);
+        if (!isPast(clocksMillis) && totalMillis <= MOST_BELIEVED_MILLIS) {
+            believedMillis = totalMillis;
+            believedAtMillis = reachedMillis;
+            set(clocksMillis);
         }
-        if (isFinal || reachedMillis == 0) {
-            reachedMillis = millis;
-            return false;
+    }
+
+    /** The replicas that show this time count on from it, and the others will take it from the books. */
+    private void set(long clocksMillis) {
+        for (ReplicaClock clock : byReplica.values()) {
+            if (clock.isHeard() && clock.isNear(clocksMillis)) {
+                clock.countFrom(clock.last.wallMillis());
+            } else {
+                clock.state = State.LOST;
+            }
         }
-        objecting.remove(time.replica());
-        if (time.wallMillis() < millis - WELL_AHEAD_MILLIS
-                && time.wallMillis() >= surelyReachedMillis() - WELL_AHEAD_MILLIS) {
-            objecting.add(time.replica());
+        millis = Math.max(millis, clocksMillis);
+        reachedMillis = reachedMillis == 0 ? millis : reachedMillis;
+        isSet = true;
+    }
+
+    private long[] wallTimes() {
+        return heard().mapToLong(clock -> clock.last.wallMillis()).sorted().toArray();
+    }
+
+    private Stream<ReplicaClock> heard() {
+        return byReplica.values().stream().filter(ReplicaClock::isHeard);
+    }
+
+    private int countOf(State state) {
+        int count = 0;
+        for (ReplicaClock clock : byReplica.values()) {
+            count += clock.state == state ? 1 : 0;
         }
-        objecting.retainAll(time.members());
-        if (objecting.size() < majority) {
-            return false;
-        }
-        millis = objecting.stream().mapToLong(millisByReplica::get).reduce(surelyReachedMillis(), Math::max);
-        objecting.clear();
-        return true;
+        return count;
+    }
+
+    private int majority() {
+        return members / 2 + 1;
     }
 
     void write(WireWriter out) {
-        write(millisByReplica, out.number(millis));
-        out.number(reachedMillis).list(objecting, WireWriter::text);
-        out.number(errorMillis).list(disputing, WireWriter::text);
-        write(ageByReplica, out);
-    }
-
-    private static void write(NavigableMap<String, Long> byReplica, WireWriter out) {
-        out.list(byReplica.entrySet(), (item, each) -> item.text(each.getKey()).number(each.getValue()));
-    }
-
-    private static void read(NavigableMap<String, Long> byReplica, WireReader in) {
-        for (int left = in.index(); left > 0; left--) {
-            byReplica.put(in.text(), in.number());
-        }
+        out.number(millis).number(reachedMillis).flag(isSet).number(members);
+        out.number(waitedMillis).number(believedMillis).number(believedAtMillis);
+        out.records(byReplica.entrySet(), (item, each) -> each.getValue().write(item.text(each.getKey())));
     }
 
     void read(WireReader in) {
         millis = in.amount();
-        read(millisByReplica, in);
-        reachedMillis = in.more() ? in.amount() : millis;
-        if (in.more()) {
-            objecting.addAll(in.list(WireReader::text));
-        }
-        if (in.more()) {
-            errorMillis = in.amount();
-            disputing.addAll(in.list(WireReader::text));
-        }
-        if (in.more()) {
-            read(ageByReplica, in);
+        reachedMillis = in.amount();
+        isSet = in.flag();
+        members = in.index();
+        waitedMillis = in.amount();
+        believedMillis = in.amount();
+        believedAtMillis = in.amount();
+        for (int left = in.index(); left > 0; left--) {
+            in.recordInto(item -> byReplica.put(item.text(), ReplicaClock.read(item)));
         }
     }
 }

@@ -1,33 +1,94 @@
 package org.tamberlane.books.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.books.command.TimeCommand.Step;
 import org.tamberlane.escrow.Terms;
 
+/** A log that takes an entry every 100 ms, has 24 in flight at most, and commits them in order. */
 class LedgerClockTest {
-    private static final long REAL_MILLIS = 140_000;
+    private record Entry(List<Step> steps, long proposedMillis, long dueMillis) {}
 
-    @Test
-    void ledgerTimeKeepsUpWithCommitsOfASecond() {
-        assertThat(ledgerMillisWithCommitsOf(1_000)).isEqualTo(REAL_MILLIS);
+    private final LedgerClock clock = new LedgerClock(0);
+    private final Deque<Entry> inFlight = new ArrayDeque<>();
+    private long nowMillis;
+    private long ledgerMillis;
+
+    /** The most by which ledger time has been behind the proposal of an entry that it was applied to. */
+    private long mostLagMillis;
+
+    private long lagMillis;
+
+    @ParameterizedTest
+    @ValueSource(longs = {100, 1_000, 1_400, 2_500, 4_500})
+    void ledgerTimeKeepsUpOnceCommitsAreKnownToBeSlow(long commitMillis) {
+        run(15_000, () -> commitMillis);
+        long lagBefore = lagMillis;
+        run(300_000, () -> commitMillis);
+
+        assertThat(lagMillis - lagBefore).isLessThanOrEqualTo(Step.LONGEST_MILLIS);
     }
 
     @Test
-    void knownIssueLedgerTimeFallsBehindSlowerCommits() {
-        long ledgerMillis = ledgerMillisWithCommitsOf(1_400);
-        assertThat(ledgerMillis).isLessThanOrEqualTo(REAL_MILLIS);
-        expectToFail(() -> assertThat(ledgerMillis).isEqualTo(REAL_MILLIS));
+    void itNearlyKeepsUpWithCommitsOfAnyLength() {
+        var random = new SplittableRandom(1);
+        run(300_000, () -> random.nextInt(10) == 0 ? random.nextLong(3_000) : 100);
+
+        assertThat(lagMillis).isLessThan(5_000);
     }
 
-    private static long ledgerMillisWithCommitsOf(long commitMillis) {
-        var clock = new LedgerClock(0);
-        long ledgerMillis = 0;
-        for (long now = commitMillis; now <= REAL_MILLIS; now += commitMillis) {
-            ledgerMillis +=
-                    clock.step(ledgerMillis, 1, now * Terms.NANOS_PER_MILLI).byMillis();
+    @ParameterizedTest
+    @CsvSource({"100, 1500", "1400, 6000"})
+    void anOutageCountsForAStepOrTheSlowestCommit(long commitMillis, long mostMillis) {
+        run(15_000, () -> commitMillis);
+        long lagBefore = lagMillis;
+        long endMillis = nowMillis + 60_000;
+        run(70_000, () -> Math.max(commitMillis, endMillis - nowMillis));
+
+        assertThat(lagMillis - lagBefore).isGreaterThan(60_000 - mostMillis);
+    }
+
+    @Test
+    void timeThatWasDroppedIsNeverMadeUp() {
+        var random = new SplittableRandom(2);
+        for (int spell = 0; spell < 2_000; spell++) {
+            long longest = random.nextLong(1, 8_000);
+            nowMillis += random.nextInt(5) == 0 ? random.nextLong(6_000) : 0;
+            run(random.nextLong(10_000), () -> random.nextLong(longest));
         }
-        return ledgerMillis;
+        assertThat(ledgerMillis).isBetween(nowMillis / 4, nowMillis);
+    }
+
+    private void run(long millis, LongSupplier commitMillis) {
+        for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis += 100) {
+            while (!inFlight.isEmpty() && inFlight.element().dueMillis <= nowMillis) {
+                apply(inFlight.remove());
+            }
+            if (inFlight.size() < 24) {
+                List<Step> steps = clock.steps(ledgerMillis, 1, nowMillis * Terms.NANOS_PER_MILLI);
+                inFlight.add(new Entry(steps, nowMillis, nowMillis + commitMillis.getAsLong()));
+            }
+        }
+    }
+
+    private void apply(Entry entry) {
+        for (Step step : entry.steps) {
+            assertThat(step.byMillis()).isLessThanOrEqualTo(Step.LONGEST_MILLIS);
+            ledgerMillis += step.fromMillis() == ledgerMillis ? step.byMillis() : 0;
+        }
+        lagMillis = entry.proposedMillis - ledgerMillis;
+        mostLagMillis = Math.max(mostLagMillis, lagMillis);
+        assertThat(mostLagMillis - lagMillis)
+                .as("how far ledger time has gained on the permits of an earlier entry")
+                .isLessThanOrEqualTo(Step.LONGEST_MILLIS);
     }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -82,6 +83,17 @@ public final class ShardFolder implements Gate.Disk {
                 syncNames();
             }
         }
+    }
+
+    /** The voters that Ratis last noted here, by name. None before the first leader. It takes no lock, so the node may be running. */
+    public List<String> members() throws IOException {
+        Path file = root.resolve("current").resolve("raft-meta.conf");
+        return Files.exists(file)
+                ? LogEntryProto.parseFrom(Files.readAllBytes(file)).getConfigurationEntry().getPeersList().stream()
+                        .map(peer -> peer.getId().toStringUtf8())
+                        .sorted()
+                        .toList()
+                : List.of();
     }
 
     public Replacements replacements() {

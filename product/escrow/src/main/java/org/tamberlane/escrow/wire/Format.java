@@ -150,9 +150,6 @@ public final class Format {
     /** The shard's wall time never leaps, unless an operator confirms the clocks. */
     public static final int STEADY_TIME = 7;
 
-    /** A step logs the real time that has passed, in which periods' windows are counted. */
-    public static final int ELAPSED_STEPS = 7;
-
     // Format 7: edits
 
     /** The books keep the position at which each setting was last named, and a write may carry a fence. */

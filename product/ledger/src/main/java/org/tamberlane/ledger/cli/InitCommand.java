@@ -1,9 +1,14 @@
 package org.tamberlane.ledger.cli;
 
 import java.io.IOException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.ledger.Founding;
 import org.tamberlane.node.NodeOptions;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "init",
@@ -12,9 +17,17 @@ import picocli.CommandLine.Command;
             "Never run it for a node of an existing cluster: one that has lost its disk just starts, and catches up."
         })
 public final class InitCommand extends FoundingCommand {
+    @Option(
+            names = "--date",
+            paramLabel = "DATE",
+            description = "Today's date in UTC, which this machine's clock must show.")
+    private @Nullable LocalDate date;
+
     @Override
     String prepare(NodeOptions node) throws IOException {
-        Founding.init(node.configFile(), node.name());
-        return node.name() + " is ready to found a new cluster.";
+        Instant now = Founding.init(node.configFile(), node.name(), date);
+        return """
+                %s is ready to found a new cluster.
+                Its time counts on from %s. If that is wrong, correct the clock, empty the data folder and run this again.""".formatted(node.name(), now.truncatedTo(ChronoUnit.SECONDS));
     }
 }

@@ -21,6 +21,9 @@ public final class MembersCommand extends AdminCommand {
                     shard.path("state").asText(),
                     shard.path("format"),
                     view.path("newest_format"));
+            out.printf(
+                    "  time %s; the clocks show %s%n",
+                    shard.path("time").asText("unknown"), shard.path("clocks").asText("no agreed time"));
             for (JsonNode member : shard.path("members")) {
                 boolean answers = member.equals(view.path("node"))
                         || view.path("reachable").valueStream().anyMatch(member::equals);

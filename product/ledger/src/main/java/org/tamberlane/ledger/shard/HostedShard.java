@@ -43,6 +43,9 @@ public final class HostedShard implements Shard {
 
     private static final String NOT_IN_SERVICE = "the ledger is starting";
 
+    private static final String AWAITS_TIME =
+            "the whole ledger was down, and can't tell for how long; check its clocks and run `ledger confirm-time`";
+
     private final String self;
     private final ShardBooks books;
     private final ReplicatedLog<List<Result>> log;
@@ -249,7 +252,10 @@ public final class HostedShard implements Shard {
                         if (!books.hasAppliedWithin(STALL)) {
                             yield "nothing has committed here for " + STALL.toSeconds() + " s";
                         }
-                        yield log.isReplaying() ? "this replica is replaying its log" : null;
+                        if (log.isReplaying()) {
+                            yield "this replica is replaying its log";
+                        }
+                        yield books.awaitsTime() ? AWAITS_TIME : null;
                     }
                 });
     }

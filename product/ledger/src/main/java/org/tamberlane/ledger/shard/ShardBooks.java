@@ -55,7 +55,8 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     private volatile boolean awaitsRestore;
     private volatile OptionalLong epoch = OptionalLong.empty();
     private volatile long upgradeMark;
-    private volatile boolean knowsDate;
+    private volatile long wallMillis;
+    private volatile boolean awaitsTime;
     private volatile boolean isMigrated;
     private volatile FeedPosition feedPosition = FeedPosition.START;
     private volatile @Nullable EditPosition editPosition;
@@ -146,7 +147,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
                 LOG.warn("Shard {} was restored from a backup, and bidding is stopped: {}", shard, restored);
             }
             books.state().timeline().terms().requireFit(shards);
-            knowsDate = books.reports().wallMillis() > 0;
+            noteTime();
             isMigrated = books.state().timeline().format() >= Format.RECORDS;
             formatToWrite = books.state().timeline().formatToWrite();
             upgradeMark = books.state().upgradeMark();
@@ -207,7 +208,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
 
     /** False until the books know the date, without which a campaign has no day, and any migration or restore has finished. */
     boolean isInService() {
-        return knowsDate && isMigrated && !awaitsRestore;
+        return wallMillis > 0 && isMigrated && !awaitsRestore;
     }
 
     @Override
@@ -218,6 +219,15 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     @Override
     public long upgradeMark() {
         return upgradeMark;
+    }
+
+    /** As of the last entry applied here. */
+    long wallMillis() {
+        return wallMillis;
+    }
+
+    public boolean awaitsTime() {
+        return awaitsTime;
     }
 
     CampaignNumbers campaignNumbers() {
@@ -264,6 +274,11 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         }
     }
 
+    private void noteTime() {
+        wallMillis = books.reports().wallMillis();
+        awaitsTime = books.state().timeline().wallClock().awaitsTime();
+    }
+
     private void awaitWhole() {
         winLog.awaitWhole();
         history.blocks().awaitWhole();
@@ -272,7 +287,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     /** Until it is restored, a backup has the epoch of the ledger that was lost. */
     private void noteEpoch() {
         long tag = books.state().epochs().getLast().tag();
-        epoch = knowsDate && !awaitsRestore
+        epoch = wallMillis > 0 && !awaitsRestore
                 ? OptionalLong.of(tag == Bid.UNTAGGED ? Origin.BEFORE_EPOCHS : tag)
                 : OptionalLong.empty();
     }
@@ -285,7 +300,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
             editPosition = books.state().editPosition();
             campaignNumbers = books.state().campaignNumbers();
             books.state().timeline().terms().requireFit(shards);
-            knowsDate = books.reports().wallMillis() > 0;
+            noteTime();
             isMigrated = books.state().timeline().format() >= Format.RECORDS;
             formatToWrite = books.state().timeline().formatToWrite();
             upgradeMark = books.state().upgradeMark();

@@ -13,7 +13,7 @@ import javax.net.ssl.SSLException;
 import org.tamberlane.command.UserError;
 import org.tamberlane.node.tls.Pem;
 
-/** PEM files for a listener that outside clients use: a certificate chain and its PKCS #8 key. */
+/** PEM files for a listener that outside clients use: a certificate chain and its key, which may share one file. */
 public record HttpsFiles(String setting, Path certFile, Path keyFile) {
     /** What a node in this role serves, if it serves HTTPS. */
     public static Optional<HttpsFiles> of(FleetConfig fleet, Role role) {

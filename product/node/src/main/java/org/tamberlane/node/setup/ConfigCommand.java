@@ -45,12 +45,11 @@ public final class ConfigCommand implements Subcommand {
                 name != null ? List.of(Role.LEDGER) : role != null ? List.of(role) : rolesToCheck(fleet.tls());
         var check = new FleetCheck(fleet, roles, name != null ? List.of(fleet.ledger(name)) : fleet.ledgers());
         if (!check.errors().isEmpty()) {
-            throw new UserError(
-                    "nodes could not run from " + file + ":\n  " + String.join("\n  ", check.errors())
-                            + (canIssue
-                                    ? "\nTo make missing secrets and mend the nodes' certificates: tamberlane config keygen "
-                                            + file
-                                    : "\nCopy what is missing from the machine that has the authority's key. Run config keygen only there."));
+            String advice = canIssue
+                    ? "\nTo make missing secrets and mend the nodes' certificates: tamberlane config keygen " + file
+                    : "\nCopy what is missing from the machine that has the authority's key. Run config keygen only there.";
+            throw new UserError("nodes could not run from " + file + ":\n  " + String.join("\n  ", check.errors())
+                    + (check.lacksCredentials() ? advice : ""));
         }
         PrintWriter out = spec.commandLine().getOut();
         if (roles.size() < Role.values().length) {

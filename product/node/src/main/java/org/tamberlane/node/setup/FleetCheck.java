@@ -37,6 +37,8 @@ final class FleetCheck {
     private final Set<String> errors = new LinkedHashSet<>();
     private final List<String> warnings = new ArrayList<>();
 
+    private final boolean credentialsAreSound;
+
     /** Checks for nodes in these roles, where the ledger's certificate must serve these ledger nodes. */
     FleetCheck(FleetConfig fleet, Collection<Role> roles, Collection<LedgerConfig> ledgers) {
         this.fleet = fleet;
@@ -45,6 +47,7 @@ final class FleetCheck {
             HttpsFiles.of(fleet, role).ifPresent(https -> attempt(() -> checkHttps(https)));
             fleet.secretsOf(role).forEach(secret -> attempt(secret::text));
         }
+        credentialsAreSound = errors.isEmpty();
         for (StartCheck start : ServiceLoader.load(StartCheck.class)) {
             if (roles.contains(start.role())) {
                 attempt(() -> checkStart(start));
@@ -60,6 +63,11 @@ final class FleetCheck {
     /** What would keep a node from working on this machine. */
     Set<String> errors() {
         return errors;
+    }
+
+    /** Whether an error is about a certificate or a secret. */
+    boolean lacksCredentials() {
+        return !credentialsAreSound;
     }
 
     List<String> warnings() {
@@ -97,8 +105,14 @@ final class FleetCheck {
     }
 
     private void checkHttps(HttpsFiles https) {
-        https.loadForNetty();
+
         String certificate = https.setting() + ".cert_file: " + https.certFile();
+        String algorithm = https.chain().getFirst().getPublicKey().getAlgorithm();
+        if (!Set.of("RSA", "EC").contains(algorithm)) {
+            throw new UserError(certificate + " has an " + algorithm
+                    + " key, which browsers and many other clients refuse; use RSA or ECDSA");
+        }
+        https.loadForNetty();
         if (https.expiry().isBefore(Instant.now())) {
             throw new UserError(certificate + " expired at " + https.expiry());
         }

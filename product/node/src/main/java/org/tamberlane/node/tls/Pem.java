@@ -1,7 +1,6 @@
 package org.tamberlane.node.tls;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,16 +8,19 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.Signature;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.openssl.PEMKeyPair;
+import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.util.encoders.DecoderException;
-import org.bouncycastle.util.io.pem.PemObject;
-import org.bouncycastle.util.io.pem.PemReader;
 import org.tamberlane.command.UserError;
 
 /** Reads certificates and keys. A file that can't be used is a {@link UserError} that names its setting. */
@@ -26,15 +28,18 @@ public final class Pem {
     private Pem() {}
 
     public static List<X509Certificate> certificates(String setting, Path file) {
-        try (InputStream in = Files.newInputStream(file)) {
-            List<X509Certificate> found = CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
-                    .map(X509Certificate.class::cast)
-                    .toList();
+        try {
+            List<X509Certificate> found = new ArrayList<>();
+            for (Object block : blocks(file)) {
+                if (block instanceof X509CertificateHolder certificate) {
+                    found.add(new JcaX509CertificateConverter().getCertificate(certificate));
+                }
+            }
             if (found.isEmpty()) {
-                throw new UserError(setting + ": " + file + " is empty");
+                throw new UserError(setting + ": " + file + " holds no PEM certificate");
             }
             return found;
-        } catch (IOException | GeneralSecurityException e) {
+        } catch (IOException | DecoderException | GeneralSecurityException e) {
             throw new UserError(setting + ": cannot read " + file + " as PEM certificates", e);
         }
     }
@@ -74,17 +79,31 @@ public final class Pem {
                 .orElseThrow();
     }
 
+    /** In PKCS #8, whichever of the three usual forms the file has. */
     private static byte[] encodedKey(String setting, Path file) {
-        String problem = setting + ": cannot read " + file + " as an unencrypted PKCS #8 key";
-        try (PemReader in = new PemReader(Files.newBufferedReader(file, StandardCharsets.ISO_8859_1))) {
-            for (PemObject next = in.readPemObject(); next != null; next = in.readPemObject()) {
-                if (next.getType().equals("PRIVATE KEY")) {
-                    return next.getContent();
+        String problem = setting + ": cannot read " + file + " as an unencrypted key in PKCS #8, PKCS #1 or SEC 1";
+        try {
+            for (Object block : blocks(file)) {
+                if (block instanceof PrivateKeyInfo key) {
+                    return key.getEncoded();
+                } else if (block instanceof PEMKeyPair pair) {
+                    return pair.getPrivateKeyInfo().getEncoded();
                 }
             }
             throw new UserError(problem);
         } catch (IOException | DecoderException e) {
             throw new UserError(problem, e);
+        }
+    }
+
+    /** One file may hold keys, parameters and certificates, in any order. */
+    private static List<Object> blocks(Path file) throws IOException {
+        try (var in = new PEMParser(Files.newBufferedReader(file, StandardCharsets.ISO_8859_1))) {
+            List<Object> blocks = new ArrayList<>();
+            for (Object block = in.readObject(); block != null; block = in.readObject()) {
+                blocks.add(block);
+            }
+            return blocks;
         }
     }
 }

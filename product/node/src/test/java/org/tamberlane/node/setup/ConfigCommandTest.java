@@ -8,20 +8,31 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringReader;
 import java.io.StringWriter;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.Date;
 import java.util.List;
 import java.util.stream.Stream;
+import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.jce.provider.BouncyCastleProvider;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemReader;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.TestFleet;
@@ -266,6 +277,47 @@ class ConfigCommandTest {
         TestFleet.edit(file, "key_file: secrets/ledger.key", "key_file: secrets/broker.key");
 
         assertThat(run("check")).contains("admin_https.key_file: ", "is not the key");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"RSA, SHA256withRSA, RSA PRIVATE KEY", "EC, SHA256withECDSA, EC PRIVATE KEY"})
+    void readsAnOlderFormOfKeyInOneFileWithItsCertificate(String algorithm, String signature, String label)
+            throws Exception {
+        assertThat(useForHttps(algorithm, signature)).content().startsWith("-----BEGIN " + label);
+
+        assertThat(run("check")).contains("is valid");
+    }
+
+    @Test
+    void refusesAnHttpsCertificateThatBrowsersCannotUse() throws Exception {
+        useForHttps("Ed25519", "Ed25519");
+
+        assertThat(run("check")).contains("bid_https.cert_file: ", "use RSA or ECDSA");
+    }
+
+    private Path useForHttps(String algorithm, String signature) throws Exception {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+        if (algorithm.equals("EC")) {
+            // The JDK's keys would be written without their curve.
+            generator = KeyPairGenerator.getInstance(algorithm, new BouncyCastleProvider());
+            generator.initialize(256);
+        }
+        KeyPair keys = generator.generateKeyPair();
+        var name = new X500Name("CN=localhost");
+        Instant now = Instant.now();
+        X509CertificateHolder certificate = new JcaX509v3CertificateBuilder(
+                        name, BigInteger.ONE, Date.from(now), Date.from(now.plusSeconds(3_600)), name, keys.getPublic())
+                .build(new JcaContentSignerBuilder(signature)
+                        .setProvider(new BouncyCastleProvider())
+                        .build(keys.getPrivate()));
+        Path both = secret("both.pem");
+        try (var out = new JcaPEMWriter(Files.newBufferedWriter(both))) {
+            out.writeObject(keys.getPrivate());
+            out.writeObject(certificate);
+        }
+        TestFleet.edit(
+                file, TestFleet.ADMIN_HTTPS, "bid_https: {cert_file: secrets/both.pem, key_file: secrets/both.pem}\n");
+        return both;
     }
 
     private void keepOnlyABiddersSecrets() throws IOException {

@@ -4,28 +4,39 @@ import java.io.IOException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.books.command.TimeCommand;
-import org.tamberlane.books.leader.SteadyClock;
 import org.tamberlane.node.Watcher;
 
 /**
- * Logs this replica's wall time each second, and at once under a new leader, whose books may be an outage behind. The
+ * Logs this replica's clocks each second, and at once under a new leader, whose books may be an outage behind. The
  * books start a day when most replicas have passed its midnight. The settings in its fleet file go along, as its vote.
  */
-public final class WallClock {
-    private static final Logger LOG = LoggerFactory.getLogger(WallClock.class);
+public final class ClockReporter {
+    private static final Logger LOG = LoggerFactory.getLogger(ClockReporter.class);
     private static final long SECOND_MILLIS = 1000;
     /** No campaign can start before a majority has reported, so a report that fails is soon made again. */
     private static final long RETRY_MILLIS = 200;
 
     private final Semaphore newLeaders = new Semaphore(0);
-    private final SteadyClock clock = new SteadyClock(System.currentTimeMillis(), System.nanoTime());
+    private final MachineClock clock = new MachineClock();
+    private final InitClocks initClocks;
     private final Thread thread;
 
-    public WallClock(String self, Supplier<BooksSettings> settings, HostedShard shard) {
+    /** Is asked only until the ledger is founded. */
+    public interface InitClocks {
+        /** The clocks at {@code ledger init}, if that prepared this node. */
+        @Nullable
+        ClockReading read() throws IOException;
+    }
+
+    public ClockReporter(String self, Supplier<BooksSettings> settings, HostedShard shard, InitClocks initClocks)
+            throws IOException {
+        this.initClocks = initClocks;
         shard.log().onNewLeader(newLeaders::release);
         thread = Watcher.start("wall-clock", () -> {
             while (true) {
@@ -42,9 +53,12 @@ public final class WallClock {
     /** Returns the milliseconds until the next report. */
     private long report(String self, BooksSettings settings, HostedShard shard) {
         try {
+            long seenMillis = shard.books().wallMillis();
+            ClockReading now = clock.read();
             shard.report(new TimeCommand.WallTime(
                     self,
-                    clock.read(System.currentTimeMillis(), System.nanoTime()),
+                    seenMillis == 0 ? founding(now) : now,
+                    seenMillis,
                     shard.log().status().members(),
                     settings));
             // On the second, since midnights are.
@@ -53,5 +67,17 @@ public final class WallClock {
             LOG.debug("Could not log the wall time", e);
             return RETRY_MILLIS;
         }
+    }
+
+    /** A ledger is founded on the time that its operator saw at {@code ledger init}, whatever the clocks have done since. */
+    private ClockReading founding(ClockReading now) throws IOException {
+        ClockReading atInit = initClocks.read();
+        if (atInit == null) {
+            return now;
+        }
+        long sinceMillis = now.monotonicMillis() - atInit.monotonicMillis();
+        return now.follows(atInit)
+                ? new ClockReading(atInit.wallMillis() + sinceMillis, now.boot(), now.monotonicMillis())
+                : atInit;
     }
 }

@@ -1,0 +1,96 @@
+package org.tamberlane.books.state;
+
+import org.tamberlane.books.command.ClockReading;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/** The time that one replica's monotonic clock has counted on from a time that the books believed. */
+final class ReplicaClock {
+    /** A wall clock that is further than this from the count has leapt. It covers the age of a report too. */
+    static final long LEAP_MILLIS = 10_000;
+
+    /** Replicas report every second. */
+    static final long SILENT_MILLIS = 3_000;
+
+    /** The order is part of the format. */
+    enum State {
+        COUNTING,
+        /** Its machine has booted, so it can't say how much time has passed. */
+        LOST,
+        /** It was lost, but the books have had the time from another replica since. */
+        TOLD
+    }
+
+    ClockReading last;
+    State state = State.LOST;
+
+    /** As of {@link #last}, while it is counting. */
+    long countedMillis;
+
+    /** The ledger time since its last report, until it is silent. */
+    private long ageMillis;
+
+    ReplicaClock(ClockReading first) {
+        last = first;
+    }
+
+    /** @param seenMillis a time that the books had reached before the reading was taken */
+    void hear(ClockReading reading, long seenMillis) {
+        // After a silence, the books may no longer be up to date.
+        boolean wasSilent = reading.monotonicMillis() - last.monotonicMillis() > SILENT_MILLIS;
+        if (!reading.follows(last) || (state == State.TOLD && wasSilent)) {
+            state = State.LOST;
+        } else if (state == State.COUNTING) {
+            countedMillis = Math.max(count(reading, seenMillis), seenMillis);
+        }
+        last = reading;
+        ageMillis = 0;
+    }
+
+    private long count(ClockReading reading, long seenMillis) {
+        long counted = countedMillis + reading.monotonicMillis() - last.monotonicMillis();
+        long wallMillis = reading.wallMillis();
+        if (seenMillis <= wallMillis
+                && wallMillis <= counted
+                && Math.min(wallMillis - seenMillis, counted - wallMillis) <= LEAP_MILLIS) {
+            // Only the count was ahead, which would otherwise stay so until the next boot.
+            return wallMillis;
+        }
+        // A millisecond for each second takes in leap seconds and small corrections.
+        long most = Math.floorDiv(reading.monotonicMillis(), 1_000) - Math.floorDiv(last.monotonicMillis(), 1_000);
+        return Math.abs(wallMillis - counted) <= LEAP_MILLIS
+                ? counted + Math.clamp(wallMillis - counted, -most, most)
+                : counted;
+    }
+
+    /** Whether its wall clock shows about this time. */
+    boolean isNear(long millis) {
+        return Math.abs(last.wallMillis() - millis) <= LEAP_MILLIS;
+    }
+
+    void countFrom(long millis) {
+        countedMillis = millis;
+        state = State.COUNTING;
+    }
+
+    void age(long byMillis) {
+        ageMillis += isHeard() ? byMillis : 0;
+    }
+
+    boolean isHeard() {
+        return ageMillis <= SILENT_MILLIS;
+    }
+
+    void write(WireWriter out) {
+        last.write(out);
+        out.choice(state).number(countedMillis).number(ageMillis);
+    }
+
+    static ReplicaClock read(WireReader in) {
+        var clock = new ReplicaClock(ClockReading.read(in));
+        clock.state = in.choice(State.values());
+        clock.countedMillis = in.number();
+        clock.ageMillis = in.amount();
+        return clock;
+    }
+}

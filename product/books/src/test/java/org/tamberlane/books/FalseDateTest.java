@@ -1,0 +1,142 @@
+package org.tamberlane.books;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.books.Story.DOLLAR;
+import static org.tamberlane.books.Story.campaign;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.tamberlane.books.report.Totals;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.wire.Format;
+
+/** A false date that an operator has confirmed destroys nothing, and can be taken back. */
+class FalseDateTest {
+    private static final String NEXT_YEAR = "2028-01-04T12:00:00Z";
+    private static final String LAST_MONTH = "2026-12-04T12:00:00Z";
+    private static final String AGAIN = "2027-01-04T12:00:10Z";
+
+    private final Story story = new Story(10);
+
+    @Test
+    void theDayAndItsFlightComeBackWithTheirSpend() {
+        story.put(campaign(Story.ID, 10, null, "UTC", null, "2027-02-01T00:00:00Z"));
+        story.win(story.holder().want(1).bid(), 1);
+
+        story.confirm(NEXT_YEAR);
+        story.pass(4_000);
+        assertThat(story.book().listing().open()).isFalse();
+        story.confirm(AGAIN);
+
+        assertThat(story.spend().day()).isEqualTo("2027-01-04");
+        assertThat(story.charged()).isEqualTo(1);
+        assertThat(story.holder().want(10).granted).isEqualTo(9);
+    }
+
+    @Test
+    void whatWasSpentOnAFalseDateCountsWhenThatDateComes() {
+        story.wall("2027-01-06T12:00:00Z");
+        story.win(story.holder().want(1).bid(), 1);
+        story.confirm(AGAIN);
+        story.pass(4_000_000);
+        assertThat(story.spend("2027-01-06").isFinal()).isFalse();
+
+        story.wall("2027-01-05T00:00:00Z");
+        assertThat(story.charged()).isZero();
+        story.pass(4_000_000);
+        story.wall("2027-01-06T00:00:00Z");
+        story.pass(2_000);
+        assertThat(story.holder().want(10).granted).isEqualTo(9);
+    }
+
+    @Test
+    void aDayThatBecameFinalMeanwhileStaysSoAndTheNextOneOpens() {
+        story.win(story.holder().want(1).bid(), 1);
+        story.confirm(NEXT_YEAR);
+        story.pass(7_200_000);
+        story.confirm("2027-01-04T14:00:00Z");
+
+        assertThat(story.spend().day()).isEqualTo("2027-01-05");
+        assertThat(story.spend("2027-01-04").isFinal()).isTrue();
+        assertThat(story.spend("2027-01-04").totals().chargedNanoUsd()).isEqualTo(DOLLAR);
+    }
+
+    @Test
+    void aCampaignCreatedMeanwhileGetsTheRightDate() {
+        story.confirm(NEXT_YEAR);
+        story.put(campaign("new", 10, null, "UTC", null, null));
+        story.confirm(AGAIN);
+
+        assertThat(story.books.reports().spend("new", null).orElseThrow().day()).isEqualTo("2027-01-04");
+    }
+
+    @Test
+    void booksThatWereFoundedOnAFalseDateLeaveIt() {
+        story.pass(7_200_000);
+        story.confirm(LAST_MONTH);
+
+        assertThat(story.spend().day()).isEqualTo("2026-12-04");
+        story.pass(4_000);
+        assertThat(Instant.ofEpochMilli(story.books.state().timeline().reachedWallMillis()))
+                .as("the time by which data is deleted runs on")
+                .isEqualTo("2027-01-04T14:00:04Z");
+    }
+
+    @Test
+    void theTimeThatDecidesWhatIsDeletedFollowsLedgerTimeAlone() {
+        story.confirm(NEXT_YEAR);
+        story.pass(4_000);
+
+        assertThat(Instant.ofEpochMilli(story.books.state().timeline().reachedWallMillis()))
+                .isEqualTo("2027-01-04T12:00:04Z");
+    }
+
+    @Test
+    void aFalseDateJustBeforeMidnightWritesOffNoWinAndHoldsNothingForGood() {
+        var late = new Story(100);
+        List<Bid> bids = bidAfterAFalseDateBeforeMidnight(late);
+        bids.forEach(bid -> late.win(bid, 1));
+        late.pass(Story.UNTIL_CLOSED);
+
+        assertThat(late.spend("2027-01-04").totals()).isEqualTo(new Totals(90 * DOLLAR, 0, 0, 0, 90, 0));
+        assertThat(late.spend("2027-01-04").heldNanoUsd()).isZero();
+    }
+
+    @Test
+    void theUpgradeFreesWhatAFalseDateLeftHeld() {
+        var late = new Story(100, Format.RECORDS);
+        bidAfterAFalseDateBeforeMidnight(late);
+        late.pass(7_200_000);
+        assertThat(late.spend("2027-01-04").heldNanoUsd()).isEqualTo(10 * DOLLAR);
+
+        late.upgrade();
+
+        assertThat(late.spend("2027-01-04").heldNanoUsd()).isZero();
+        assertThat(late.spend("2027-01-04").isFinal()).isTrue();
+    }
+
+    /** Ten bids lose silently before the false date. Returns ninety that were sent 130 s ago, just before midnight. */
+    private static List<Bid> bidAfterAFalseDateBeforeMidnight(Story late) {
+        late.wall("2027-01-04T23:56:00Z");
+        Story.Holder first = late.holder().want(10);
+        Stream.generate(first::bid).limit(10).forEach(_ -> first.renew());
+        late.wall(NEXT_YEAR);
+        late.pass(3_000, first);
+        late.wall("2027-01-04T23:56:03Z");
+        if (late.books.state().timeline().isSteady()) {
+            late.confirm("2027-01-04T23:56:03Z");
+        }
+        late.pass(210_000, first);
+        late.wall("2027-01-04T23:59:33Z");
+        Story.Holder second = late.holder().want(90);
+        List<Bid> bids = Stream.generate(second::bid).limit(90).toList();
+        late.pass(20_000, second);
+        late.wall("2027-01-04T23:59:53Z");
+        late.pass(10_000, second);
+        late.wall("2027-01-05T00:00:03Z");
+        late.pass(100_000, second);
+        return bids;
+    }
+}
