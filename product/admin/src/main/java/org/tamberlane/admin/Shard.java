@@ -24,8 +24,8 @@ public interface Shard {
     /** How many bytes of bulk edits the leader last said that this node may have uncommitted. It never waits. */
     int bulkCredit();
 
-    /** Holds a campaign for an edit that has just arrived, without waiting for anything. The id need not be known here. */
-    HeldEdit hold(String campaignId);
+    /** Embargoes a campaign for an edit that has just arrived, without waiting for anything. The id need not be known here. */
+    EmbargoedEdit embargo(String campaignId);
 
     /** As {@link #catchUp}, but it fails quickly if another node would do better: without a majority, or a link to the leader. */
     void catchUpOrRefuse();
@@ -43,7 +43,7 @@ public interface Shard {
     void scanWins(long fromRow, WinVisitor visitor) throws IOException;
 
     /** One campaign's edit, for one thread. Bids that it forbids end within a permit of its arrival, however long it takes. */
-    interface HeldEdit extends AutoCloseable {
+    interface EmbargoedEdit extends AutoCloseable {
         /** Throws if the edit must be refused for want of a majority, and never waits. */
         void checkMajority();
 

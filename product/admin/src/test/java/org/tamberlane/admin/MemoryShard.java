@@ -67,9 +67,9 @@ final class MemoryShard implements Shard {
     }
 
     @Override
-    public HeldEdit hold(String campaignId) {
+    public EmbargoedEdit embargo(String campaignId) {
         held.add(campaignId);
-        return new HeldEdit() {
+        return new EmbargoedEdit() {
             private boolean closed;
 
             @Override

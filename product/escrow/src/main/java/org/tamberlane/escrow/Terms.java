@@ -18,8 +18,8 @@ public final class Terms {
     /** To the furthest region and back. */
     public static final long ROUND_TRIP_MILLIS = 150;
 
-    /** A majority must have the hold for a cut within this long of its arrival, or the cut is refused. */
-    public static final long HOLD_MILLIS = 340;
+    /** A majority must have the embargo for a cut within this long of its arrival, or the cut is refused. */
+    public static final long EMBARGO_MILLIS = 340;
 
     /** How long a bidder may bid after its broker asked the replicas. A cut takes hold within this of reaching a majority. */
     public static final long PERMIT_MILLIS = 1_500;
@@ -46,7 +46,7 @@ public final class Terms {
 
     static {
         // What is left over is for reading the cut's request, and for the last bid's way to the exchange.
-        requireWithin("a cut", CUT_MILLIS, HOLD_MILLIS, PERMIT_MILLIS, ROUND_TRIP_MILLIS);
+        requireWithin("a cut", CUT_MILLIS, EMBARGO_MILLIS, PERMIT_MILLIS, ROUND_TRIP_MILLIS);
         requireWithin("a move to a far broker", LOW_PERMIT_MILLIS, 4 * ROUND_TRIP_MILLIS);
         requireWithin("the last permit of a lease", LEASE_MILLIS, BROKER_PERMIT_MILLIS, PERMIT_MILLIS);
     }

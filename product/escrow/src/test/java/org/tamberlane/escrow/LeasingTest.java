@@ -36,7 +36,7 @@ class LeasingTest {
         int withoutPermit = 0;
         for (int millis = 0; millis < 12_000; millis += 100) {
             if (millis % millisBetweenEdits == 0) {
-                rig.replica.abandon(rig.replica.hold(EditScope.campaign(7), false, rig.nowNanos), rig.nowNanos);
+                rig.replica.abandon(rig.replica.embargo(EditScope.campaign(7), false, rig.nowNanos), rig.nowNanos);
             }
             if (millis == 3_000) {
                 rig.lost = hop -> hop.broker().equals(dead);
@@ -293,7 +293,7 @@ class LeasingTest {
         for (Stops stops :
                 List.of(new Stops(false, List.of("west"), List.of()), new Stops(false, List.of(), List.of("x")))) {
             var scope = EditScope.stopSwitch(stops);
-            rig.replica.abandon(rig.replica.hold(scope, false, rig.nowNanos), rig.nowNanos);
+            rig.replica.abandon(rig.replica.embargo(scope, false, rig.nowNanos), rig.nowNanos);
         }
         for (int millis = 0; millis < 7_000; millis += 10) {
             rig.run(10);

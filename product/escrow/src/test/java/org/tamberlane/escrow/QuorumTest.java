@@ -26,7 +26,7 @@ import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.quorum.EditScope;
 import org.tamberlane.escrow.quorum.PendingEdit;
 import org.tamberlane.escrow.quorum.PendingEdit.Step;
-import org.tamberlane.escrow.quorum.PendingHold;
+import org.tamberlane.escrow.quorum.PendingEmbargo;
 import org.tamberlane.escrow.quorum.PermitPoll;
 import org.tamberlane.escrow.quorum.ReplicaEndpoint;
 import org.tamberlane.escrow.quorum.ReplicaView;
@@ -83,48 +83,48 @@ class QuorumTest {
         run(500);
         assertThat(queriesIn(1_500)).isEqualTo(6);
 
-        replicas.get("a").hold(EditScope.stopSwitch(Stops.EVERYTHING), false, nowNanos);
+        replicas.get("a").embargo(EditScope.stopSwitch(Stops.EVERYTHING), false, nowNanos);
         run(500);
         assertThat(queriesIn(1_500)).isEqualTo(10);
     }
 
     @Test
-    void anUrgentHoldStopsItsCampaignUntilTheBrokerHasTheEdit() {
-        PendingHold hold = replicas.get("a").hold(EditScope.campaign(CAMPAIGN), true, nowNanos);
+    void anUrgentEmbargoStopsItsCampaignUntilTheBrokerHasTheEdit() {
+        PendingEmbargo embargo = replicas.get("a").embargo(EditScope.campaign(CAMPAIGN), true, nowNanos);
         run(200);
-        assertThat(poll.held(CAMPAIGNS)).containsExactly(CAMPAIGN);
+        assertThat(poll.embargoed(CAMPAIGNS)).containsExactly(CAMPAIGN);
 
-        replicas.get("a").settle(hold, new FeedPosition(9, 0), nowNanos);
+        replicas.get("a").settle(embargo, new FeedPosition(9, 0), nowNanos);
         applied = new FeedPosition(8, 0);
         run(2_000);
-        assertThat(hold.isAcknowledgeable()).isTrue();
-        assertThat(poll.held(CAMPAIGNS)).containsExactly(CAMPAIGN);
+        assertThat(embargo.isAcknowledgeable()).isTrue();
+        assertThat(poll.embargoed(CAMPAIGNS)).containsExactly(CAMPAIGN);
         assertThat(permitMillis()).isGreaterThan(1_300);
 
         applied = new FeedPosition(9, 0);
         run(200);
-        assertThat(poll.held(CAMPAIGNS)).isEmpty();
+        assertThat(poll.embargoed(CAMPAIGNS)).isEmpty();
     }
 
     @Test
-    void anotherHoldFirstKeepsThePermitFromGrowing() {
-        replicas.get("a").hold(EditScope.campaign(CAMPAIGN), false, nowNanos);
+    void anotherEmbargoFirstKeepsThePermitFromGrowing() {
+        replicas.get("a").embargo(EditScope.campaign(CAMPAIGN), false, nowNanos);
         run(700);
-        assertThat(poll.held(CAMPAIGNS)).isEmpty();
+        assertThat(poll.embargoed(CAMPAIGNS)).isEmpty();
         assertThat(permitMillis()).isBetween(700L, 820L);
 
         run(300);
-        assertThat(poll.held(CAMPAIGNS)).containsExactly(CAMPAIGN);
+        assertThat(poll.embargoed(CAMPAIGNS)).containsExactly(CAMPAIGN);
         assertThat(permitMillis()).isGreaterThan(1_300);
     }
 
     @Test
     void aNarrowStopIsNamedUntilTheBrokerHasIt() {
-        PendingHold hold = replicas.get("a").hold(EditScope.stopSwitch(EXCHANGE), false, nowNanos);
+        PendingEmbargo embargo = replicas.get("a").embargo(EditScope.stopSwitch(EXCHANGE), false, nowNanos);
         run(700);
         assertThat(permitMillis()).isBetween(700L, 820L);
 
-        replicas.get("a").settle(hold, new FeedPosition(0, 9), nowNanos);
+        replicas.get("a").settle(embargo, new FeedPosition(0, 9), nowNanos);
         run(2_000);
         assertThat(poll.stops()).isEqualTo(EXCHANGE);
         assertThat(permitMillis()).isGreaterThan(1_300);
@@ -135,7 +135,7 @@ class QuorumTest {
     }
 
     @Test
-    void aNodeThatDiesAsItSpreadsABulkEditsHoldStopsNoBrokerThatHasTheEdit() {
+    void aNodeThatDiesAsItSpreadsABulkEditsEmbargoStopsNoBrokerThatHasTheEdit() {
         PendingEdit edit = arrive(EditScope.BULK);
         edit.propose(100, false, nowNanos);
         applied = new FeedPosition(9, 0);
@@ -169,9 +169,9 @@ class QuorumTest {
     }
 
     @Test
-    void aReplicaThatMayHaveForgottenAHoldCountsOnlyAfterANewerRenewal() {
+    void aReplicaThatMayHaveForgottenAnEmbargoCountsOnlyAfterANewerRenewal() {
         carries = within("a", "b", "c");
-        replicas.get("a").hold(EditScope.campaign(CAMPAIGN), true, nowNanos);
+        replicas.get("a").embargo(EditScope.campaign(CAMPAIGN), true, nowNanos);
         run(100);
         start("c");
         carries = within("c", "d", "e", BROKER);
@@ -185,9 +185,9 @@ class QuorumTest {
     @Test
     void justAfterAChangeOfMembersTheOldMajorityIsNeededToo() {
         carries = within("a", "b", "e");
-        PendingHold hold = replicas.get("a").hold(EditScope.campaign(CAMPAIGN), true, nowNanos);
+        PendingEmbargo embargo = replicas.get("a").embargo(EditScope.campaign(CAMPAIGN), true, nowNanos);
         run(100);
-        assertThat(hold.isNoted()).isTrue();
+        assertThat(embargo.isNoted()).isTrue();
         membersByReplica.putAll(Map.of("c", REPLACED, "d", REPLACED));
         start("f");
         carries = within("c", "d", "f", BROKER);
@@ -202,89 +202,89 @@ class QuorumTest {
     }
 
     @Test
-    void aHoldWithoutAMajorityIsRefusedAndWithdrawn() {
+    void anEmbargoWithoutAMajorityIsRefusedAndWithdrawn() {
         carries = (from, to) -> from.equals(BROKER) || to.equals(BROKER);
-        PendingHold hold = replicas.get("a").hold(EditScope.campaign(CAMPAIGN), true, nowNanos);
+        PendingEmbargo embargo = replicas.get("a").embargo(EditScope.campaign(CAMPAIGN), true, nowNanos);
         run(330);
-        assertThat(hold.lacksMajority(nowNanos)).isFalse();
+        assertThat(embargo.lacksMajority(nowNanos)).isFalse();
         run(20);
-        assertThat(hold.lacksMajority(nowNanos)).isTrue();
+        assertThat(embargo.lacksMajority(nowNanos)).isTrue();
 
-        replicas.get("a").abandon(hold, nowNanos);
+        replicas.get("a").abandon(embargo, nowNanos);
         run(200);
-        assertThat(poll.held(CAMPAIGNS)).isEmpty();
+        assertThat(poll.embargoed(CAMPAIGNS)).isEmpty();
     }
 
     @Test
     void anEditIsNotAcknowledgedOnNotesThatMayHaveRunOut() {
-        PendingHold hold = replicas.get("a").hold(EditScope.campaign(CAMPAIGN), true, nowNanos);
+        PendingEmbargo embargo = replicas.get("a").embargo(EditScope.campaign(CAMPAIGN), true, nowNanos);
         run(100);
         carries = within("a", "b");
         run(1_100);
-        assertThat(hold.lacksMajority(nowNanos)).isTrue();
+        assertThat(embargo.lacksMajority(nowNanos)).isTrue();
 
-        replicas.get("a").settle(hold, new FeedPosition(9, 0), nowNanos);
+        replicas.get("a").settle(embargo, new FeedPosition(9, 0), nowNanos);
         run(500);
-        assertThat(hold.isAcknowledgeable()).isFalse();
+        assertThat(embargo.isAcknowledgeable()).isFalse();
 
         carries = (_, _) -> true;
         run(200);
-        assertThat(hold.isAcknowledgeable()).isTrue();
+        assertThat(embargo.isAcknowledgeable()).isTrue();
     }
 
     @Test
     void aStopIsRefusedBeforeARestartedReplicaCanRenewPermits() {
-        PendingHold hold = stopHeldByABareMajority();
+        PendingEmbargo embargo = stopEmbargoedByABareMajority();
         start("c");
         run(1_000);
-        assertThat(hold.lacksMajority(nowNanos)).isTrue();
+        assertThat(embargo.lacksMajority(nowNanos)).isTrue();
     }
 
     @Test
     void aReplicaThatHearsOfAStopLateCannotStandInForAnother() {
-        PendingHold hold = stopHeldByABareMajority();
+        PendingEmbargo embargo = stopEmbargoedByABareMajority();
         carries = within("a", "b", "d");
         run(1_000);
-        assertThat(hold.lacksMajority(nowNanos)).isTrue();
+        assertThat(embargo.lacksMajority(nowNanos)).isTrue();
     }
 
     @Test
     void aStopOutlastsRestartsOfAMinority() {
-        PendingHold hold = replicas.get("a").hold(EditScope.stopSwitch(Stops.EVERYTHING), false, nowNanos);
+        PendingEmbargo embargo = replicas.get("a").embargo(EditScope.stopSwitch(Stops.EVERYTHING), false, nowNanos);
         run(2_000);
         start("b");
         start("c");
         run(1_300);
         loggedNanos = nowNanos;
-        assertThat(hold.lacksMajority(nowNanos)).isFalse();
+        assertThat(embargo.lacksMajority(nowNanos)).isFalse();
         assertThat(permitMillis()).isNotPositive();
     }
 
     @Test
-    void aCampaignThatTheNodeHasNotHeardOfIsHeldWithAllNewerOnes() {
+    void aCampaignThatTheNodeHasNotHeardOfIsEmbargoedWithAllNewerOnes() {
         PendingEdit edit = arrive(EditScope.unknownCampaign(CAMPAIGN));
         run(3_000);
-        assertThat(poll.held(CAMPAIGNS)).containsExactly(7, 8, 9);
-        assertThat(poll.held(CAMPAIGN)).containsExactly(CAMPAIGN);
+        assertThat(poll.embargoed(CAMPAIGNS)).containsExactly(7, 8, 9);
+        assertThat(poll.embargoed(CAMPAIGN)).containsExactly(CAMPAIGN);
         assertThat(permitMillis()).isGreaterThan(1_300);
 
         edit.close(nowNanos);
         run(200);
-        assertThat(poll.held(CAMPAIGNS)).isEmpty();
+        assertThat(poll.embargoed(CAMPAIGNS)).isEmpty();
     }
 
     @Test
-    void aRecallMakesTheHoldOfItsArrivalUrgent() {
+    void aRecallMakesTheEmbargoOfItsArrivalUrgent() {
         PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
         run(200);
-        assertThat(poll.held(CAMPAIGNS)).isEmpty();
+        assertThat(poll.embargoed(CAMPAIGNS)).isEmpty();
         edit.propose(100, true, nowNanos);
         run(200);
-        assertThat(poll.held(CAMPAIGNS)).containsExactly(CAMPAIGN);
+        assertThat(poll.embargoed(CAMPAIGNS)).containsExactly(CAMPAIGN);
     }
 
     @Test
-    void anEditIsSentOnceItIsHeldAndAgainToEachNewLeader() {
+    void anEditIsSentOnceItIsEmbargoedAndAgainToEachNewLeader() {
         leader = "b";
         PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
         edit.propose(100, false, nowNanos);
@@ -326,7 +326,7 @@ class QuorumTest {
     @ValueSource(booleans = {false, true})
     void anEditOutlastsAShortPauseOfItsNode(boolean cuts) {
         PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
-        edit.allowLateHold(!cuts);
+        edit.allowLateEmbargo(!cuts);
         edit.propose(100, cuts, nowNanos);
         noteDelayMillis = 600;
         run(10);
@@ -342,7 +342,7 @@ class QuorumTest {
     @Test
     void anEditThatCutsNothingWaitsForAMajorityThatAnswersLate() {
         PendingEdit edit = arriveWhileAnswersTake(1_500);
-        edit.allowLateHold(true);
+        edit.allowLateEmbargo(true);
         edit.propose(100, false, nowNanos);
 
         assertThat(stepsIn(edit, 1_400)).containsOnly(Step.WAIT);
@@ -355,7 +355,7 @@ class QuorumTest {
         assertThat(stepsIn(earlier, 1_000)).doesNotContain(Step.NO_MAJORITY);
         carries = within("a", "b");
         PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
-        edit.allowLateHold(true);
+        edit.allowLateEmbargo(true);
         edit.propose(100, false, nowNanos);
 
         assertThat(stepsIn(edit, 500)).doesNotContain(Step.SEND).endsWith(Step.NO_MAJORITY);
@@ -363,7 +363,7 @@ class QuorumTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 200, 300, 400, 600, 790, 1_000})
-    void aCutWhoseNodePausesBeforeItsHoldLeavesEndsEveryPermitWithinTwoSecondsOrIsRefused(int pauseMillis) {
+    void aCutWhoseNodePausesBeforeItsEmbargoLeavesEndsEveryPermitWithinTwoSecondsOrIsRefused(int pauseMillis) {
         long arrivedNanos = nowNanos;
         carries = within("b", "c", "d", "e", BROKER);
         PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
@@ -371,12 +371,12 @@ class QuorumTest {
         ticksWithQueries = false;
         run(pauseMillis);
 
-        // The hold gets through just as the broker's region is cut off.
+        // The embargo gets through just as the broker's region is cut off.
         carries = within("a", "b", "c", "d", "e");
         replicas.get("a").tick(nowNanos);
         List<Step> steps = stepsIn(edit, 400);
 
-        if (pauseMillis < Terms.HOLD_MILLIS) {
+        if (pauseMillis < Terms.EMBARGO_MILLIS) {
             assertThat(steps).contains(Step.SEND);
             assertThat((poll.untilNanos(loggedNanos) - arrivedNanos) / MILLI).isLessThan(Terms.CUT_MILLIS);
         } else {
@@ -448,7 +448,7 @@ class QuorumTest {
         assertThat(stepsIn(edit, 500)).endsWith(Step.NO_MAJORITY);
         edit.close(nowNanos);
         run(7_000);
-        assertThat(replicas.get("a").hasPendingHolds()).isFalse();
+        assertThat(replicas.get("a").hasPendingEmbargoes()).isFalse();
     }
 
     @Test
@@ -473,14 +473,14 @@ class QuorumTest {
     }
 
     @Test
-    void anEditThatMayYetCommitKeepsItsHoldAfterItsRefusal() {
+    void anEditThatMayYetCommitKeepsItsEmbargoAfterItsRefusal() {
         PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
         edit.propose(100, true, nowNanos);
         run(10_000);
         assertThat(edit.next(nowNanos)).isEqualTo(Step.NO_COMMIT);
         edit.close(nowNanos);
         run(4_000);
-        assertThat(poll.held(CAMPAIGNS)).containsExactly(CAMPAIGN);
+        assertThat(poll.embargoed(CAMPAIGNS)).containsExactly(CAMPAIGN);
     }
 
     private PendingEdit arrive(EditScope scope) {
@@ -513,12 +513,12 @@ class QuorumTest {
         return steps;
     }
 
-    private PendingHold stopHeldByABareMajority() {
+    private PendingEmbargo stopEmbargoedByABareMajority() {
         carries = within("a", "b", "c");
-        PendingHold hold = replicas.get("a").hold(EditScope.stopSwitch(Stops.EVERYTHING), false, nowNanos);
+        PendingEmbargo embargo = replicas.get("a").embargo(EditScope.stopSwitch(Stops.EVERYTHING), false, nowNanos);
         run(2_000);
-        assertThat(hold.lacksMajority(nowNanos)).isFalse();
-        return hold;
+        assertThat(embargo.lacksMajority(nowNanos)).isFalse();
+        return embargo;
     }
 
     private static BiPredicate<String, String> within(String... nodes) {
@@ -553,7 +553,7 @@ class QuorumTest {
         if (message instanceof QuorumMessage.PermitVote vote && carries.test(from, to)) {
             inFlight.add(() -> poll.hear(from, vote, nowNanos));
         } else if (replicas.containsKey(to) && carries.test(from, to)) {
-            long delayMillis = message instanceof QuorumMessage.HoldNoted ? noteDelayMillis : 0;
+            long delayMillis = message instanceof QuorumMessage.EmbargoNoted ? noteDelayMillis : 0;
             deliverAt(nowNanos + delayMillis * MILLI, () -> replicas.get(to).receive(from, message, nowNanos));
         }
     }

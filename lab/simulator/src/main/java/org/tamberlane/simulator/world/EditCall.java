@@ -10,7 +10,7 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.Merge;
-import org.tamberlane.books.leader.HoldPlan;
+import org.tamberlane.books.leader.EmbargoPlan;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.quorum.EditScope;
@@ -43,7 +43,8 @@ final class EditCall {
         // Dice of its own, which leave the world's alone.
         var troubles = new SplittableRandom(node.world.scheduler().nanos());
         boolean troubled = node.isBusy();
-        EditScope scope = HoldPlan.scopeOf(command, replica.log.books().state().campaignNumbers());
+        EditScope scope =
+                EmbargoPlan.scopeOf(command, replica.log.books().state().campaignNumbers());
         if (troubled && scope.kind() == EditScope.Kind.CAMPAIGN && troubles.nextInt(4) == 0) {
             // The replica is too far behind to know the campaign.
             scope = EditScope.unknownCampaign(troubles.nextInt(scope.campaign() + 1));
@@ -60,8 +61,9 @@ final class EditCall {
         }
         if (!proposed && node.world.scheduler().millis() >= plannedMillis) {
             proposed = true;
-            edit.allowLateHold(!HoldPlan.mayCut(command, replica.log.books().state()));
-            edit.propose(0, HoldPlan.recalls(command, replica.log.books().state()), node.clockNanos());
+            edit.allowLateEmbargo(
+                    !EmbargoPlan.mayCut(command, replica.log.books().state()));
+            edit.propose(0, EmbargoPlan.recalls(command, replica.log.books().state()), node.clockNanos());
         }
         switch (edit.next(node.clockNanos())) {
             case SEND -> send();

@@ -5,9 +5,9 @@ import org.tamberlane.simulator.mutants.Mutant.Edit;
 import org.tamberlane.simulator.scenario.Fault;
 import org.tamberlane.simulator.scenario.Scenario;
 
-/** The rules of permits from a majority, of holds on edits, and of reaching the leader through any replica. */
+/** The rules of permits from a majority, of embargoes on edits, and of reaching the leader through any replica. */
 final class QuorumMutants {
-    private static final String BOARD = "escrow/quorum/HoldBoard";
+    private static final String BOARD = "escrow/quorum/EmbargoBoard";
     private static final String EDIT = "escrow/quorum/PendingEdit";
     private static final String POLL = "escrow/quorum/PermitPoll";
     private static final String REGION_LEASE = "escrow/broker/RegionLease";
@@ -20,29 +20,33 @@ final class QuorumMutants {
                                 "a permit needs a majority's votes",
                                 new Edit("escrow/quorum/Majorities", "<= members.size() / 2", "== 0"))
                         .under(Fault.CUT_REGION, Fault.CUT_LINKS),
-                new Mutant("a vote names the held campaigns", new Edit(BOARD, "held.add(hold.campaign());", ""))
+                new Mutant(
+                                "a vote names the embargoed campaigns",
+                                new Edit(BOARD, "embargoed.add(embargo.campaign());", ""))
                         .under(Fault.SLOW_DISK),
                 new Mutant(
-                                "a hold on an unknown campaign covers all newer ones",
-                                new Edit(BOARD, "hold.andNewer() ?", "false ?"))
+                                "an embargo on an unknown campaign covers all newer ones",
+                                new Edit(BOARD, "embargo.andNewer() ?", "false ?"))
                         .under(Fault.SLOW_DISK),
                 new Mutant(
-                                "an edit is held before it queues",
-                                new Edit(EDIT, "scope.isHeldOnArrival() ? newHold(nowNanos) : null", "null"),
+                                "an edit is embargoed before it queues",
+                                new Edit(EDIT, "scope.isEmbargoedOnArrival() ? newEmbargo(nowNanos) : null", "null"),
                                 new Edit(
-                                        EDIT, "if (recalls && hold != null)", "hold = newHold(nowNanos); if (recalls)"))
+                                        EDIT,
+                                        "if (recalls && embargo != null)",
+                                        "embargo = newEmbargo(nowNanos); if (recalls)"))
                         .under(Fault.SLOW_DISK),
                 new Mutant(
                                 "an edit is refused without a majority",
-                                new Edit(EDIT, "hold != null && hold.lacksMajority(nowNanos)", "false"),
-                                new Edit(EDIT, "hold == null || hold.isNoted()", "true"))
+                                new Edit(EDIT, "embargo != null && embargo.lacksMajority(nowNanos)", "false"),
+                                new Edit(EDIT, "embargo == null || embargo.isNoted()", "true"))
                         .under(Fault.CUT_REGION, Fault.CUT_LINKS),
                 new Mutant(
-                                "a hold that names no campaign keeps permits from growing",
+                                "an embargo that names no campaign keeps permits from growing",
                                 new Edit(BOARD, "Math.max(0, PERMIT_NANOS - ageNanos)", "PERMIT_NANOS"))
                         .under(Fault.SLOW_DISK, Fault.STOP_SWITCH),
                 new Mutant(
-                                "a hold stays until the broker has its edit",
+                                "an embargo stays until the broker has its edit",
                                 new Edit(BOARD, "&& query.applied().reaches(settledAt)", ""))
                         .under(Fault.TURN_AWAY_RENEWALS),
                 new Mutant(

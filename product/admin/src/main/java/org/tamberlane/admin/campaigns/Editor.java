@@ -19,7 +19,7 @@ import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.InvalidFieldException;
 
 /**
- * One call's edit of one campaign, which is held from its arrival. It is checked against this replica's copy, and merged
+ * One call's edit of one campaign, which is embargoed from its arrival. It is checked against this replica's copy, and merged
  * by the books. It is worked out again, from the latest state, only if the books refuse it or this copy can't be relied on.
  */
 final class Editor implements Call.Arrival, AutoCloseable {
@@ -28,7 +28,7 @@ final class Editor implements Call.Arrival, AutoCloseable {
     private final Shard shard;
     private final String id;
     private final Writer writer;
-    private volatile Shard.@Nullable HeldEdit held;
+    private volatile Shard.@Nullable EmbargoedEdit embargoed;
 
     /** The campaign as stored. */
     record Written(PackedCampaign campaign, boolean created) {}
@@ -40,15 +40,15 @@ final class Editor implements Call.Arrival, AutoCloseable {
     }
 
     @Override
-    public void hold() {
-        if (held == null) {
-            held = shard.hold(id);
+    public void embargo() {
+        if (embargoed == null) {
+            embargoed = shard.embargo(id);
         }
     }
 
     @Override
     public void check() {
-        held().checkMajority();
+        embargoed().checkMajority();
     }
 
     @Override
@@ -58,8 +58,8 @@ final class Editor implements Call.Arrival, AutoCloseable {
 
     @Override
     public void close() {
-        Shard.HeldEdit ending = held;
-        held = null;
+        Shard.EmbargoedEdit ending = embargoed;
+        embargoed = null;
         if (ending != null) {
             ending.close();
         }
@@ -85,7 +85,7 @@ final class Editor implements Call.Arrival, AutoCloseable {
             written = new Written(
                     Objects.requireNonNull(earlier.campaign()), earlier.kind() == WriteOutcome.Kind.CREATED);
         }
-        held().finish();
+        embargoed().finish();
         return written;
     }
 
@@ -99,7 +99,7 @@ final class Editor implements Call.Arrival, AutoCloseable {
             requireRoom(shard, change.growth());
             WriteOutcome outcome = writer.commit(
                             shard,
-                            held()::submit,
+                            embargoed()::submit,
                             List.of(change),
                             key,
                             overtaken,
@@ -144,7 +144,7 @@ final class Editor implements Call.Arrival, AutoCloseable {
     /** For a write that changes nothing. */
     private WriteOutcome ask(CampaignWrite write, long key) {
         var edit = new EditCommand.Edit(writer.call().actor(), List.of(write)).withKey(key);
-        return writer.outcomes(shard, held().submit(edit)).getFirst();
+        return writer.outcomes(shard, embargoed().submit(edit)).getFirst();
     }
 
     /** Null for a refusal, which must rest on the latest state. */
@@ -157,7 +157,7 @@ final class Editor implements Call.Arrival, AutoCloseable {
         }
     }
 
-    private Shard.HeldEdit held() {
-        return Objects.requireNonNull(held);
+    private Shard.EmbargoedEdit embargoed() {
+        return Objects.requireNonNull(embargoed);
     }
 }

@@ -39,7 +39,7 @@ public record Call(WebRequest request, String actor, String id, Query query, Rep
         Arrival NONE = new Arrival() {};
 
         /** The body is here, or waits only for this node. It may be called again. */
-        default void hold() {}
+        default void embargo() {}
 
         /** The sender is slow, so the edit has not arrived after all. Any thread may call it. */
         default void release() {}
@@ -91,7 +91,7 @@ public record Call(WebRequest request, String actor, String id, Query query, Rep
     public ObjectNode json(Arrival arrival) throws IOException {
         InputStream body = body(MAX_JSON_MIB);
         byte[] bytes = body.readNBytes(Lane.SMALL_BYTES + 1);
-        arrival.hold();
+        arrival.embargo();
         ticket.whileWaiting(arrival::check);
         if (bytes.length <= Lane.SMALL_BYTES) {
             ticket.moveTo(Lane.EDIT, 0);
@@ -111,7 +111,7 @@ public record Call(WebRequest request, String actor, String id, Query query, Rep
             slow.complete(false);
             released.join();
         }
-        arrival.hold();
+        arrival.embargo();
         return parse(bytes);
     }
 

@@ -41,7 +41,7 @@ class WinCursorTest {
         }
 
         @Override
-        public HeldEdit hold(String campaignId) {
+        public EmbargoedEdit embargo(String campaignId) {
             throw new UnsupportedOperationException();
         }
 

@@ -17,7 +17,7 @@ public sealed interface Message permits LeaseMessage, DefinitionMessage, NoticeM
     /** Whether only a ledger node may send it to another. */
     default boolean isBetweenReplicas() {
         return switch (type()) {
-            case HOLD, HOLD_NOTED, FORWARD, RETURN -> true;
+            case EMBARGO, EMBARGO_NOTED, FORWARD, RETURN -> true;
             default -> false;
         };
     }

@@ -16,8 +16,8 @@ public enum MessageType {
     PERMIT_QUERY,
     CLAIMS,
     PERMIT_VOTE,
-    HOLD,
-    HOLD_NOTED,
+    EMBARGO,
+    EMBARGO_NOTED,
     FORWARD,
     RETURN,
     BIDS_SENT,
@@ -37,8 +37,8 @@ public enum MessageType {
             case PERMIT_QUERY -> QuorumMessage.PermitQuery.read(in, shard);
             case CLAIMS -> NoticeMessage.Claims.read(in, shard);
             case PERMIT_VOTE -> QuorumMessage.PermitVote.read(in, shard);
-            case HOLD -> QuorumMessage.Hold.read(in, shard);
-            case HOLD_NOTED -> QuorumMessage.HoldNoted.read(in, shard);
+            case EMBARGO -> QuorumMessage.Embargo.read(in, shard);
+            case EMBARGO_NOTED -> QuorumMessage.EmbargoNoted.read(in, shard);
             case FORWARD -> QuorumMessage.Forward.read(in, shard);
             case RETURN -> QuorumMessage.Return.read(in, shard);
             case BIDS_SENT -> NoticeMessage.BidsSent.read(in, shard);

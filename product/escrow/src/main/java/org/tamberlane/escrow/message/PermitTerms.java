@@ -11,16 +11,16 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param stampMillis the ledger time at which that runs out, at the latest
  * @param loggedStampMillis never more than a bidder's permit ahead of ledger time, which stands still in an election
  *     while the stamps go on
- * @param held the campaigns that it must not bid for, as an edit to them is under way
+ * @param embargoed the campaigns that it must not bid for, as an edit to them is under way
  */
-public record PermitTerms(long nanos, long stampMillis, long loggedStampMillis, List<Integer> held) {
+public record PermitTerms(long nanos, long stampMillis, long loggedStampMillis, List<Integer> embargoed) {
     public PermitTerms(long nanos, long stampMillis) {
         this(nanos, stampMillis, stampMillis, List.of());
     }
 
     static void write(WireWriter out, PermitTerms permit) {
         out.number(permit.nanos()).number(permit.stampMillis()).number(permit.loggedStampMillis());
-        out.list(permit.held(), (item, campaign) -> item.number(campaign));
+        out.list(permit.embargoed(), (item, campaign) -> item.number(campaign));
     }
 
     static PermitTerms read(WireReader in) {

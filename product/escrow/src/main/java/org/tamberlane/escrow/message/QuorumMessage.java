@@ -31,10 +31,10 @@ public sealed interface QuorumMessage extends Message {
      * A replica's answer.
      *
      * @param permitNanos how long they may bid, counted from when the query was sent
-     * @param coveredNanos for how far back the replica knows every hold; the broker must have older edits from the log
-     * @param held the campaigns that they must not bid for
+     * @param coveredNanos for how far back the replica knows every embargo; the broker must have older edits from the log
+     * @param embargoed the campaigns that they must not bid for
      * @param memberLists the shard's members: one list, or more just after a change
-     * @param heldFrom nor for any campaign of this number or higher; {@link Hold#EVERY_CAMPAIGN} holds none
+     * @param embargoedFrom nor for any campaign of this number or higher; {@link Embargo#EVERY_CAMPAIGN} embargoes none
      * @param route what becomes of messages for the leader of {@code term} that are sent to this replica
      * @param stops the regions and exchanges that they must not bid for
      */
@@ -43,11 +43,11 @@ public sealed interface QuorumMessage extends Message {
             long query,
             long permitNanos,
             long coveredNanos,
-            List<Integer> held,
+            List<Integer> embargoed,
             List<List<String>> memberLists,
             long term,
             Route route,
-            int heldFrom,
+            int embargoedFrom,
             Stops stops)
             implements QuorumMessage {
         private static final Route[] ROUTES = Route.values();
@@ -67,8 +67,8 @@ public sealed interface QuorumMessage extends Message {
         @Override
         public void write(WireWriter out, int format) {
             out.number(query).number(permitNanos).number(coveredNanos);
-            writeMemberLists(out.list(held, (item, campaign) -> item.number(campaign)), memberLists);
-            out.number(term).choice(route).number(heldFrom).record(stops, Stops::write);
+            writeMemberLists(out.list(embargoed, (item, campaign) -> item.number(campaign)), memberLists);
+            out.number(term).choice(route).number(embargoedFrom).record(stops, Stops::write);
         }
 
         static PermitVote read(WireReader in, int shard) {
@@ -92,10 +92,10 @@ public sealed interface QuorumMessage extends Message {
      * @param sentNanos the sender's clock, which the answer repeats
      * @param urgent bidding for the campaign is to stop at once
      * @param settledAt how far a broker must have come to have the edit; null until that is committed
-     * @param andNewer it holds every campaign of a higher number too
+     * @param andNewer it embargoes every campaign of a higher number too
      * @param only the regions and exchanges that it is about
      */
-    record Hold(
+    record Embargo(
             int shard,
             long id,
             long sentNanos,
@@ -108,12 +108,12 @@ public sealed interface QuorumMessage extends Message {
         /** For a bulk edit or the stop switch. */
         public static final int EVERY_CAMPAIGN = Integer.MAX_VALUE;
 
-        /** For a hold that only shows that a majority is in reach. */
+        /** For an embargo that only shows that a majority is in reach. */
         public static final int NO_CAMPAIGN = EVERY_CAMPAIGN - 1;
 
         @Override
         public MessageType type() {
-            return MessageType.HOLD;
+            return MessageType.EMBARGO;
         }
 
         @Override
@@ -122,8 +122,8 @@ public sealed interface QuorumMessage extends Message {
             out.optional(settledAt, FeedPosition::write).flag(andNewer).record(only, Stops::write);
         }
 
-        static Hold read(WireReader in, int shard) {
-            return new Hold(
+        static Embargo read(WireReader in, int shard) {
+            return new Embargo(
                     shard,
                     in.number(),
                     in.number(),
@@ -136,13 +136,13 @@ public sealed interface QuorumMessage extends Message {
     }
 
     /**
-     * The answer to a hold.
+     * The answer to an embargo.
      *
-     * @param sinceNanos when the replica first heard of it, by its own clock. It changes if the replica forgot the hold.
+     * @param sinceNanos when the replica first heard of it, by its own clock. It changes if the replica forgot the embargo.
      * @param gated the replica takes no entries yet, so it can't help to commit the edit
      * @param ageNanos for how long the replica has had it, which shows that it came in time even if its first note did not
      */
-    record HoldNoted(
+    record EmbargoNoted(
             int shard,
             long id,
             long sentNanos,
@@ -154,7 +154,7 @@ public sealed interface QuorumMessage extends Message {
             implements QuorumMessage {
         @Override
         public MessageType type() {
-            return MessageType.HOLD_NOTED;
+            return MessageType.EMBARGO_NOTED;
         }
 
         @Override
@@ -163,8 +163,8 @@ public sealed interface QuorumMessage extends Message {
             out.number(sinceNanos).flag(gated).number(ageNanos);
         }
 
-        static HoldNoted read(WireReader in, int shard) {
-            return new HoldNoted(
+        static EmbargoNoted read(WireReader in, int shard) {
+            return new EmbargoNoted(
                     shard,
                     in.number(),
                     in.number(),

@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.tamberlane.escrow.Terms;
 
-/** Which replicas are answering this one's holds, however late. One that is slow keeps answering, and one that is lost does not. */
+/** Which replicas are answering this one's embargoes, however late. One that is slow keeps answering, and one that is lost does not. */
 final class Attendance {
     static final long SILENCE_NANOS = 350 * Terms.NANOS_PER_MILLI;
 

@@ -1,30 +1,30 @@
 package org.tamberlane.escrow.quorum;
 
 import org.tamberlane.escrow.message.FeedPosition;
-import org.tamberlane.escrow.message.QuorumMessage.Hold;
+import org.tamberlane.escrow.message.QuorumMessage.Embargo;
 import org.tamberlane.escrow.message.Stops;
 
 /**
- * What an admin's command could stop from bidding, which decides its hold. It is known before the command is read.
+ * What an admin's command could stop from bidding, which decides its embargo. It is known before the command is read.
  *
- * @param campaign the number that its hold names
+ * @param campaign the number that its embargo names
  * @param only the regions and exchanges that it is about
  */
 public record EditScope(Kind kind, int campaign, Stops only) {
-    public static final EditScope NOTHING = new EditScope(Kind.NOTHING, Hold.NO_CAMPAIGN);
-    public static final EditScope BULK = new EditScope(Kind.BULK, Hold.EVERY_CAMPAIGN);
-    public static final EditScope BULK_CREATION = new EditScope(Kind.BULK_CREATION, Hold.NO_CAMPAIGN);
+    public static final EditScope NOTHING = new EditScope(Kind.NOTHING, Embargo.NO_CAMPAIGN);
+    public static final EditScope BULK = new EditScope(Kind.BULK, Embargo.EVERY_CAMPAIGN);
+    public static final EditScope BULK_CREATION = new EditScope(Kind.BULK_CREATION, Embargo.NO_CAMPAIGN);
 
     public enum Kind {
         CAMPAIGN,
         /** A campaign that the node has not heard of. If it exists, it is newer than all that the node knows. */
         UNKNOWN_CAMPAIGN,
         STOP_SWITCH,
-        /** It forbids no bid, and its hold only shows that a majority is in reach. */
+        /** It forbids no bid, and its embargo only shows that a majority is in reach. */
         NOTHING,
-        /** It may be slow to commit, so it is held only from then on, or it would keep every campaign from its permit. */
+        /** It may be slow to commit, so it is embargoed only from then on, or it would keep every campaign from its permit. */
         BULK,
-        /** It is never held. */
+        /** It is never embargoed. */
         BULK_CREATION
     }
 
@@ -33,7 +33,7 @@ public record EditScope(Kind kind, int campaign, Stops only) {
     }
 
     public static EditScope stopSwitch(Stops stops) {
-        return new EditScope(Kind.STOP_SWITCH, Hold.EVERY_CAMPAIGN, stops);
+        return new EditScope(Kind.STOP_SWITCH, Embargo.EVERY_CAMPAIGN, stops);
     }
 
     public static EditScope campaign(int number) {
@@ -44,7 +44,7 @@ public record EditScope(Kind kind, int campaign, Stops only) {
         return new EditScope(Kind.UNKNOWN_CAMPAIGN, knownCampaigns);
     }
 
-    boolean isHeldOnArrival() {
+    boolean isEmbargoedOnArrival() {
         return kind != Kind.BULK && kind != Kind.BULK_CREATION;
     }
 

@@ -5,9 +5,9 @@ import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.FeedPosition;
 
 /**
- * An admin's edit at the replica that took it, from its arrival to its answer. The replica gets a majority to hold it,
+ * An admin's edit at the replica that took it, from its arrival to its answer. The replica gets a majority to note its embargo,
  * sends each of its commands to the leader until one copy is confirmed, and acknowledges it once a majority will keep the
- * hold for as long as a broker could be without the edit. It runs on the endpoint's thread, and its caller does the sending.
+ * embargo for as long as a broker could be without the edit. It runs on the endpoint's thread, and its caller does the sending.
  */
 public final class PendingEdit {
     public static final long COMMIT_NANOS = 10_000 * Terms.NANOS_PER_MILLI;
@@ -25,10 +25,10 @@ public final class PendingEdit {
 
     static {
         long refusalNanos = Terms.REFUSAL_MILLIS * Terms.NANOS_PER_MILLI;
-        long holdNanos = Terms.HOLD_MILLIS * Terms.NANOS_PER_MILLI;
+        long embargoNanos = Terms.EMBARGO_MILLIS * Terms.NANOS_PER_MILLI;
         long tripNanos = Terms.ROUND_TRIP_MILLIS * Terms.NANOS_PER_MILLI;
-        Terms.requireWithin("a hold's second copy", holdNanos, ReplicaEndpoint.TICK_NANOS, tripNanos);
-        Terms.requireWithin("a refusal on arrival", refusalNanos, holdNanos, CHECK_NANOS);
+        Terms.requireWithin("an embargo's second copy", embargoNanos, ReplicaEndpoint.TICK_NANOS, tripNanos);
+        Terms.requireWithin("a refusal on arrival", refusalNanos, embargoNanos, CHECK_NANOS);
         // A lost replica's last note is still on its way.
         Terms.requireWithin(
                 "a refusal after a loss", refusalNanos, tripNanos / 2, Attendance.SILENCE_NANOS, CHECK_NANOS);
@@ -39,7 +39,7 @@ public final class PendingEdit {
         WAIT,
         /** Send the proposed command to the leader, or to a replica that may reach it, and report what came of that. */
         SEND,
-        /** All that was asked for is done: the hold is noted, the command committed, or the edit safe to acknowledge. */
+        /** All that was asked for is done: the embargo is noted, the command committed, or the edit safe to acknowledge. */
         PROCEED,
         /** Refuse the edit, and {@link #close} it. */
         NO_MAJORITY,
@@ -56,10 +56,10 @@ public final class PendingEdit {
     private final ReplicaEndpoint endpoint;
     private final EditScope scope;
     private final Runnable onProgress;
-    private @Nullable PendingHold hold;
+    private @Nullable PendingEmbargo embargo;
 
-    /** For an edit that has no hold to judge its majority by. It forbids no bid. */
-    private @Nullable PendingHold rollCall;
+    /** For an edit that has no embargo to judge its majority by. It forbids no bid. */
+    private @Nullable PendingEmbargo rollCall;
 
     private Phase phase = Phase.PLANNING;
     private long phaseNanos;
@@ -69,7 +69,7 @@ public final class PendingEdit {
     private @Nullable String sentTo;
 
     /**
-     * Sends the hold at once, so that no queue or lock that the edit then waits for can delay it.
+     * Sends the embargo at once, so that no queue or lock that the edit then waits for can delay it.
      *
      * @param onProgress is called when a replica's answer has changed the next step
      */
@@ -77,7 +77,7 @@ public final class PendingEdit {
         this.endpoint = endpoint;
         this.scope = scope;
         this.onProgress = onProgress;
-        hold = scope.isHeldOnArrival() ? newHold(nowNanos) : null;
+        embargo = scope.isEmbargoedOnArrival() ? newEmbargo(nowNanos) : null;
     }
 
     /**
@@ -90,21 +90,21 @@ public final class PendingEdit {
         phaseNanos = nowNanos;
         sendNanos = nowNanos;
         small = bytes <= SMALL_BYTES;
-        if (hold == null && rollCall == null) {
-            rollCall = endpoint.hold(EditScope.NOTHING, true, nowNanos);
+        if (embargo == null && rollCall == null) {
+            rollCall = endpoint.embargo(EditScope.NOTHING, true, nowNanos);
         }
-        if (recalls && hold != null) {
-            endpoint.makeUrgent(hold, nowNanos);
+        if (recalls && embargo != null) {
+            endpoint.makeUrgent(embargo, nowNanos);
         }
     }
 
     /**
-     * A cut must take hold within 2 s or be refused, so its hold must be noted promptly. A command that is no cut may
+     * A cut must take hold within 2 s or be refused, so its embargo must be noted promptly. A command that is no cut may
      * instead wait for as long as a majority keeps answering.
      */
-    public void allowLateHold(boolean allowed) {
-        if (hold != null) {
-            hold.allowLate(allowed);
+    public void allowLateEmbargo(boolean allowed) {
+        if (embargo != null) {
+            embargo.allowLate(allowed);
         }
     }
 
@@ -121,23 +121,23 @@ public final class PendingEdit {
         }
     }
 
-    /** No more commands follow. A hold is left to run out if a command may yet commit, and otherwise settled. */
+    /** No more commands follow. An embargo is left to run out if a command may yet commit, and otherwise settled. */
     public void close(long nowNanos) {
         if (rollCall != null) {
             endpoint.settle(rollCall, FeedPosition.START, nowNanos);
             rollCall = null;
         }
-        if (phase == Phase.COMMITTING && hold != null) {
-            endpoint.abandon(hold, nowNanos);
+        if (phase == Phase.COMMITTING && embargo != null) {
+            endpoint.abandon(embargo, nowNanos);
         } else if (phase == Phase.PLANNING) {
             if (scope.equals(EditScope.BULK) && committedAt != null) {
                 // It must go out settled, or it would stop every campaign for 6 s if this node died in between.
-                hold = endpoint.prepare(scope, false, nowNanos);
-                hold.onProgress(onProgress);
+                embargo = endpoint.prepare(scope, false, nowNanos);
+                embargo.onProgress(onProgress);
             }
-            if (hold != null) {
+            if (embargo != null) {
                 endpoint.settle(
-                        hold, committedAt == null ? FeedPosition.START : scope.settledAt(committedAt), nowNanos);
+                        embargo, committedAt == null ? FeedPosition.START : scope.settledAt(committedAt), nowNanos);
             }
         }
         phase = Phase.SETTLING;
@@ -146,27 +146,27 @@ public final class PendingEdit {
 
     public Step next(long nowNanos) {
         return switch (phase) {
-            case PLANNING -> committedAt != null ? Step.PROCEED : whenHeld(nowNanos);
+            case PLANNING -> committedAt != null ? Step.PROCEED : whenEmbargoed(nowNanos);
             case COMMITTING -> {
-                Step held = failsRollCall(nowNanos) ? Step.NO_MAJORITY : whenHeld(nowNanos);
-                if (held != Step.NO_MAJORITY && nowNanos - phaseNanos >= COMMIT_NANOS) {
+                Step embargoed = failsRollCall(nowNanos) ? Step.NO_MAJORITY : whenEmbargoed(nowNanos);
+                if (embargoed != Step.NO_MAJORITY && nowNanos - phaseNanos >= COMMIT_NANOS) {
                     yield Step.NO_COMMIT;
                 }
-                yield held == Step.PROCEED ? commit(nowNanos) : held;
+                yield embargoed == Step.PROCEED ? commit(nowNanos) : embargoed;
             }
             case SETTLING -> {
-                if (hold == null || hold.isAcknowledgeable()) {
+                if (embargo == null || embargo.isAcknowledgeable()) {
                     yield Step.PROCEED;
                 }
-                boolean givesUp = nowNanos - phaseNanos >= SETTLE_NANOS || hold.isUnanswered(nowNanos);
+                boolean givesUp = nowNanos - phaseNanos >= SETTLE_NANOS || embargo.isUnanswered(nowNanos);
                 yield givesUp ? Step.NO_MAJORITY : Step.WAIT;
             }
         };
     }
 
-    private PendingHold newHold(long nowNanos) {
-        // A hold that is not urgent keeps all permits from growing, which one that forbids nothing has no need to.
-        PendingHold made = endpoint.hold(scope, scope.equals(EditScope.NOTHING), nowNanos);
+    private PendingEmbargo newEmbargo(long nowNanos) {
+        // An embargo that is not urgent keeps all permits from growing, which one that forbids nothing has no need to.
+        PendingEmbargo made = endpoint.embargo(scope, scope.equals(EditScope.NOTHING), nowNanos);
         made.onProgress(onProgress);
         return made;
     }
@@ -178,11 +178,11 @@ public final class PendingEdit {
                 && (!scope.equals(EditScope.BULK_CREATION) || endpoint.view().leader() == null);
     }
 
-    private Step whenHeld(long nowNanos) {
-        if (hold != null && hold.lacksMajority(nowNanos)) {
+    private Step whenEmbargoed(long nowNanos) {
+        if (embargo != null && embargo.lacksMajority(nowNanos)) {
             return Step.NO_MAJORITY;
         }
-        return hold == null || hold.isNoted() ? Step.PROCEED : Step.WAIT;
+        return embargo == null || embargo.isNoted() ? Step.PROCEED : Step.WAIT;
     }
 
     private Step commit(long nowNanos) {

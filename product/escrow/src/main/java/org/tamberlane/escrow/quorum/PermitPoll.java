@@ -51,7 +51,7 @@ public final class PermitPoll {
             return nowNanos - askedNanos < FRESH_NANOS;
         }
 
-        /** Whether the log, as of then, and the voter's holds leave no edit out between them. */
+        /** Whether the log, as of then, and the voter's embargoes leave no edit out between them. */
         boolean covers(long loggedNanos) {
             return heardNanos - loggedNanos <= vote.coveredNanos();
         }
@@ -98,7 +98,7 @@ public final class PermitPoll {
     }
 
     /**
-     * Until when a majority lets bidders bid, for all but what is {@link #held} or among the {@link #stops}. It may have passed.
+     * Until when a majority lets bidders bid, for all but what is {@link #embargoed} or among the {@link #stops}. It may have passed.
      *
      * @param loggedNanos when the broker sent the newest renewal whose reply it has applied
      */
@@ -106,7 +106,7 @@ public final class PermitPoll {
         return agreedUntilNanos(loggedNanos, Ballot::untilNanos);
     }
 
-    /** The same, were it not for the edits that replicas hold. */
+    /** The same, were it not for the embargoes. */
     public long heardUntilNanos(long loggedNanos) {
         return agreedUntilNanos(loggedNanos, ballot -> ballot.askedNanos + PERMIT_NANOS);
     }
@@ -125,11 +125,12 @@ public final class PermitPoll {
     }
 
     /** One replica's word is enough to stop a campaign, and the nearest one's comes soonest. */
-    public List<Integer> held(int campaignCount) {
+    public List<Integer> embargoed(int campaignCount) {
         return ballotByReplica.values().stream()
                 .flatMap(ballot -> Stream.concat(
-                        ballot.vote.held().stream(),
-                        IntStream.range(ballot.vote.heldFrom(), campaignCount).boxed()))
+                        ballot.vote.embargoed().stream(),
+                        IntStream.range(ballot.vote.embargoedFrom(), campaignCount)
+                                .boxed()))
                 .distinct()
                 .toList();
     }
@@ -161,7 +162,7 @@ public final class PermitPoll {
             PermitVote vote = ballot.vote;
             if (!ballot.isFresh(nowNanos)
                     || vote.permitNanos() < PERMIT_NANOS
-                    || !vote.held().isEmpty()
+                    || !vote.embargoed().isEmpty()
                     || !vote.stops().equals(Stops.NONE)
                     || vote.route() == PermitVote.Route.NONE) {
                 return false;

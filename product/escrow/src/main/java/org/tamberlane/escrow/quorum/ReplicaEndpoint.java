@@ -10,15 +10,15 @@ import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Outbox;
+import org.tamberlane.escrow.message.QuorumMessage.Embargo;
+import org.tamberlane.escrow.message.QuorumMessage.EmbargoNoted;
 import org.tamberlane.escrow.message.QuorumMessage.Forward;
-import org.tamberlane.escrow.message.QuorumMessage.Hold;
-import org.tamberlane.escrow.message.QuorumMessage.HoldNoted;
 import org.tamberlane.escrow.message.QuorumMessage.PermitQuery;
 import org.tamberlane.escrow.message.QuorumMessage.PermitVote.Route;
 import org.tamberlane.escrow.message.QuorumMessage.Return;
 
 /**
- * What every replica of a shard does, whoever leads: it votes on brokers' permits, spreads the holds for the edits that
+ * What every replica of a shard does, whoever leads: it votes on brokers' permits, spreads the embargoes for the edits that
  * it takes, and passes brokers' other messages to the leader. It needs neither the log, the disk nor the books. One thread
  * calls it, with each message and with a tick every {@link #TICK_NANOS}.
  */
@@ -30,10 +30,10 @@ public final class ReplicaEndpoint {
     private final Supplier<ReplicaView> view;
     private final Outbox links;
     private final Outbox ownLeader;
-    private final HoldBoard board;
-    private final Map<Long, PendingHold> pendingById = new LinkedHashMap<>();
+    private final EmbargoBoard board;
+    private final Map<Long, PendingEmbargo> pendingById = new LinkedHashMap<>();
     private final Attendance attendance = new Attendance();
-    private long nextHoldId;
+    private long nextEmbargoId;
 
     /**
      * @param links reaches a replica by its name, and any sender by the name that its message came with
@@ -53,8 +53,8 @@ public final class ReplicaEndpoint {
         this.view = view;
         this.links = links;
         this.ownLeader = ownLeader;
-        this.board = new HoldBoard(startNanos);
-        this.nextHoldId = random.nextLong();
+        this.board = new EmbargoBoard(startNanos);
+        this.nextEmbargoId = random.nextLong();
     }
 
     /** A replica that answers one of this one's messages must come under its own name. */
@@ -64,10 +64,10 @@ public final class ReplicaEndpoint {
                 ReplicaView now = view.get();
                 links.send(peer, board.vote(query, now, route(now), nowNanos));
             }
-            case Hold hold -> links.send(peer, note(hold, nowNanos));
-            case HoldNoted note -> {
+            case Embargo embargo -> links.send(peer, note(embargo, nowNanos));
+            case EmbargoNoted note -> {
                 attendance.hear(peer, nowNanos);
-                PendingHold pending = pendingById.get(note.id());
+                PendingEmbargo pending = pendingById.get(note.id());
                 if (pending != null) {
                     pending.hear(peer, note, nowNanos);
                 }
@@ -79,13 +79,13 @@ public final class ReplicaEndpoint {
     }
 
     /** If not, ticks do nothing. */
-    public boolean hasPendingHolds() {
+    public boolean hasPendingEmbargoes() {
         return !pendingById.isEmpty();
     }
 
     public void tick(long nowNanos) {
         attendance.tick(nowNanos);
-        for (PendingHold pending : List.copyOf(pendingById.values())) {
+        for (PendingEmbargo pending : List.copyOf(pendingById.values())) {
             pending.tick(nowNanos);
             spread(pending, nowNanos);
         }
@@ -96,24 +96,24 @@ public final class ReplicaEndpoint {
      *
      * @param urgent bidding for it is to stop at once, and not only within a permit
      */
-    public PendingHold hold(EditScope scope, boolean urgent, long nowNanos) {
-        PendingHold pending = prepare(scope, urgent, nowNanos);
+    public PendingEmbargo embargo(EditScope scope, boolean urgent, long nowNanos) {
+        PendingEmbargo pending = prepare(scope, urgent, nowNanos);
         spread(pending, nowNanos);
         return pending;
     }
 
-    /** A hold that no replica has been told of yet. */
-    PendingHold prepare(EditScope scope, boolean urgent, long nowNanos) {
-        if (!hasPendingHolds()) {
+    /** An embargo that no replica has been told of yet. */
+    PendingEmbargo prepare(EditScope scope, boolean urgent, long nowNanos) {
+        if (!hasPendingEmbargoes()) {
             attendance.forget(nowNanos);
         }
-        var pending = new PendingHold(shard, nextHoldId++, scope, urgent, attendance, nowNanos);
+        var pending = new PendingEmbargo(shard, nextEmbargoId++, scope, urgent, attendance, nowNanos);
         pendingById.put(pending.id(), pending);
         return pending;
     }
 
     /** The edit has turned out to recall its campaign's money, so bidding for that may as well stop at once. */
-    void makeUrgent(PendingHold pending, long nowNanos) {
+    void makeUrgent(PendingEmbargo pending, long nowNanos) {
         if (pending.makeUrgent()) {
             spread(pending, nowNanos);
         }
@@ -127,14 +127,14 @@ public final class ReplicaEndpoint {
         return view.get();
     }
 
-    /** The edit is committed, so the hold no longer concerns a broker that has come this far. */
-    public void settle(PendingHold pending, FeedPosition position, long nowNanos) {
+    /** The edit is committed, so the embargo no longer concerns a broker that has come this far. */
+    public void settle(PendingEmbargo pending, FeedPosition position, long nowNanos) {
         pending.settle(position, nowNanos);
         spread(pending, nowNanos);
     }
 
-    /** The edit may yet commit, so a hold that a majority has is left to run out. Any other promises nothing. */
-    public void abandon(PendingHold pending, long nowNanos) {
+    /** The edit may yet commit, so an embargo that a majority has is left to run out. Any other promises nothing. */
+    public void abandon(PendingEmbargo pending, long nowNanos) {
         if (pending.isNoted()) {
             pendingById.remove(pending.id());
         } else {
@@ -142,32 +142,32 @@ public final class ReplicaEndpoint {
         }
     }
 
-    private void spread(PendingHold pending, long nowNanos) {
-        Hold hold = pending.message(nowNanos);
+    private void spread(PendingEmbargo pending, long nowNanos) {
+        Embargo embargo = pending.message(nowNanos);
         if (pending.needsTelling(self, nowNanos)) {
             attendance.hear(self, nowNanos);
-            pending.hear(self, note(hold, nowNanos), nowNanos);
+            pending.hear(self, note(embargo, nowNanos), nowNanos);
         }
         boolean allKnow = true;
         for (String replica : board.everyMember(view.get(), nowNanos)) {
             if (!replica.equals(self) && pending.needsTelling(replica, nowNanos)) {
-                links.send(replica, hold);
+                links.send(replica, embargo);
                 allKnow = false;
             }
         }
-        if (allKnow && hold.settledAt() != null) {
+        if (allKnow && embargo.settledAt() != null) {
             pendingById.remove(pending.id());
         }
     }
 
-    private HoldNoted note(Hold hold, long nowNanos) {
-        long sinceNanos = board.note(hold, nowNanos);
+    private EmbargoNoted note(Embargo embargo, long nowNanos) {
+        long sinceNanos = board.note(embargo, nowNanos);
         ReplicaView now = view.get();
-        return new HoldNoted(
+        return new EmbargoNoted(
                 shard,
-                hold.id(),
-                hold.sentNanos(),
-                hold.settledAt() != null,
+                embargo.id(),
+                embargo.sentNanos(),
+                embargo.settledAt() != null,
                 board.memberLists(now, nowNanos),
                 sinceNanos,
                 now.gated(),

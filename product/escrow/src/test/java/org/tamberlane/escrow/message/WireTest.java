@@ -78,17 +78,17 @@ class WireTest {
                         QuorumMessage.PermitVote.Route.FORWARDS,
                         7,
                         new Stops(false, List.of("a"), List.of("b"))),
-                new QuorumMessage.Hold(
+                new QuorumMessage.Embargo(
                         1,
                         -2,
                         -3,
-                        QuorumMessage.Hold.EVERY_CAMPAIGN,
+                        QuorumMessage.Embargo.EVERY_CAMPAIGN,
                         false,
                         null,
                         false,
                         new Stops(false, List.of("a"), List.of("b"))),
-                new QuorumMessage.Hold(1, 2, 3, 4, true, new FeedPosition(5, 6), true, Stops.EVERYTHING),
-                new QuorumMessage.HoldNoted(1, -2, -3, true, List.of(List.of("a")), -4, true, 5),
+                new QuorumMessage.Embargo(1, 2, 3, 4, true, new FeedPosition(5, 6), true, Stops.EVERYTHING),
+                new QuorumMessage.EmbargoNoted(1, -2, -3, true, List.of(List.of("a")), -4, true, 5),
                 new QuorumMessage.Forward(1, "broker", new DefinitionMessage.FetchDefinitions(1, 2, false)),
                 new QuorumMessage.Return(1, "broker", new LeaseMessage.Ended(1, 2)));
     }
@@ -121,8 +121,8 @@ class WireTest {
         var in = new WireReader(out.toBytes());
         in.header("test");
 
-        QuorumMessage.HoldNoted read = in.record(note -> QuorumMessage.HoldNoted.read(note, 0));
-        assertThat(read).isEqualTo(new QuorumMessage.HoldNoted(0, 1, 2, false, List.of(), 3, true, 0));
+        QuorumMessage.EmbargoNoted read = in.record(note -> QuorumMessage.EmbargoNoted.read(note, 0));
+        assertThat(read).isEqualTo(new QuorumMessage.EmbargoNoted(0, 1, 2, false, List.of(), 3, true, 0));
     }
 
     @Test

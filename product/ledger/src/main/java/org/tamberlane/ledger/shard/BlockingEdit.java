@@ -12,7 +12,7 @@ import org.tamberlane.admin.UnavailableException;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
-import org.tamberlane.books.leader.HoldPlan;
+import org.tamberlane.books.leader.EmbargoPlan;
 import org.tamberlane.escrow.quorum.EditScope;
 import org.tamberlane.escrow.quorum.PendingEdit;
 import org.tamberlane.escrow.quorum.PendingEdit.Step;
@@ -21,7 +21,7 @@ import org.tamberlane.escrow.quorum.PendingEdit.Step;
  * Runs a {@link PendingEdit} for a caller that blocks. Its steps are taken under the endpoint's lock, by whichever thread
  * brings news, so the caller wakes only when it can go on.
  */
-final class BlockingEdit implements Shard.HeldEdit {
+final class BlockingEdit implements Shard.EmbargoedEdit {
     private final ShardBooks books;
     private final ShardEndpoint endpoint;
     private final Submitter submitter;
@@ -65,11 +65,11 @@ final class BlockingEdit implements Shard.HeldEdit {
         var made = new Proposal(command, books.encode(List.of(command)));
         record Plan(boolean mayCut, boolean recalls) {}
         Plan plan = books.withBooks(
-                now -> new Plan(HoldPlan.mayCut(command, now.state()), HoldPlan.recalls(command, now.state())));
+                now -> new Plan(EmbargoPlan.mayCut(command, now.state()), EmbargoPlan.recalls(command, now.state())));
         try {
             await(nowNanos -> {
                 proposal = made;
-                edit.allowLateHold(!plan.mayCut());
+                edit.allowLateEmbargo(!plan.mayCut());
                 edit.propose(made.entry.length, plan.recalls(), nowNanos);
             });
         } finally {

@@ -23,7 +23,7 @@ import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.TimeCommand;
-import org.tamberlane.books.leader.HoldPlan;
+import org.tamberlane.books.leader.EmbargoPlan;
 import org.tamberlane.consensus.LogStatus;
 import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.consensus.gate.Gate.Stage;
@@ -87,7 +87,7 @@ public final class HostedShard implements Shard {
 
     @Override
     public Result submit(Command command) {
-        try (BlockingEdit edit = begin(HoldPlan.scopeOf(command, books.campaignNumbers()))) {
+        try (BlockingEdit edit = begin(EmbargoPlan.scopeOf(command, books.campaignNumbers()))) {
             Result result = edit.submit(command);
             edit.finish();
             return result;
@@ -105,7 +105,7 @@ public final class HostedShard implements Shard {
     }
 
     @Override
-    public HeldEdit hold(String campaignId) {
+    public EmbargoedEdit embargo(String campaignId) {
         return begin(books.campaignNumbers().scopeOf(campaignId));
     }
 
@@ -130,12 +130,12 @@ public final class HostedShard implements Shard {
         return endpoint.leaderInReach() != null;
     }
 
-    /** Another node is quicker than one that is starting. Neither the check nor the hold waits for the books or the disk. */
+    /** Another node is quicker than one that is starting. Neither the check nor the embargo waits for the books or the disk. */
     private BlockingEdit begin(EditScope scope) {
-        // An edit needs no current books, but ones that are far behind would hold many campaigns for an id that they
+        // An edit needs no current books, but ones that are far behind would embargo many campaigns for an id that they
         // lack.
-        boolean holdsTooMuch = scope.kind() == EditScope.Kind.UNKNOWN_CAMPAIGN && log.isReplaying();
-        if (log.stage() != Stage.OPEN || holdsTooMuch || !books.isInService()) {
+        boolean embargoesTooMuch = scope.kind() == EditScope.Kind.UNKNOWN_CAMPAIGN && log.isReplaying();
+        if (log.stage() != Stage.OPEN || embargoesTooMuch || !books.isInService()) {
             throw new UnavailableException("shard " + books.shard() + ": " + NOT_IN_SERVICE);
         }
         return new BlockingEdit(scope, books, endpoint, submitter);

@@ -31,8 +31,8 @@ public final class ShardEndpoint {
     /** Several times the longest that a leader leaves between messages. */
     private static final Duration LEADER_SILENCE = Duration.ofMillis(500);
 
-    /** Holds that follow each other more closely leave together, as each write to a link costs both ends a system call. */
-    private static final Duration HOLD_GAP = Duration.ofMillis(25);
+    /** Embargoes that follow each other more closely leave together, as each write to a link costs both ends a system call. */
+    private static final Duration EMBARGO_GAP = Duration.ofMillis(25);
 
     /** For the time limits of edits, and changes of leader. Answers advance them sooner. */
     private static final Duration EDIT_CHECK = Duration.ofNanos(PendingEdit.CHECK_NANOS);
@@ -66,14 +66,15 @@ public final class ShardEndpoint {
         this.log = replica.log(shard);
         this.peers = peers;
         this.awaited = new Batcher<>(node.links().thread(), EDIT_CHECK, this::advance);
-        var holds = new Batcher<Runnable>(node.links().thread(), HOLD_GAP, sends -> sends.forEach(Runnable::run));
+        var embargoes =
+                new Batcher<Runnable>(node.links().thread(), EMBARGO_GAP, sends -> sends.forEach(Runnable::run));
         this.endpoint = new ReplicaEndpoint(
                 shard,
                 self,
                 this::view,
                 (peer, message) -> {
-                    if (message instanceof QuorumMessage.Hold) {
-                        holds.add(() -> peers.send(peer, message));
+                    if (message instanceof QuorumMessage.Embargo) {
+                        embargoes.add(() -> peers.send(peer, message));
                     } else if (peers.isConnected(peer)) {
                         peers.send(peer, message);
                     } else {
@@ -146,7 +147,7 @@ public final class ShardEndpoint {
     }
 
     private void tickIfNeeded() {
-        if (!isTicking && endpoint.hasPendingHolds()) {
+        if (!isTicking && endpoint.hasPendingEmbargoes()) {
             long waitNanos = ReplicaEndpoint.TICK_NANOS - Math.floorMod(System.nanoTime(), ReplicaEndpoint.TICK_NANOS);
             isTicking = Batcher.schedule(thread, this::tick, waitNanos);
         }

@@ -10,15 +10,15 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.FeedPosition;
-import org.tamberlane.escrow.message.QuorumMessage.Hold;
-import org.tamberlane.escrow.message.QuorumMessage.HoldNoted;
+import org.tamberlane.escrow.message.QuorumMessage.Embargo;
+import org.tamberlane.escrow.message.QuorumMessage.EmbargoNoted;
 
 /**
- * A hold at the node that took the edit. A replica has it <i>promptly</i> if it is known to have had it within
- * {@link Terms#HOLD_MILLIS} of the edit's arrival, on real time. Only such replicas bound how long a cut takes.
+ * An embargo at the node that took the edit. A replica has it <i>promptly</i> if it is known to have had it within
+ * {@link Terms#EMBARGO_MILLIS} of the edit's arrival, on real time. Only such replicas bound how long a cut takes.
  */
-public final class PendingHold {
-    private static final long PROMPT_NANOS = Terms.HOLD_MILLIS * Terms.NANOS_PER_MILLI;
+public final class PendingEmbargo {
+    private static final long PROMPT_NANOS = Terms.EMBARGO_MILLIS * Terms.NANOS_PER_MILLI;
 
     /** A node that keeps standing still gives up after this many ticks. */
     private static final int MOST_WAITED_TICKS = 8;
@@ -28,7 +28,7 @@ public final class PendingHold {
     private final EditScope scope;
     private final long startNanos;
     private final Map<String, Long> notedNanosByReplica = new HashMap<>();
-    /** The replicas that had it promptly, each with its {@link HoldNoted#sinceNanos}. */
+    /** The replicas that had it promptly, each with its {@link EmbargoNoted#sinceNanos}. */
     private final Map<String, Long> sinceNanosByPromptReplica = new HashMap<>();
     /**
      * Notes from those that have had it ever since. Any other replica counts its age from later, and so lets permits run
@@ -54,7 +54,7 @@ public final class PendingHold {
     private @Nullable FeedPosition settledAt;
     private long settledNanos;
 
-    PendingHold(int shard, long id, EditScope scope, boolean urgent, Attendance attendance, long nowNanos) {
+    PendingEmbargo(int shard, long id, EditScope scope, boolean urgent, Attendance attendance, long nowNanos) {
         this.startNanos = nowNanos;
         this.tickedNanos = nowNanos;
         this.wokeNanos = nowNanos;
@@ -66,18 +66,18 @@ public final class PendingHold {
         this.urgent = urgent;
     }
 
-    /** Whether a majority has the hold, and so bidding ends within a permit. Only then may the edit go to the log. */
+    /** Whether a majority has the embargo, and so bidding ends within a permit. Only then may the edit go to the log. */
     public boolean isNoted() {
         return noted;
     }
 
-    /** Whether the edit is committed, and a majority will keep the hold until no broker can be without it. */
+    /** Whether the edit is committed, and a majority will keep the embargo until no broker can be without it. */
     public boolean isAcknowledgeable() {
         return acknowledgeable;
     }
 
     /**
-     * Whether the edit must be refused: no majority is known to answer and to take entries. Unless the hold may be late, a
+     * Whether the edit must be refused: no majority is known to answer and to take entries. Unless the embargo may be late, a
      * majority must also have noted it in time, and be known to keep it still.
      */
     public boolean lacksMajority(long nowNanos) {
@@ -115,8 +115,8 @@ public final class PendingHold {
         return id;
     }
 
-    Hold message(long nowNanos) {
-        return new Hold(
+    Embargo message(long nowNanos) {
+        return new Embargo(
                 shard,
                 id,
                 nowNanos,
@@ -140,13 +140,13 @@ public final class PendingHold {
         count();
     }
 
-    void hear(String replica, HoldNoted note, long nowNanos) {
-        notedNanosByReplica.merge(replica, note.sentNanos(), PendingHold::later);
+    void hear(String replica, EmbargoNoted note, long nowNanos) {
+        notedNanosByReplica.merge(replica, note.sentNanos(), PendingEmbargo::later);
         if (nowNanos - note.ageNanos() - startNanos <= PROMPT_NANOS) {
             sinceNanosByPromptReplica.put(replica, note.sinceNanos());
         }
         if (Objects.equals(sinceNanosByPromptReplica.get(replica), note.sinceNanos())) {
-            keptNanosByReplica.merge(replica, note.sentNanos(), PendingHold::later);
+            keptNanosByReplica.merge(replica, note.sentNanos(), PendingEmbargo::later);
         }
         if (note.gated()) {
             gated.add(replica);
@@ -162,7 +162,7 @@ public final class PendingHold {
 
     boolean needsTelling(String replica, long nowNanos) {
         return settledAt == null
-                || (!knowItIsSettled.contains(replica) && nowNanos - settledNanos < HoldBoard.MEMORY_NANOS);
+                || (!knowItIsSettled.contains(replica) && nowNanos - settledNanos < EmbargoBoard.MEMORY_NANOS);
     }
 
     private void count() {
@@ -195,7 +195,7 @@ public final class PendingHold {
     private boolean isNotedShortlyBefore(Map<String, Long> notes, long nanos) {
         return Majorities.agree(memberLists, replica -> {
             Long notedNanos = notes.get(replica);
-            return notedNanos != null && nanos - notedNanos < HoldBoard.MARGIN_NANOS;
+            return notedNanos != null && nanos - notedNanos < EmbargoBoard.MARGIN_NANOS;
         });
     }
 

@@ -14,11 +14,11 @@ import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.quorum.EditScope;
 
 /**
- * The hold that an admin's command needs. Permits come from a majority's votes, so a change that could forbid a bid is
+ * The embargo that an admin's command needs. Permits come from a majority's votes, so a change that could forbid a bid is
  * in force within a permit only if a majority is told of it.
  */
-public final class HoldPlan {
-    private HoldPlan() {}
+public final class EmbargoPlan {
+    private EmbargoPlan() {}
 
     public static EditScope scopeOf(Command command, CampaignNumbers numbers) {
         return switch (command) {
@@ -55,7 +55,7 @@ public final class HoldPlan {
         });
     }
 
-    /** Whether a single write seems to recall money. Books that are behind can only make its hold slower to act. */
+    /** Whether a single write seems to recall money. Books that are behind can only make its embargo slower to act. */
     public static boolean recalls(Command command, ShardState state) {
         if (!(command instanceof EditCommand.Edit edit)
                 || edit.writes().size() != 1

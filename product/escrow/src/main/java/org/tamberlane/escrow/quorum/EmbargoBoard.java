@@ -10,7 +10,7 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.FeedPosition;
-import org.tamberlane.escrow.message.QuorumMessage.Hold;
+import org.tamberlane.escrow.message.QuorumMessage.Embargo;
 import org.tamberlane.escrow.message.QuorumMessage.PermitQuery;
 import org.tamberlane.escrow.message.QuorumMessage.PermitVote;
 import org.tamberlane.escrow.message.Stops;
@@ -19,7 +19,7 @@ import org.tamberlane.escrow.message.Stops;
  * The edits that one replica has lately been told of, committed or not, and its votes on brokers' permits. It is kept in
  * memory only, so each vote says how far back it goes. Anything older reaches the broker through the log.
  */
-final class HoldBoard {
+final class EmbargoBoard {
     private static final long PERMIT_NANOS = Terms.PERMIT_MILLIS * Terms.NANOS_PER_MILLI;
     /** An edit may commit this long after a replica last heard of it, or its sender tells the replica again. */
     static final long MARGIN_NANOS = 1_000 * Terms.NANOS_PER_MILLI;
@@ -32,47 +32,50 @@ final class HoldBoard {
     private static final long PATIENCE_NANOS = 800 * Terms.NANOS_PER_MILLI;
 
     static {
-        // The next vote names what is held, and must reach the bidder while the permit that did not grow still runs.
+        // The next vote names what is embargoed, and must reach the bidder while the permit that did not grow still
+        // runs.
         long tripNanos = Terms.ROUND_TRIP_MILLIS * Terms.NANOS_PER_MILLI;
-        Terms.requireWithin("naming what is held", PERMIT_NANOS, PATIENCE_NANOS, PermitPoll.ASK_NANOS, 2 * tripNanos);
+        Terms.requireWithin(
+                "naming what is embargoed", PERMIT_NANOS, PATIENCE_NANOS, PermitPoll.ASK_NANOS, 2 * tripNanos);
     }
 
-    private record Entry(Hold hold, long firstNanos, long lastNanos) {
+    private record Entry(Embargo embargo, long firstNanos, long lastNanos) {
         Place place() {
-            FeedPosition settledAt = hold.settledAt();
+            FeedPosition settledAt = embargo.settledAt();
             return new Place(
-                    settledAt == null || settledAt.stampMillis() > 0 ? Long.MAX_VALUE : settledAt.listing(), hold.id());
+                    settledAt == null || settledAt.stampMillis() > 0 ? Long.MAX_VALUE : settledAt.listing(),
+                    embargo.id());
         }
     }
 
-    /** A hold can't concern a broker that has this listing. */
+    /** An embargo can't concern a broker that has this listing. */
     private record Place(long listing, long id) {}
 
     /** The one heard longest ago is first. */
     private final SequencedMap<Long, Entry> entryById = new LinkedHashMap<>();
 
-    /** So that a vote visits the few holds that its broker may lack, and not the thousands of a stream of edits. */
+    /** So that a vote visits the few embargoes that its broker may lack, and not the thousands of a stream of edits. */
     private final NavigableMap<Place, Entry> entryByPlace =
             new TreeMap<>(Comparator.comparingLong(Place::listing).thenComparingLong(Place::id));
 
     private final Map<List<String>, Long> lastNanosByMembers = new LinkedHashMap<>();
     private final long startNanos;
 
-    HoldBoard(long nowNanos) {
+    EmbargoBoard(long nowNanos) {
         startNanos = nowNanos;
     }
 
-    /** Returns when the board first had the hold, from which its votes count the hold's age. */
-    long note(Hold hold, long nowNanos) {
+    /** Returns when the board first had the embargo, from which its votes count the embargo's age. */
+    long note(Embargo embargo, long nowNanos) {
         forgetOld(nowNanos);
-        Entry known = entryById.get(hold.id());
+        Entry known = entryById.get(embargo.id());
         Entry entry = known == null
-                ? new Entry(hold, nowNanos, nowNanos)
-                : new Entry(known.hold.settledAt() == null ? hold : known.hold, known.firstNanos, nowNanos);
+                ? new Entry(embargo, nowNanos, nowNanos)
+                : new Entry(known.embargo.settledAt() == null ? embargo : known.embargo, known.firstNanos, nowNanos);
         if (known != null) {
             entryByPlace.remove(known.place());
         }
-        entryById.putLast(hold.id(), entry);
+        entryById.putLast(embargo.id(), entry);
         entryByPlace.put(entry.place(), entry);
         return known == null ? nowNanos : known.firstNanos;
     }
@@ -80,23 +83,23 @@ final class HoldBoard {
     PermitVote vote(PermitQuery query, ReplicaView view, PermitVote.Route route, long nowNanos) {
         forgetOld(nowNanos);
         long permitNanos = PERMIT_NANOS;
-        List<Integer> held = new ArrayList<>();
-        int heldFrom = Hold.EVERY_CAMPAIGN;
+        List<Integer> embargoed = new ArrayList<>();
+        int embargoedFrom = Embargo.EVERY_CAMPAIGN;
         Stops stops = Stops.NONE;
         var reached = new Place(Math.min(query.applied().listing(), Long.MAX_VALUE - 1), Long.MAX_VALUE);
         for (Entry entry : entryByPlace.tailMap(reached, false).values()) {
-            Hold hold = entry.hold;
-            FeedPosition settledAt = hold.settledAt();
+            Embargo embargo = entry.embargo;
+            FeedPosition settledAt = embargo.settledAt();
             if (settledAt != null && query.applied().reaches(settledAt)) {
                 continue;
             }
             long ageNanos = nowNanos - entry.firstNanos;
-            boolean isDue = hold.urgent() || ageNanos >= PATIENCE_NANOS;
-            if (isDue && hold.campaign() != Hold.EVERY_CAMPAIGN) {
-                held.add(hold.campaign());
-                heldFrom = hold.andNewer() ? Math.min(heldFrom, hold.campaign()) : heldFrom;
-            } else if (isDue && !hold.only().everything()) {
-                stops = stops.and(hold.only());
+            boolean isDue = embargo.urgent() || ageNanos >= PATIENCE_NANOS;
+            if (isDue && embargo.campaign() != Embargo.EVERY_CAMPAIGN) {
+                embargoed.add(embargo.campaign());
+                embargoedFrom = embargo.andNewer() ? Math.min(embargoedFrom, embargo.campaign()) : embargoedFrom;
+            } else if (isDue && !embargo.only().everything()) {
+                stops = stops.and(embargo.only());
             } else {
                 permitNanos = Math.min(permitNanos, Math.max(0, PERMIT_NANOS - ageNanos));
             }
@@ -107,11 +110,11 @@ final class HoldBoard {
                 query.id(),
                 permitNanos,
                 coveredNanos,
-                held,
+                embargoed,
                 memberLists(view, nowNanos),
                 view.term(),
                 route,
-                heldFrom,
+                embargoedFrom,
                 stops);
     }
 
