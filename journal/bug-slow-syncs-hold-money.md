@@ -6,7 +6,28 @@
 
 **Cause.** One step of ledger time is in flight at a time, and it covers at most 1 s. A commit that takes 1.4 s loses the rest, as if it had been an outage.
 
-**Not fixed, and no code was tried.** The dropped time can't be made up later, as ledger time would then run faster than the permits' clocks, and a stamp must be the latest ledger time at which its permit can run out.
+**At first it was not fixed.** The dropped time can't be made up later, as ledger time would then run faster than the permits' clocks, and a stamp must be the latest ledger time at which its permit can run out.
 A longer step, or two in flight, needs the same room in every stamp, in the wall clock's ageing and in the search for overdue wins, and so a new rule in the log. A mistake there frees money that is still being bid, where this fault only keeps it for longer.
 
-**Test.** `LedgerClockTest.knownIssueLedgerTimeFallsBehindSlowerCommits` is expected to fail.
+## The fix
+
+The plan was a second clock: each step would log the real time that had passed, and periods' windows would be counted in that. Leases, claims, silences and the horizon would each have needed the same choice of clock, and a new format. It was not built.
+
+The argument above had a gap. What must never be made up is time from *before an earlier entry*, whose permits have their stamps. Steps that follow each other into the log, each covering the time up to its own entry, make nothing up.
+So `LedgerClock` lets steps be in flight together, and gives an entry several if it must. Each is still a second at most, so no rule of the books changes, and it works at any format.
+
+The danger is that an outage looks like one slow commit, and would count against the wins' grace. So steps wait for each other as before, unless two commits in the last minute took between 0.5 and 5 s. Only then does an outage count for up to 5 s, of a grace of 15.
+
+| How slowness is judged | Lost in 300 s, when one entry in ten takes up to 3 s |
+|---|---|
+| Patience of the second slowest of 16 commits, plus a second | 28.5 s |
+| Patience of 5 s while two of the last 32 were slow | 11.7 s |
+| The same of 64 | 6.0 s |
+| The same of the last minute, which was kept | Under 5 s |
+
+Counting commits forgot too soon, as quick ones come ten a second. With steady commits of up to 4.5 s nothing is lost after the first two.
+
+**Tests.** `LedgerClockTest` checks after every entry that ledger time has not gained more than a step on any earlier one. The simulator's `SLOW_COMMITS` judges both ends in true time.
+Without the fix its first seed holds money too long, and a mutant that makes up an outage frees money early in the fifth.
+
+**Left.** A commit of over 5 s outlasts every permit, and counts as an outage. So does a lone slow commit, beyond its first second.

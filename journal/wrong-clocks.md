@@ -1,5 +1,7 @@
 # Surviving a majority of wrong clocks
 
+From format 7 on, [steady-time](steady-time.md) replaces most of this.
+
 ## The problem
 
 The shard's wall time was the replicas' median, and never went back. An outside check put two clocks of three a year

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A paced campaign bids again once wrong clocks are put right, though its plan began under them (L19, R26, M41).
 
-The ledger's clock is three hours ahead for a moment, within one date. Meanwhile one `even` campaign gets a higher
+The ledger's clock is confirmed three hours ahead, within one date. Meanwhile one `even` campaign gets a higher
 budget, one is resumed, one is created and one is left alone. Then the clock is put right, and all are offered more
 than they need. With --control the clock stays right. Needs libfaketime.
 """
@@ -28,6 +28,7 @@ def restart_ledger(cluster: Cluster, shift_s: int) -> None:
     cluster.kill(ledger)
     with environment(faketime(f"+{shift_s}")):
         cluster.start(ledger)
+    cluster.cli("ledger", "confirm-time", "--back")
     time.sleep(5)
 
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One real day bills one budget, though the ledger's clock leaps ahead and is then put right (B2, L19, R26).
 
-A campaign spends part of its budget, more on the false date, and is then asked for all that it will give.
+A campaign spends part of its budget, more during the leap, and is then asked for all that it will give.
 With --control the clock stays right. Needs libfaketime.
 """
 
@@ -25,15 +25,12 @@ def check() -> str:
             cluster.kill(ledger)
             with environment(faketime(f"+{noon + leap_s}")):
                 cluster.start(ledger)
-            require(
-                eventually(lambda: (cluster.spend("sale")["day"] == today) == (leap_s == 0), 30),
-                "the date did not follow the clock",
-            )
             count = 0
             while count < most and (bids := eventually(lambda: exchange.ask(bidder, "sale").bids, 10)):
                 require(exchange.notify(bidder, bids[0].notice()).status == 204, "setup: a win was not saved")
                 count += 1
             counts.append(count)
+            require(cluster.spend("sale")["day"] == today, "the date followed the clock")
         shown = f"before, during and after the leap it made {counts} bids, and a budget pays for {BIDS}"
         require(sum(counts) == BIDS, shown)
         return shown

@@ -30,6 +30,7 @@ def check() -> str:
             fleet.stop_all()
         with environment(faketime(f"+{noon + 2 * 86_400}")):
             fleet.start(*fleet.nodes)
+            fleet.operate("ledger", "confirm-time")
             require(eventually(lambda: fleet.spend("sale")["day"] != first_day, 30), "setup: the date stood still")
             open_bids = fleet.bids("sale", BIDS)
             fleet.restore(backup)

@@ -140,8 +140,13 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
     }
 
     private void confirmTime(Call call) throws IOException {
-        Instant time = TimeConfirmation.confirm(shards, call.query().flag("back"));
-        LOG.info("{} confirmed that the time is {}", call.actor(), time);
+        try {
+            Instant time = TimeConfirmation.confirm(shards, call.query().flag("back"));
+            LOG.info("{} confirmed that the time is {}", call.actor(), time);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new UnavailableException("this node is stopping", e);
+        }
         members(call);
     }
 

@@ -6,7 +6,6 @@ import java.util.OptionalLong;
 import org.tamberlane.admin.UnavailableException;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.books.command.TimeCommand;
-import org.tamberlane.books.state.Timeline;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.ledger.shard.HostedShard;
 
@@ -14,11 +13,16 @@ import org.tamberlane.ledger.shard.HostedShard;
 final class TimeConfirmation {
     private static final long OWN_SKEW_MILLIS = 10_000;
 
+    private static final long PATIENCE_MILLIS = 3_000;
+    private static final long POLL_MILLIS = 50;
+
     private TimeConfirmation() {}
 
     /** Changes nothing unless every shard can be set. Safe to repeat. Returns the time that was accepted. */
-    static Instant confirm(List<HostedShard> shards, boolean mayGoBack) {
-        shards.forEach(shard -> clocksMillis(shard, mayGoBack));
+    static Instant confirm(List<HostedShard> shards, boolean mayGoBack) throws InterruptedException {
+        for (HostedShard shard : shards) {
+            var _ = clocksMillis(shard, mayGoBack);
+        }
         long millis = 0;
         for (HostedShard shard : shards) {
             millis = clocksMillis(shard, mayGoBack);
@@ -33,36 +37,44 @@ final class TimeConfirmation {
         return Instant.ofEpochMilli(millis);
     }
 
-    private static long clocksMillis(HostedShard shard, boolean mayGoBack) {
+    private static long clocksMillis(HostedShard shard, boolean mayGoBack) throws InterruptedException {
         shard.catchUp();
         String name = "shard " + shard.books().shard();
-        return shard.read(books -> {
-            Timeline timeline = books.state().timeline();
-            if (timeline.format() < Format.STEADY_TIME) {
-                throw new Problem(
-                        Problem.Status.CONFLICT,
-                        name + " follows the clocks without being told, until `ledger upgrade`");
+        if (shard.books().format() < Format.STEADY_TIME) {
+            throw new Problem(
+                    Problem.Status.CONFLICT, name + " follows the clocks without being told, until `ledger upgrade`");
+        }
+        long millis = awaitCurrentClocks(shard, name);
+        if (!mayGoBack
+                && shard.read(books -> books.state().timeline().wallClock().isPast(millis))) {
+            throw new Problem(
+                    Problem.Status.CONFLICT,
+                    "%s has reached %s, and the clocks show %s; if they are right, add --back"
+                            .formatted(
+                                    name,
+                                    Instant.ofEpochMilli(
+                                            shard.read(books -> books.reports().wallMillis())),
+                                    Instant.ofEpochMilli(millis)));
+        }
+        return millis;
+    }
+
+    /** Just after an outage or a correction, the books have the reports from before it. This node's clock tells. */
+    private static long awaitCurrentClocks(HostedShard shard, String name) throws InterruptedException {
+        for (long waited = 0; ; waited += POLL_MILLIS) {
+            OptionalLong clocks =
+                    shard.read(books -> books.state().timeline().wallClock().clocksMillis());
+            if (clocks.isPresent() && Math.abs(clocks.getAsLong() - System.currentTimeMillis()) <= OWN_SKEW_MILLIS) {
+                return clocks.getAsLong();
             }
-            OptionalLong clocks = timeline.wallClock().clocksMillis();
-            if (clocks.isEmpty()) {
+            if (waited >= PATIENCE_MILLIS) {
                 throw new UnavailableException(
-                        name + ": no majority of the ledger nodes' clocks agrees within a minute");
+                        clocks.isEmpty()
+                                ? name + ": no majority of the ledger nodes' clocks agrees within a minute"
+                                : "%s: most clocks show %s, and this node's shows %s; correct it, or ask another node"
+                                        .formatted(name, Instant.ofEpochMilli(clocks.getAsLong()), Instant.now()));
             }
-            // Just after an outage, the reports in the books may be those from before it.
-            if (Math.abs(clocks.getAsLong() - System.currentTimeMillis()) > OWN_SKEW_MILLIS) {
-                throw new UnavailableException("%s: most clocks last showed %s, and this node's shows %s"
-                        .formatted(name, Instant.ofEpochMilli(clocks.getAsLong()), Instant.now()));
-            }
-            if (!mayGoBack && timeline.wallClock().isPast(clocks.getAsLong())) {
-                throw new Problem(
-                        Problem.Status.CONFLICT,
-                        "%s has reached %s, and the clocks show %s; if they are right, add --back"
-                                .formatted(
-                                        name,
-                                        Instant.ofEpochMilli(timeline.wallMillis()),
-                                        Instant.ofEpochMilli(clocks.getAsLong())));
-            }
-            return clocks.getAsLong();
-        });
+            Thread.sleep(POLL_MILLIS);
+        }
     }
 }
