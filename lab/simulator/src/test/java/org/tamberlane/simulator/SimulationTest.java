@@ -50,6 +50,7 @@ class SimulationTest {
     @CsvSource({
         "GAPS, 200, FAULTS",
         "RESTORES, 50, WINS_REFUSED",
+        "LOST_ARCHIVE, 6, WINS_PAST_HORIZON",
         "MALFORMED, 100, FAULTS",
         "WRONG_DATE, 50, WINS",
         "SLOW_COMMITS, 50, BIDS",

@@ -1,5 +1,6 @@
 package org.tamberlane.simulator.world;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.WinRow;
@@ -16,6 +18,7 @@ import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.LeaseCommand;
 import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.escrow.message.FeedPosition;
 
 /**
@@ -81,6 +84,17 @@ public final class ShardLog {
     /** Appends a command that arrives at the leader now. It is lost if that leader is. */
     public void submit(Command command) {
         append(term, List.of(command), _ -> {});
+    }
+
+    /** Logs the steps of a long time in which nothing else happened. Every node must be down. */
+    public void age(Duration time) {
+        uncommitted.clear();
+        for (long hour = 0; hour < time.toHours(); hour++) {
+            long fromMillis = books().state().timeline().ledgerMillis();
+            commit(LongStream.range(0, 3_600)
+                    .<Command>mapToObj(second -> new TimeCommand.Step(fromMillis + second * 1_000, 1_000))
+                    .toList());
+        }
     }
 
     /** Founds the group anew on a backup. Every node must be down. */

@@ -136,6 +136,14 @@ final class NoticeMutants {
                                 new Edit("books/state/KnownWins", "hasBit || archive.hasWon(bid)", "hasBit"))
                         .under(Fault.CUT_PAST_HORIZON),
                 new Mutant(
+                                "a win that the archive can't judge counts nowhere",
+                                new Edit(OUTCOMES, "finding == null && !known.isCompleteFor(notice)", "false"))
+                        .in(Scenario.LOST_ARCHIVE),
+                new Mutant(
+                                "an unverified win is listed once",
+                                new Edit("books/state/FirstWins", "known.put(notice, WinState.SETTLED);", ""))
+                        .in(Scenario.LOST_ARCHIVE),
+                new Mutant(
                                 "a price goes on record after its day is final",
                                 new Edit(CORRECTIONS, "after = charges.correctUnpaid(before, notice, book, day);", ""))
                         .under(Fault.CUT_PAST_HORIZON),
