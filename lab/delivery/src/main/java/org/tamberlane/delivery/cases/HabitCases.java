@@ -16,14 +16,14 @@ final class HabitCases {
     private static final int TWINS = 5;
 
     /** A notice is due after so many seconds. Unless that is at once, it then waits for the next batch. */
-    private record Habit(String name, double batchSeconds, ToDoubleFunction<SplittableRandom> seconds) {
+    record Habit(String name, double batchSeconds, ToDoubleFunction<SplittableRandom> seconds) {
         long delayMillis(SplittableRandom random, long nowMillis) {
             long due = (long) (1_000 * seconds.applyAsDouble(random));
             return due == 0 ? 0 : due + Math.floorMod(-nowMillis - due, Math.max(1, (long) (1_000 * batchSeconds)));
         }
     }
 
-    private static final List<Habit> HABITS = List.of(
+    static final List<Habit> HABITS = List.of(
             new Habit("120 s, every 10 s", 10, _ -> 120),
             new Habit("20 to 200 s, one by one", 0, random -> random.nextDouble(20, 200)),
             new Habit("20 to 200 s, every 10 s", 10, random -> random.nextDouble(20, 200)),

@@ -95,6 +95,26 @@ final class PlanCases {
         watches.forEach(watch -> watch.report(figures));
     }
 
+    /** How fast new campaigns of $5,000 spend in each of their first half minutes, where their plans' speed is one. */
+    static void firstMinutes(Case.Size size, Figures figures) {
+        var market = new Market(size.bidders(), SteadyCases.NOON, size.seed());
+        List<Line> lines = List.of(winner("100% won", 5_000, 250, 2_000), winner("20% won", 5_000, 250, 5_000));
+        lines.getLast().winShare = 0.2;
+        market.write(lines);
+        for (int half = 1; half <= 4; half++) {
+            long fromMillis = market.world.wallMillis();
+            lines.forEach(line -> line.spendNanoUsd = 0);
+            market.run(30_000);
+            for (Line line : lines) {
+                Plan plan = market.plan(line);
+                long planned = plan.plannedNanoUsd(market.world.wallMillis()) - plan.plannedNanoUsd(fromMillis);
+                figures.put(
+                        "speed in half minute %d, %s".formatted(half, line.kind),
+                        (double) line.spendNanoUsd / (double) planned);
+            }
+        }
+    }
+
     /** Half of the bidders die, with the money that stood ready for $100 campaigns that have few matches or none. */
     static void lostBidders(Case.Size size, Figures figures) {
         var market = new Market(size.bidders(), SteadyCases.NOON, size.seed());

@@ -165,6 +165,10 @@ final class RushCases {
     }
 
     static void play(Market market, List<Line> lines, Case.Size size, Figures figures, Runnable atHalfTime) {
+        watch(market, lines, size, atHalfTime).forEach(watch -> watch.report(figures));
+    }
+
+    static List<Watch> watch(Market market, List<Line> lines, Case.Size size, Runnable atHalfTime) {
         market.write(lines);
         List<Watch> watches = lines.stream().map(Watch::new).toList();
         for (int second = 1; second <= size.seconds(); second++) {
@@ -176,7 +180,7 @@ final class RushCases {
                 watch.afterSecond((double) market.plan(watch.line).plannedNanoUsd(market.world.wallMillis()));
             }
         }
-        watches.forEach(watch -> watch.report(figures));
+        return watches;
     }
 
     /** Campaigns that have most of their budgets left at the end of the day meet a rush in the first 2 s of the next. */

@@ -2,6 +2,7 @@ package org.tamberlane.delivery.market;
 
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,12 @@ public final class Line {
 
     /** Draws a further delay for each win's price and each final loss. */
     public ToLongFunction<SplittableRandom> spreadMillis = _ -> 0;
+
+    /** An exchange, and how it draws a further delay for each notice. */
+    public record Exchange(String name, ToLongFunction<SplittableRandom> delayMillis) {}
+
+    /** Each match comes from one of these, by chance. With none, it comes from the default exchange. */
+    public List<Exchange> exchanges = List.of();
 
     /** A slow price comes after a notice of zero, which is not slow. */
     public boolean zeroFirst;

@@ -190,7 +190,9 @@ public final class Market {
         boolean wins = random.nextDouble() < line.winShare;
         long noticeMillis = wins ? Math.min(60_000, (long) (random.nextExponential() * line.meanNoticeMillis)) : 0;
         long slowMillis = wins && line.slowShare > 0 && random.nextDouble() < line.slowShare ? line.slowMillis : 0;
-        long spreadMillis = line.spreadMillis.applyAsLong(random);
+        Line.Exchange exchange =
+                line.exchanges.isEmpty() ? null : line.exchanges.get(random.nextInt(line.exchanges.size()));
+        long spreadMillis = (exchange == null ? line.spreadMillis : exchange.delayMillis()).applyAsLong(random);
         long winMillis = noticeMillis + slowMillis + spreadMillis;
         long lossMillis = line.lossMillis + spreadMillis;
         long cost = wins ? Math.round((double) line.priceNanoUsd * line.priceShare) : 0;
@@ -202,7 +204,7 @@ public final class Market {
             line.referenceBids++;
             line.referenceSpendNanoUsd += cost;
         }
-        Bid bid = bidder.bid(line.id, delaySeconds);
+        Bid bid = exchange == null ? bidder.bid(line.id, delaySeconds) : bidder.bid(line.id, exchange.name(), 1, 0, true);
         if (bid != null) {
             line.bids++;
             // Just after an edit, a bid may still have the old price.
