@@ -13,6 +13,7 @@ import org.tamberlane.books.command.Result;
 import org.tamberlane.books.history.History;
 import org.tamberlane.books.history.HistoryLog;
 import org.tamberlane.books.history.MemoryHistoryLog;
+import org.tamberlane.books.pacing.WinEstimator;
 import org.tamberlane.books.report.EpochSpan;
 import org.tamberlane.books.report.Reports;
 import org.tamberlane.books.snapshot.Snapshot;
@@ -35,6 +36,7 @@ import org.tamberlane.escrow.wire.NewerFormatException;
 public final class Books {
     private final ShardState state;
     private final Reports reports;
+    private final WinEstimator estimator;
 
     /** Empty books whose history stays in memory. */
     public Books() {
@@ -49,6 +51,8 @@ public final class Books {
     private Books(ShardState state) {
         this.state = state;
         this.reports = new Reports(state);
+        this.estimator = new WinEstimator(state.timeline());
+        state.observe(estimator);
     }
 
     /** Reads what {@link Snapshot#writeTo} wrote, and no further. Damage ends in an {@link IOException}. */
@@ -137,6 +141,11 @@ public final class Books {
 
     public Reports reports() {
         return reports;
+    }
+
+    /** What this replica expects of the open bids. It is no part of the books, and replicas may differ. */
+    public WinEstimator estimator() {
+        return estimator;
     }
 
     /** The live state, for the leader and its pacer to read. */

@@ -48,7 +48,8 @@ class AbsurdPeerTest {
     private final Story story = new Story(1_000_000);
     private final Queue<Runnable> inFlight = new ArrayDeque<>();
     private final List<Message> heard = new ArrayList<>();
-    private final Leader leader = new Leader(story.books, new DemandPacer(), this::fromLeader, 0);
+    private final Leader leader =
+            new Leader(story.books, new DemandPacer(story.books.estimator()), this::fromLeader, 0);
     private final ReplicaEndpoint replica = new ReplicaEndpoint(
             0,
             "ledger",

@@ -47,7 +47,7 @@ public final class OtherJdk {
             history.append(HexFormat.of().formatHex(snapshot.toByteArray()));
             for (CampaignBook book : books.state().campaigns()) {
                 history.append(Plan.fromOpening(
-                                DayMoney.of(book, books.state().timeline()),
+                                DayMoney.of(book, books.state().timeline(), books.estimator()),
                                 new BiddingHours(BiddingHours.Schedule.of(book)),
                                 null)
                         .shareSpentBy(books.reports().wallMillis()));

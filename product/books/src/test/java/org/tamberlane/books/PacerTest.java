@@ -20,7 +20,7 @@ import org.tamberlane.escrow.message.Report;
 
 class PacerTest {
     private final Story story = new Story(10);
-    private final DemandPacer pacer = new DemandPacer();
+    private final DemandPacer pacer = new DemandPacer(story.books.estimator());
     private long sequence;
 
     @Test

@@ -21,7 +21,7 @@ import org.tamberlane.escrow.message.Standing;
 class StandingBidsTest {
     private final Story story = new Story(1_000_000);
     private final Story.Holder broker = story.holder();
-    private DemandPacer pacer = new DemandPacer();
+    private DemandPacer pacer = new DemandPacer(story.books.estimator());
 
     /** As the brokers have it. */
     private int counted;
@@ -99,7 +99,7 @@ class StandingBidsTest {
         pace(2_000, 100);
         story.holder().renew();
         story.books = Books.read(new ByteArrayInputStream(Story.bytes(story.books.capture())));
-        pacer = new DemandPacer();
+        pacer = new DemandPacer(story.books.estimator());
         assertThat(pace(3_000, 1)).isEmpty();
         assertThat(standingBids()).isEqualTo(64);
     }
@@ -109,7 +109,7 @@ class StandingBidsTest {
         story.put(Story.campaign(40_000));
         pace(2_000, 100);
         story.holder().renew();
-        pacer = new DemandPacer();
+        pacer = new DemandPacer(story.books.estimator());
         pace(100, 50);
         assertThat(pacer.bidders()).isEqualTo(100);
     }

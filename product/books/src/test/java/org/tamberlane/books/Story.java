@@ -215,7 +215,7 @@ final class Story {
 
     /** The dollars that the pacer gives a new broker, which wants any amount. */
     long grant() {
-        var pacer = new DemandPacer();
+        var pacer = new DemandPacer(books.estimator());
         long lease = holder().lease;
         var want = new Report(0, book().listing().generation(), 0, 0, 100 * DOLLAR, true, 0);
         for (int sequence = 1; sequence <= 20; sequence++) {

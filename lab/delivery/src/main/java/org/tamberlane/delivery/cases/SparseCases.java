@@ -18,7 +18,18 @@ final class SparseCases {
     static void rareWins(Case.Size size, Figures figures) {
         var market = new Market(size.bidders(), SteadyCases.NOON, size.seed());
         market.write(rareWinners());
-        follow(market, size.seconds(), figures);
+        follow(market, market.lines, size.seconds(), figures);
+    }
+
+    /** The same once another campaign has shown how long their exchange takes. */
+    static void rareWinsOnKnownExchange(Case.Size size, Figures figures) {
+        var market = new Market(size.bidders(), SteadyCases.NOON, size.seed());
+        Line other = winner("", 1_000, 250, 5);
+        market.write(List.of(other));
+        market.run(400_000);
+        List<Line> lines = rareWinners();
+        market.write(lines);
+        follow(market, lines, size.seconds(), figures);
     }
 
     /** The same after a midnight, before which they have bid for ten minutes. */
@@ -27,7 +38,7 @@ final class SparseCases {
         market.write(rareWinners());
         market.run(600_000);
         market.changeLeader();
-        follow(market, size.seconds(), figures);
+        follow(market, market.lines, size.seconds(), figures);
     }
 
     /** A third of the bidders die with their standing bids, which count as bid until their window ends. */
@@ -46,7 +57,7 @@ final class SparseCases {
         market.loseEveryThirdBidder();
         market.run(25_000);
         lines.forEach(line -> line.matchesPerSecond = 0.1);
-        follow(market, size.seconds(), figures);
+        follow(market, market.lines, size.seconds(), figures);
     }
 
     /** The other side: all bids win, and are told of after three minutes. Until then they look like rare wins. */
@@ -89,8 +100,7 @@ final class SparseCases {
         }
     }
 
-    private static void follow(Market market, int seconds, Figures figures) {
-        List<Line> lines = market.lines;
+    private static void follow(Market market, List<Line> lines, int seconds, Figures figures) {
         for (Line line : lines) {
             line.matches = 0;
             line.bids = 0;

@@ -156,7 +156,8 @@ public final class Market {
     }
 
     private DayMoney money(Line line) {
-        return DayMoney.of(book(line), shard().books().state().timeline());
+        return DayMoney.of(
+                book(line), shard().books().state().timeline(), shard().books().estimator());
     }
 
     private ShardLog shard() {
@@ -204,7 +205,8 @@ public final class Market {
             line.referenceBids++;
             line.referenceSpendNanoUsd += cost;
         }
-        Bid bid = exchange == null ? bidder.bid(line.id, delaySeconds) : bidder.bid(line.id, exchange.name(), 1, 0, true);
+        Bid bid =
+                exchange == null ? bidder.bid(line.id, delaySeconds) : bidder.bid(line.id, exchange.name(), 1, 0, true);
         if (bid != null) {
             line.bids++;
             // Just after an edit, a bid may still have the old price.

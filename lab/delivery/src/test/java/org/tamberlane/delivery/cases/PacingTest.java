@@ -177,6 +177,24 @@ class PacingTest {
     }
 
     @Test
+    void onAKnownExchangeTheSmallestMissFewMatches() {
+        Figures figures = Case.RARE_WINS_ON_A_KNOWN_EXCHANGE.run(SIZE);
+        assertThat(named(figures, "matches bid on")).hasSize(8).allMatch(percent -> percent >= 95);
+    }
+
+    @Test
+    void aNewCampaignGainsItsLeadWithoutARush() {
+        assertThat(named(Case.FIRST_MINUTES.run(SIZE), "speed")).hasSize(8).allMatch(speed -> speed >= 1 && speed <= 3);
+    }
+
+    @Test
+    void noticesOfAFewSecondsStopNoCampaign() {
+        Figures figures = Case.USUAL_DELAYS.run(new Case.Size(12, 20, 400, 7));
+        assertThat(named(figures, "longest pause")).hasSize(3).allMatch(pause -> pause <= 30);
+        assertThat(named(figures, "spent against")).hasSize(3).allMatch(percent -> percent >= 88);
+    }
+
+    @Test
     void aSmallCampaignKnowsAfterMidnightThatItsWinsAreRare() {
         Figures figures = Case.RARE_WINS_AT_MIDNIGHT.run(SIZE);
         assertThat(named(figures, "matches bid on, $50")).hasSize(4).allMatch(percent -> percent >= 98);
@@ -219,12 +237,28 @@ class PacingTest {
         assertThat(figures.byName().remove("furthest ahead, new, 20 h, a tenth prompt, the rest every 120 s, %"))
                 .isLessThan(7);
         assertThat(named(figures, "furthest ahead, new, 20 h")).hasSize(6).allMatch(percent -> percent <= 2);
-        for (String hidden : List.of("a fifth", "a tenth")) {
-            double ahead = named(figures, "furthest ahead, new, 1 h, " + hidden).getFirst();
-            assertThat(ahead).as(hidden).isLessThan(72);
-            assertThatThrownBy(() -> assertThat(ahead).isLessThan(5), "expected to fail")
-                    .isInstanceOf(AssertionError.class);
-        }
+        double hidden = figures.byName().remove("furthest ahead, new, 1 h, a tenth prompt, the rest every 120 s, %");
+        assertThat(hidden).isLessThan(72);
+        assertThatThrownBy(() -> assertThat(hidden).isLessThan(5), "expected to fail")
+                .isInstanceOf(AssertionError.class);
+        assertThat(named(figures, "furthest ahead, new, 1 h")).hasSize(6).allMatch(percent -> percent < 5);
+    }
+
+    /** There, a tenth of the wins that is prompt looks just like a tenth of the bids that wins. */
+    @Test
+    void anHoursPlanOnANewExchangeKeepsWithinFivePercentUnlessItsFirstWinsArePrompt() {
+        Figures figures = Case.NEW_EXCHANGES.run(new Case.Size(12, 20, 300, 7));
+        assertThat(named(figures, "longest pause")).hasSize(16).allMatch(pause -> pause <= 30);
+        figures.byName().keySet().removeIf(name -> name.contains("a tenth prompt"));
+        assertThat(named(figures, "furthest ahead")).hasSize(14).allMatch(percent -> percent <= 5);
+    }
+
+    @Test
+    void anHoursPlanOnAKnownExchangeKeepsWithinFivePercentWhateverItsDelays() {
+        Figures figures = Case.KNOWN_EXCHANGES.run(new Case.Size(12, 20, 480, 7));
+        assertThat(named(figures, "longest pause")).hasSize(18).allMatch(pause -> pause <= 30);
+        figures.byName().keySet().removeIf(name -> name.contains("a prompt and a slow"));
+        assertThat(named(figures, "furthest ahead")).hasSize(16).allMatch(percent -> percent <= 5);
     }
 
     @ParameterizedTest

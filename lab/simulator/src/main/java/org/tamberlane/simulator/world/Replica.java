@@ -52,7 +52,8 @@ final class Replica {
 
     void lead(long newTerm, Books books) {
         term = newTerm;
-        leader = new Leader(books, new DemandPacer(), Forwarding.answering(node::send), node.clockNanos());
+        leader = new Leader(
+                books, new DemandPacer(books.estimator()), Forwarding.answering(node::send), node.clockNanos());
     }
 
     long term() {

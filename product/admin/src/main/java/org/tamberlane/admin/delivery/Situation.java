@@ -40,7 +40,7 @@ record Situation(
                 books.reports().today(id).orElseThrow().totals().writtenOffNanoUsd(),
                 Funnels.settingsKey(book),
                 BiddingHours.Schedule.ofAllHours(book),
-                DayMoney.of(book, books.state().timeline()),
+                DayMoney.of(book, books.state().timeline(), books.estimator()),
                 book.today().planMark(),
                 book.zone().edition(),
                 books.reports().stops(),

@@ -10,7 +10,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  *
  * @param plannedNanoUsd what the day should have been charged by then
  * @param perSecondNanoUsd how fast that was rising
- * @param aheadNanoUsd how far ahead of that the campaign had run, less what it had since given back
+ * @param aheadNanoUsd zero, but in marks up to format 6, whose pacer kept its overshoot here
  * @param firstBidMillis about when the day's bidding began, or zero if it had not
  * @param delaySeconds how long after its recent bids their ads could be shown, which ends the plan that much sooner
  * @param savedNanoUsd what the plan let out and the campaign left, which is kept for a large bid

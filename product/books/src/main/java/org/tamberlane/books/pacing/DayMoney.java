@@ -9,23 +9,24 @@ import org.tamberlane.books.state.Timeline;
  * All that pacing reads from the books about a campaign's day, at one wall time. Amounts are nano-dollars.
  *
  * @param openedMillis when the day began, or the campaign last opened or got another budget or flight
+ * @param opensInDay that was later than the day's first millisecond, in which each day is opened
  * @param midnightMillis when its leased money passes to the next day, or {@link Long#MAX_VALUE} if it ends by then
  * @param total what the total budget leaves for this day and later ones, with today's charges still in it
  * @param charged with the late write-offs, which count against the budgets too
  * @param kept held for wins whose price may still rise
  * @param leased granted, and not known to have been bid
  * @param awaiting bid, and neither resolved by a notice nor lapsed
- * @param open the same, without what dead holders had
- * @param young the part of that which was bid too recently to expect a notice
  * @param used all that was bid
  * @param resolved the part of that which had a win or a final loss
  * @param lapsed the part of that which had no notice within its window
+ * @param awaited what its open bids should bring
  * @param savingFor the least that a large bid is waiting for
  * @param bid what one bid reserves
  */
 public record DayMoney(
         long wallMillis,
         long openedMillis,
+        boolean opensInDay,
         long midnightMillis,
         long chargedWhenOpened,
         long budget,
@@ -34,8 +35,6 @@ public record DayMoney(
         long kept,
         long leased,
         long awaiting,
-        long open,
-        long young,
         long used,
         long resolved,
         long lapsed,
@@ -44,24 +43,23 @@ public record DayMoney(
         long savingFor,
         long bid,
         long winWindowMillis) {
-    /** Three times as long as a typical notice takes. */
-    static final long YOUNG_MILLIS = 8_000;
+    public static DayMoney of(CampaignBook book, Timeline timeline, WinEstimator estimator) {
+        return of(book, timeline, estimator.awaited(book));
+    }
 
-    public static DayMoney of(CampaignBook book, Timeline timeline) {
+    static DayMoney of(CampaignBook book, Timeline timeline, AwaitedWins awaited) {
         Day day = book.today();
         long billed = day.chargedNanoUsd() + book.budget().lateWriteOffsNanoUsd(day);
         long billedBefore =
                 book.budget().lifetimeChargedNanoUsd() + book.budget().lifetimeLateWriteOffsNanoUsd() - billed;
         long unleased = Math.max(0, day.heldNanoUsd() - book.leasedNanoUsd());
         long kept = unleased == 0 ? 0 : Math.min(unleased, book.keptNanoUsd());
-        long awaiting = unleased - kept;
-        long open = Math.clamp(awaiting - book.forfeitedNanoUsd(), 0, unwrapped(day.usedNanoUsd()));
-        long young = awaiting == 0 ? 0 : book.unresolvedSinceNanoUsd(timeline.ledgerMillis() - YOUNG_MILLIS);
         return new DayMoney(
                 timeline.wallMillis(),
                 Math.max(
                         Math.max(day.startMillis(), day.replannedMillis()),
                         book.terms().startMillis()),
+                Math.max(day.replannedMillis(), book.terms().startMillis()) > day.startMillis() + 1,
                 book.terms().endMillis() > day.endMillis() ? day.endMillis() : Long.MAX_VALUE,
                 day.chargedWhenReplannedNanoUsd(),
                 day.budgetNanoUsd(),
@@ -69,14 +67,12 @@ public record DayMoney(
                 billed,
                 kept,
                 book.leasedNanoUsd(),
-                awaiting,
-                open,
-                Math.clamp(young, 0, awaiting),
+                unleased - kept,
                 unwrapped(day.usedNanoUsd()),
-                Math.max(0, unwrapped(day.resolvedNanoUsd()) - book.winTimes().carriedNanoUsd(day)),
+                unwrapped(day.resolvedNanoUsd()),
                 unwrapped(day.lapsedNanoUsd()),
                 day.wins(),
-                AwaitedWins.of(book, timeline, open),
+                awaited,
                 book.isWanted() ? book.leastLargeWantNanoUsd() : 0,
                 Math.max(1, book.terms().bidNanoUsd()),
                 timeline.settings().winWindowMillis());
@@ -92,9 +88,18 @@ public record DayMoney(
         return Math.max((double) owed(), Math.min((double) wins * (double) bid, (double) resolved));
     }
 
-    /** The share of its bid that a win pays. */
-    double paidShare() {
-        return ((double) owed() + (double) bid) / (won() + (double) bid);
+    /** What the day has been charged, and will be for the bids that were made. */
+    public double expected() {
+        return (double) owed() + awaited.paidShare() * unheard();
+    }
+
+    /** The open bids that should still get a win, as far as the books hold any. */
+    double unheard() {
+        return Math.min(awaited.unheardNanoUsd(), (double) awaiting);
+    }
+
+    double young() {
+        return Math.min(awaited.youngNanoUsd(), (double) awaiting);
     }
 
     /** How long a lost bid holds its money. */

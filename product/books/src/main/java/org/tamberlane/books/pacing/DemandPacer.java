@@ -67,8 +67,8 @@ public final class DemandPacer implements Pacer {
     }
 
     private final FleetSize fleet = new FleetSize();
-    private final Throttles throttles = new Throttles(fleet);
-    private final StandingBids standingBids = new StandingBids(fleet, throttles);
+    private final Throttles throttles;
+    private final StandingBids standingBids;
     private final List<Note> notes = new ArrayList<>();
 
     /** The campaigns that are wanted or scarce, or soon may be. Each has a turn every {@link #DIVIDE_MILLIS}. */
@@ -86,6 +86,11 @@ public final class DemandPacer implements Pacer {
     private int swept;
     private boolean firstReview = true;
     private int liveLeases = 1;
+
+    public DemandPacer(WinEstimator estimator) {
+        throttles = new Throttles(fleet, estimator);
+        standingBids = new StandingBids(fleet, throttles);
+    }
 
     @Override
     public List<Allotment> propose(ShardState state, BrokerLease lease, Renewal renewal) {

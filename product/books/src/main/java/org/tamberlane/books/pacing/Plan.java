@@ -131,8 +131,7 @@ public final class Plan {
         double holdMillis = money.holdMillis();
         double lateShare =
                 (holdMillis - hours.millisLeftAt(fromMillis)) / Math.clamp((double) biddingMillis, 1, holdMillis);
-        double coming = Math.max(
-                rates.noticedShare() * (double) money.young(), money.awaited().slowNanoUsd());
+        double coming = Math.max(rates.noticedShare() * money.young(), money.unheard());
         double lost = (double) money.awaiting() - coming;
         long left = Math.min(money.budget(), money.total()) - planned - (long) (lost * Math.clamp(lateShare, 0, 1));
         return new Plan(

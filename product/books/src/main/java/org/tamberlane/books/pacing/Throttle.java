@@ -1,18 +1,19 @@
 package org.tamberlane.books.pacing;
 
+import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.escrow.message.Standing;
 
 /**
- * How much money a paced campaign may have out, as a function of its books and the time. Its charges may lead its plan
- * a little, and it may lease what would take them that far if it were all bid:
+ * How much money a paced campaign may have out, as a function of its books and the time. What it is expected to be
+ * charged may lead its plan a little, and it may lease what would take it that far if it were all bid:
  *
- * <pre>leased + undecided &le; (planned + lead - charged) / weight</pre>
+ * <pre>leased &le; (planned + lead - expected) / weight</pre>
  *
- * <p>The weight is about the share of bid money that is charged, and {@link SlowNotices} and {@link AwaitedWins}
- * bound what a wrong one costs. The plan takes too long to work out for every grant, so a throttle is a straight piece
- * of it that starts at a {@link PlanMark}. It only proposes and moves no money, so it may use floating point.
+ * <p>The weight is about the share of bid money that is charged. The plan takes too long to work out for every grant,
+ * so a throttle is a straight piece of it that starts at a {@link PlanMark}. It only proposes and moves no money, so it
+ * may use floating point.
  */
 final class Throttle {
     /** The lead is this share of the money that is left, which pays for clumps of matches and for chance in the wins. */
@@ -44,10 +45,23 @@ final class Throttle {
     /** For so long before midnight, what is leased must also fit the next day's plan. */
     private static final long EVE_MILLIS = 30_000;
 
-    /** While no wins come, the young bids and the leased money are held to so much of the plan, and a few bids. */
-    private static final double SILENT_MILLIS = 1.5 * DayMoney.YOUNG_MILLIS;
+    /** A plan that opens during a day starts with only so many bids of its lead, and gains the rest at its plan's speed. */
+    private static final double FIRST_LEAD_BIDS = 50;
 
-    private static final double SILENT_BIDS = 4;
+    /** Past its lead, a campaign goes on at up to this share of its plan's speed, and at half from three leads. */
+    private static final double MOST_SLOWED_SPEED = 0.85;
+
+    /** That speed is measured over so long. */
+    private static final double SLOWED_MILLIS = 24_000;
+
+    /** Money is leased for about this long before it is bid. */
+    private static final double LEASED_MILLIS = 2_000;
+
+    /** Where fewer bids get a notice, the first marks took too many as won, and so planned too much. */
+    private static final double NEARLY_ALL = 0.8;
+
+    /** The holders' part of the quiet level comes in over this long. */
+    private static final double OPENING_MILLIS = 60_000;
 
     private static final double DAY_MILLIS = 86_400_000;
 
@@ -77,12 +91,17 @@ final class Throttle {
         long firstBidMillis =
                 from.firstBidMillis() == 0 && money.used() > 0 ? now : Math.min(now, from.firstBidMillis());
         WinRates rates = WinRates.of(money, from);
-        long planned = Math.round(planned(from, money, rates) + drawnFromSavings(from, money, rates));
+        double reached = planned(from, money);
+        if (from.biddingMillisAt(now) < 1.2 * money.holdMillis() && rates.noticedShare() < NEARLY_ALL) {
+            Plan whole = Plan.fromOpening(money, hours, from);
+            reached = Math.min(reached, (whole.isAllTail() ? HURRY : 1) * (double) whole.plannedNanoUsd(now));
+        }
+        long planned = Math.round(reached + drawnFromSavings(from, money));
         double left = saved(from, money) + from.plannedAt(money.wallMillis()) - (double) planned;
         // A want may be gone for a moment only.
         long saved = (long) Math.clamp(left, 0, Math.max((double) money.savingFor(), saved(from, money) / 2));
         // What is only leased must still be spent by the end, so it is spread with the rest.
-        long spent = Math.min(planned, Math.round(expected(money, rates, from)));
+        long spent = Math.min(planned, Math.round(money.expected()));
         Plan plan = Plan.ofRest(money, hours, now, spent, rates, from.biddingMillisAt(now));
 
         double millisLeft = hours.millisLeftAt(now);
@@ -91,9 +110,7 @@ final class Throttle {
         double risen = (double) Math.max(0, plan.plannedNanoUsd(now + millis) - spent);
         double perMilli = (plan.isAllTail() ? HURRY : 1) * risen / (double) millis;
         lead = LEAD_SHARE * plan.goalNanoUsd() + LEAD_MILLIS * perMilli + (double) money.bid();
-        double ahead = Math.max(ahead(from, now), (double) (money.owed() - planned));
-        mark = new PlanMark(
-                now, planned, Math.round(perMilli * 1_000), Math.round(ahead), firstBidMillis, delaySeconds, saved);
+        mark = new PlanMark(now, planned, Math.round(perMilli * 1_000), 0, firstBidMillis, delaySeconds, saved);
         untilMillis = now + millis;
 
         double openMillis = hours.millisLeftAt(money.openedMillis());
@@ -110,20 +127,17 @@ final class Throttle {
         return mark;
     }
 
-    /** Whether it is time for a new piece. One that the charges have overrun would stop the bidding until its end. */
+    /** Whether it is time for a new piece. */
     boolean isOver(DayMoney money) {
         long now = money.wallMillis();
         boolean hasBegun = mark.firstBidMillis() == 0 && money.used() > 0;
-        return !covers(now)
-                || hasBegun
-                || hasMoneyBack(money)
-                || (double) (money.owed() - money.bid()) > mark.plannedAt(now) + permittedLead(now);
+        return !covers(now) || hasBegun || hasMoneyBack(money);
     }
 
     /** Much of what the plan counted as used has come back, as savings do. It would all be let out again at once. */
     private boolean hasMoneyBack(DayMoney money) {
         return (double) money.leased() < leasedAtMark - 2 * lead
-                && used(mark, money, WinRates.of(money, mark)) < (double) mark.plannedNanoUsd() - 2 * lead;
+                && used(mark, money) < (double) mark.plannedNanoUsd() - 2 * lead;
     }
 
     /**
@@ -135,35 +149,28 @@ final class Throttle {
      */
     record Limit(long standingNanoUsd, boolean keepsPages, long roomNanoUsd, long largeRoomNanoUsd, boolean recall) {}
 
-    /** @param holders how many bidders and brokers there are */
-    Limit limit(DayMoney money, long holders) {
+    /**
+     * @param holders how many bidders and brokers there are
+     * @param bidInLast what the campaign has bid in the last so many milliseconds, as {@link Cohorts#recentBids} counts it
+     */
+    Limit limit(DayMoney money, long holders, DoubleUnaryOperator bidInLast) {
         long now = money.wallMillis();
-        WinRates rates = WinRates.of(money, mark);
-        double share = rates.chargedShare();
-        double planned = covers(now) ? mark.plannedAt(now) : planned(mark, money, rates);
-        double behind = planned - (double) money.owed();
-        SlowNotices slow = SlowNotices.of(money, hours, mark);
-        // An overshoot has used the margin up, or each round of slow notices would add another.
-        double mostAhead = Math.max(lead + slow.marginNanoUsd(), permittedLead(now));
-        double byPlan = Math.min(
-                (behind + permittedLead(now)) / weight(share) - rates.undecided(money),
-                (behind + mostAhead) / slow.chargedShare() - slow.openNanoUsd());
-        double slowShare = money.awaited().slowShare() * money.paidShare();
-        if (slowShare > 0) {
-            double unheard = money.paidShare() * money.awaited().slowNanoUsd();
-            byPlan = Math.min(byPlan, (behind + permittedLead(now) - unheard) / slowShare);
-        }
-        boolean isSilent = (double) money.awaited().silentNanoUsd() > lead;
-        double weight = isSilent ? 1 : weight(share);
-        if (isSilent) {
-            double trickle = SILENT_MILLIS * mark.perMilli() + SILENT_BIDS * (double) money.bid();
-            byPlan = Math.min(byPlan, trickle - (double) money.young());
-        }
+        double share = money.awaited().chargedShare();
+        double planned = covers(now) ? mark.plannedAt(now) : planned(mark, money);
+        double ahead = money.expected() - planned;
+        boolean isSilent = money.awaited().basis() == AwaitedWins.Basis.CHANGED;
+        double weight = isSilent ? share : weight(share);
+        double firstLead = FIRST_LEAD_BIDS * (double) money.bid();
+        double gained = firstLead + mark.perMilli() * (LEAD_MILLIS + (double) mark.biddingMillisAt(now));
+        double gainedLead = money.opensInDay() ? Math.min(lead, gained) : lead;
+        double byLead = (gainedLead - ahead) / weight;
+        double byPlan = ahead > gainedLead / 2 ? Math.max(byLead, slowed(money, ahead, weight, bidInLast)) : byLead;
 
-        double openShare = Math.min(1, (double) (now - money.openedMillis()) / WinRates.LEARNING_MILLIS);
+        double openShare = Math.min(1, (double) (now - money.openedMillis()) / OPENING_MILLIS);
         double quietLevel = Math.max(
-                planned - unspent + lead / 2, atHalfSpeed + lead * openShare * (double) holders / HOLDERS_PER_LEAD);
-        boolean isQuiet = isLong && !isSilent && expected(money, rates, mark) <= quietLevel;
+                planned - unspent + (gainedLead < lead ? firstLead : lead) / 2,
+                atHalfSpeed + gainedLead * openShare * (double) holders / HOLDERS_PER_LEAD);
+        boolean isQuiet = isLong && !isSilent && money.expected() <= quietLevel;
         double pages = (double) money.bid() * Standing.PAGE * (double) holders;
         // Standing bids may wait until the next day, when a lead that was right for the end of this one is a rush.
         double lastingLead = money.midnightMillis() == Long.MAX_VALUE ? lead : Math.min(lead, openingLead(money));
@@ -176,8 +183,7 @@ final class Throttle {
 
         double leased = (double) money.leased();
         double room = (now - money.openedMillis() < QUIET_START_MILLIS ? byPlan : most) - leased;
-        // The savings have paid for what the campaign is ahead, and can't pay twice.
-        double largeRoom = byPlan - leased + saved(mark, money) - (permittedLead(now) - lead) / weight;
+        double largeRoom = (lead - ahead) / weight - leased + saved(mark, money);
         // Each grant costs the log the same whatever its size, so money is let out in lumps.
         double lump = Math.min(LEAD_MILLIS * mark.perMilli(), isEve ? lastingLead : lead) / 4 / weight;
         return new Limit(
@@ -186,8 +192,19 @@ final class Throttle {
                 room < lump ? 0 : (long) room,
                 (long) Math.max(0, Math.max(room, isEve || isSilent ? 0 : largeRoom)),
                 (isLong || isEve)
-                        && (isSilent ? 1 : share) * (leased - most - (isEve ? 0 : saved(mark, money)))
+                        && share * (leased - most - (isEve ? 0 : saved(mark, money)))
                                 > 2 * (isEve ? lastingLead : lead));
+    }
+
+    /** What a campaign may have out however far ahead it is, so that it gives that back without a pause. */
+    private double slowed(DayMoney money, double ahead, double weight, DoubleUnaryOperator bidInLast) {
+        double perMilli = Math.clamp(1.25 - ahead / lead / 4, 0.5, MOST_SLOWED_SPEED) * mark.perMilli() / weight;
+        double bid = (double) money.bid();
+        if (perMilli * SLOWED_MILLIS / 2 >= 2 * bid) {
+            return perMilli * (SLOWED_MILLIS / 2 + LEASED_MILLIS) - bidInLast.applyAsDouble(SLOWED_MILLIS);
+        }
+        // So slow a plan makes one bid at a time.
+        return bid / perMilli < money.holdMillis() && bidInLast.applyAsDouble(bid / perMilli) == 0 ? bid : 0;
     }
 
     /** About the lead with which the next day starts. */
@@ -198,52 +215,29 @@ final class Throttle {
         return (LEAD_SHARE + LEAD_MILLIS / DAY_MILLIS) * goal + (double) money.bid();
     }
 
-    /** What the day has been charged, and may be for the bids that were made. */
-    private double expected(DayMoney money, WinRates rates, PlanMark from) {
-        return Math.max(rates.expectedNanoUsd(money), ifSlow(money, from));
-    }
-
-    private double ifSlow(DayMoney money, PlanMark from) {
-        double unheard = money.paidShare() * money.awaited().slowNanoUsd();
-        return (double) money.owed()
-                + Math.max(unheard, SlowNotices.of(money, hours, from).excessNanoUsd());
-    }
-
-    /** What each dollar that is out counts for against the plan. A large overshoot shows that the rates are wrong. */
+    /** What each dollar that is out counts for against the plan. */
     private double weight(double chargedShare) {
         double forPlan = chargedShare * lead / (MOST_LEADS_OUT * LEAD_MILLIS * mark.perMilli() + 1);
-        return (double) mark.aheadNanoUsd() > 2 * lead
-                ? 1
-                : Math.max(chargedShare, Math.min(1 / MOST_LEADS_OUT, forPlan));
+        return Math.max(chargedShare, Math.min(1 / MOST_LEADS_OUT, forPlan));
     }
 
     private boolean covers(long wallMillis) {
         return wallMillis >= mark.wallMillis() && wallMillis < untilMillis;
     }
 
-    private double permittedLead(long wallMillis) {
-        return Math.max(lead, ahead(mark, wallMillis));
-    }
-
-    /** A campaign that has overshot gives that back by going at half the plan's speed, so it never stops for long. */
-    private static double ahead(PlanMark mark, long wallMillis) {
-        double risen = mark.plannedAt(wallMillis) - (double) mark.plannedNanoUsd();
-        return Math.max(0, (double) mark.aheadNanoUsd() - risen / 2);
-    }
-
     /**
      * The plan rises only as far as the campaign has used it, so a quiet spell saves up no burst. Leased money counts as
      * used, or what waits at idle bidders would starve the busy ones.
      */
-    private double planned(PlanMark mark, DayMoney money, WinRates rates) {
-        return Math.min(mark.plannedAt(money.wallMillis()), used(mark, money, rates));
+    private double planned(PlanMark mark, DayMoney money) {
+        return Math.min(mark.plannedAt(money.wallMillis()), used(mark, money));
     }
 
     /** What is used well beyond the lead went to a large bid. Less could be standing money. */
-    private double drawnFromSavings(PlanMark from, DayMoney money, WinRates rates) {
+    private double drawnFromSavings(PlanMark from, DayMoney money) {
         double left = (double) Math.max(0, Math.min(money.budget(), money.total()) - money.owed());
         double lastLead = LEAD_SHARE * left + LEAD_MILLIS * from.perMilli();
-        double beyond = used(from, money, rates) - from.plannedAt(money.wallMillis()) - lastLead;
+        double beyond = used(from, money) - from.plannedAt(money.wallMillis()) - lastLead;
         return beyond > 2 * lastLead ? Math.min(beyond, saved(from, money)) : 0;
     }
 
@@ -252,17 +246,10 @@ final class Throttle {
         return mark.wallMillis() < money.openedMillis() ? 0 : (double) mark.savedNanoUsd();
     }
 
-    private double used(PlanMark mark, DayMoney money, WinRates rates) {
-        double expected = rates.expectedNanoUsd(money);
-        long biddingMillis = mark.biddingMillisAt(money.wallMillis());
-        if (mark.firstBidMillis() > 0 && biddingMillis < WinRates.LEARNING_MILLIS && rates.noticedShare() < 1) {
-            // The first marks took every bid as won, and so planned too much.
-            expected = Math.min(expected, mark.perMilli() * (double) biddingMillis);
-        }
-        expected = Math.max(expected, ifSlow(money, mark));
+    private double used(PlanMark mark, DayMoney money) {
         // What was leased for an earlier plan gives a new one no head start.
         double leased = mark.wallMillis() < money.openedMillis() ? 0 : (double) money.leased();
-        return expected + rates.chargedShare() * leased;
+        return money.expected() + money.awaited().chargedShare() * leased;
     }
 
     /** For a day that has no mark: the plan from its opening, at its mean speed since. */

@@ -27,15 +27,24 @@ final class Throttles {
             BiddingHours hours,
             int epochDay,
             long endMillis,
-            long version) {}
+            long version) {
+        /** A move west stretches a day, with no new version. */
+        boolean isFor(CampaignBook book) {
+            return epochDay == book.today().epochDay()
+                    && endMillis == book.today().endMillis()
+                    && version == book.terms().version();
+        }
+    }
 
     private final FleetSize fleet;
+    private final WinEstimator estimator;
     private final Int2ObjectOpenHashMap<Latest> byCampaign = new Int2ObjectOpenHashMap<>();
     private final Map<BiddingHours.Schedule, BiddingHours> hoursBySchedule = new HashMap<>();
     private final List<Command> commands = new ArrayList<>();
     private final Int2IntOpenHashMap delaySecondsByCampaign = new Int2IntOpenHashMap();
 
-    Throttles(FleetSize fleet) {
+    Throttles(FleetSize fleet, WinEstimator estimator) {
+        this.estimator = estimator;
         this.fleet = fleet;
         delaySecondsByCampaign.defaultReturnValue(ShowingDelay.UNKNOWN);
     }
@@ -78,9 +87,9 @@ final class Throttles {
         if (book.today().needsPlanRestart(timeline)) {
             commands.add(new PacerCommand.RestartPlan(book.number()));
         }
-        book.winTimes().judge(book, timeline);
-        DayMoney money = DayMoney.of(book, timeline);
-        Throttle.Limit limit = throttle(book, money, timeline, forGrant).limit(money, fleet.holders());
+        DayMoney money = money(book, timeline);
+        Throttle.Limit limit = throttle(book, money, timeline, forGrant)
+                .limit(money, fleet.holders(), millis -> estimator.bidInLast(book.number(), millis));
         // Until the fleet is counted, every page would look like a surplus.
         if (limit.recall() && fleet.bidders() > 0 && timeline.format() >= Format.PACER_RECALLS) {
             commands.add(new PacerCommand.Recall(book.number(), book.listing().generation()));
@@ -88,16 +97,24 @@ final class Throttles {
         return limit;
     }
 
+    private DayMoney money(CampaignBook book, Timeline timeline) {
+        DayMoney money = DayMoney.of(book, timeline, estimator);
+        if (money.awaited().basis() == AwaitedWins.Basis.KNOWN
+                || money.awaited().openNanoUsd() == 0) {
+            return money;
+        }
+        Latest latest = byCampaign.get(book.number());
+        BiddingHours hours =
+                latest != null && latest.isFor(book) ? latest.hours : hoursOf(BiddingHours.Schedule.of(book));
+        return DayMoney.of(book, timeline, Caution.applyTo(money, hours));
+    }
+
     /** A plan needs a new mark only before money is granted by it, so idle campaigns add nothing to the log. */
     private Throttle throttle(CampaignBook book, DayMoney money, Timeline timeline, boolean forGrant) {
         Latest latest = byCampaign.get(book.number());
         int epochDay = book.today().epochDay();
         boolean sameDay = latest != null && latest.epochDay == epochDay;
-        // A move west stretches a day, with no new version.
-        long endMillis = book.today().endMillis();
-        boolean sameTerms = sameDay
-                && latest.endMillis == endMillis
-                && latest.version == book.terms().version();
+        boolean sameTerms = sameDay && latest.isFor(book);
         if (sameTerms && (!forGrant || !latest.throttle.isOver(money))) {
             return latest.throttle;
         }
@@ -121,7 +138,7 @@ final class Throttles {
                         undelayed,
                         hours,
                         epochDay,
-                        endMillis,
+                        book.today().endMillis(),
                         book.terms().version()));
         if (timeline.format() >= Format.PLAN_MARKS && (forGrant || money.used() > 0)) {
             commands.add(new PacerCommand.MarkPlan(book.number(), epochDay, throttle.mark()));

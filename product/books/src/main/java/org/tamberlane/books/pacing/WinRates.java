@@ -10,43 +10,28 @@ import org.tamberlane.books.command.PlanMark;
  * @param noticeMillis how long a notice takes
  */
 public record WinRates(double noticedShare, double priceShare, double noticeMillis) {
-    /** Notices may be slow, so silence is believed only by degrees. It takes this long to show that 5% have one. */
-    static final long LEARNING_MILLIS = 60_000;
-
     /** Money that a notice frees takes about this long to reach another request. */
     private static final double TURNAROUND_MILLIS = 500;
 
-    /** Counts one more bid as won in full, and as lost neither the young bids nor a quarter as many stragglers. */
+    /** Counts one more bid as won in full, and as lost neither the young bids, a quarter as many stragglers, nor the awaited wins. */
     static WinRates of(DayMoney money, PlanMark mark) {
         double noticed = (double) money.resolved() + (double) money.bid();
-        double lost = Math.max(0, (double) money.used() - (double) money.resolved() - 1.25 * (double) money.young());
-        double slow = Math.min(lost, money.awaited().slowNanoUsd());
-        double noticedShare =
-                Math.max((noticed + slow) / (noticed + lost), doubt(mark.biddingMillisAt(money.wallMillis())));
-        double priceShare = Math.min(1, ((double) money.owed() + (double) money.bid()) / noticed);
+        double lost = Math.max(0, (double) money.used() - (double) money.resolved() - 1.25 * money.young());
+        double slow = Math.clamp(money.unheard() - money.awaited().share() * money.young(), 0, lost);
+        double noticedShare = (noticed + slow) / (noticed + lost);
+        double priceShare = Math.min(
+                1,
+                ((double) money.owed()
+                                + (double) money.bid()
+                                + slow * money.awaited().paidShare())
+                        / (noticed + slow));
         // By Little's law. Late reports swell the young money, so the wait is capped at a typical notice's.
-        double waitMillis = noticedShare * priceShare * (double) money.young() / Math.max(1, mark.perMilli());
-        return new WinRates(noticedShare, priceShare, Math.min(waitMillis, DayMoney.YOUNG_MILLIS / 3.0));
-    }
-
-    /** The least share that is believed to get a notice after so much bidding. */
-    private static double doubt(long biddingMillis) {
-        return Math.pow(0.05, (double) biddingMillis / LEARNING_MILLIS);
+        double waitMillis = noticedShare * priceShare * money.young() / Math.max(1, mark.perMilli());
+        return new WinRates(noticedShare, priceShare, Math.min(waitMillis, AwaitedWins.YOUNG_MILLIS / 3.0));
     }
 
     double chargedShare() {
         return noticedShare * priceShare;
-    }
-
-    /** The money bid whose fate is still open: the young bids, and older ones for as long as silence is doubted. */
-    double undecided(DayMoney money) {
-        double bid = (double) money.bid();
-        return Math.max(0, (double) money.used() + bid - ((double) money.resolved() + bid) / noticedShare);
-    }
-
-    /** What the day has been charged, and will be for the bids that were made. */
-    double expectedNanoUsd(DayMoney money) {
-        return (double) money.owed() + chargedShare() * undecided(money);
     }
 
     /** Bidding all that is free for so long leaves this share of a budget unspent. */

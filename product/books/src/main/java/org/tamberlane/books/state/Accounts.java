@@ -74,6 +74,8 @@ final class Accounts {
     @SuppressWarnings("UnusedVariable")
     private long loaded;
 
+    BidObserver observer = BidObserver.NONE;
+
     Accounts(Sums sums) {
         this.sums = sums;
     }
@@ -232,14 +234,12 @@ final class Accounts {
         return sum;
     }
 
-    /** The period that the stamp falls in counts in part. An ended lease's money may never have been bid. */
-    long unresolvedSinceNanoUsd(int account, long stampMillis) {
-        long first = Timeline.periodOf(stampMillis);
-        long sum = 0;
-        for (int i = periods.count(account) - 1; i >= 0 && periods.period(account, i) >= first; i--) {
-            sum += OpenPeriods.partSince(stampMillis, periods.period(account, i), periods.nanoUsd(account, i));
+    /** Tells the observer of the money that awaits a notice. An ended lease's may never have been bid. */
+    void showOpenBids(int account) {
+        for (int i = 0; i < periods.count(account) && !lease(account).hasEnded(); i++) {
+            long middleMillis = periods.period(account, i) * Timeline.PERIOD_MILLIS + Timeline.PERIOD_MILLIS / 2;
+            observer.bid(book(account).number(), middleMillis, Math.max(0, periods.nanoUsd(account, i)));
         }
-        return lease(account).hasEnded() ? 0 : sum;
     }
 
     /**
@@ -289,11 +289,7 @@ final class Accounts {
     void resolve(int account, int epochDay, long reservedNanoUsd, long chargedNanoUsd) {
         rows.add(account, RESOLVED, reservedNanoUsd);
         sums.rows.add(countedOn(account), Sums.RESOLVED, reservedNanoUsd);
-        boolean isOfEarlierDay = epochDay != rows.getInt(account, EPOCH_DAY);
-        if (isOfEarlierDay) {
-            book(account).noteResolved(epochDay, day(account), reservedNanoUsd);
-        }
-        rebalance(account, isOfEarlierDay, chargedNanoUsd);
+        rebalance(account, epochDay != rows.getInt(account, EPOCH_DAY), chargedNanoUsd);
     }
 
     /** Lets what is unresolved in the closed periods lapse, but for what uncommitted wins claim. */

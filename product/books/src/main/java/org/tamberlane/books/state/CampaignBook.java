@@ -53,11 +53,6 @@ public final class CampaignBook extends Page {
     @Nullable
     String leftZoneName;
 
-    private final WinTimes winTimes = new WinTimes();
-
-    final Forfeits ofDeadBidders = new Forfeits();
-    final Forfeits ofDeadBrokers = new Forfeits();
-
     CampaignBook(
             Timeline timeline,
             Zones zones,
@@ -166,37 +161,6 @@ public final class CampaignBook extends Page {
     /** Leased to live holders in the current generation, and not known to have been bid. */
     public long leasedNanoUsd() {
         return sums.rows.get(row, Sums.LEASED);
-    }
-
-    /** About how much was bid under stamps since a ledger time, and has had no notice. */
-    public long unresolvedSinceNanoUsd(long stampMillis) {
-        long sum = 0;
-        table.load(accounts.elements(), 0, accounts.size());
-        for (int i = 0; i < accounts.size(); i++) {
-            sum += table.unresolvedSinceNanoUsd(accounts.getInt(i), stampMillis);
-        }
-        return Math.max(0, sum - ofDeadBidders.sinceNanoUsd(stampMillis, timeline));
-    }
-
-    /** About how much of the held money only counts as bid, because its holder died. */
-    public long forfeitedNanoUsd() {
-        return ofDeadBidders.sinceNanoUsd(0, timeline) + ofDeadBrokers.sinceNanoUsd(0, timeline);
-    }
-
-    public WinTimes winTimes() {
-        return winTimes;
-    }
-
-    void noteWin(long stampMillis, long reservedNanoUsd) {
-        winTimes.noteWin(this, stampMillis, reservedNanoUsd, timeline);
-    }
-
-    /** Takes a notice whose bid is of another day than its account. */
-    void noteResolved(int bidEpochDay, Day ofAccount, long reservedNanoUsd) {
-        int countedEpochDay = sharedDays.countedOn(ofAccount).epochDay();
-        if (countedEpochDay != bidEpochDay) {
-            winTimes.noteCarried(countedEpochDay, reservedNanoUsd);
-        }
     }
 
     /** What today holds for wins whose price may still rise, which is all that it holds outside any account. */

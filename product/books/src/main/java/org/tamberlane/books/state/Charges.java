@@ -42,7 +42,7 @@ final class Charges {
     }
 
     void resolveLoss(int account, NoticeFields notice) {
-        accounts.book(account).winTimes().noteLoss(notice.stampMillis(), notice.reservedNanoUsd(), timeline);
+        accounts.observer.lost(notice.campaign(), notice.stampMillis(), notice.reservedNanoUsd());
         resolve(account, notice, 0);
     }
 
@@ -53,11 +53,16 @@ final class Charges {
 
     /** Takes a bid's first win. */
     RecordedWin charge(NoticeFields notice, boolean afterLoss, CampaignBook book, Day day) {
-        book.noteWin(notice.stampMillis(), notice.reservedNanoUsd());
         long price = RecordedWin.priceNanoUsd(notice);
         int account = afterLoss ? Arena.NONE : accountHolding(notice);
         if (account != Arena.NONE) {
             RecordedWin win = RecordedWin.of(notice, day.epochDay(), price, Timing.IN_WINDOW);
+            accounts.observer.won(
+                    notice.campaign(),
+                    notice.exchange(),
+                    notice.stampMillis(),
+                    notice.reservedNanoUsd(),
+                    win.mayBeRepriced() ? notice.reservedNanoUsd() : price);
             if (win.mayBeRepriced() && timeline.format() >= Format.KEPT_FOR_CORRECTIONS) {
                 resolve(account, notice, notice.reservedNanoUsd());
                 kept.keep(notice, notice.reservedNanoUsd() - price);

@@ -195,10 +195,8 @@ final class Leases {
             long earlier = timeline.format() >= Format.DATED_FORFEITS ? forfeited : 0;
             periods.use(account, forfeitStampMillis, earlier);
             periods.use(account, stampMillis, used - earlier);
-            if (forfeited > 0) {
-                accounts.book(account)
-                        .ofDeadBidders
-                        .note(earlier > 0 ? forfeitStampMillis : stampMillis, forfeited, timeline);
+            if (used > forfeited) {
+                accounts.observer.bid(report.campaign(), stampMillis, used - forfeited);
             }
             accounts.report(account, used, returned, report.wantedNanoUsd());
         }
@@ -214,7 +212,6 @@ final class Leases {
             long rest = accounts.unspentNanoUsd(account);
             long used = restIsUsed ? rest : 0;
             periods.use(account, lease.newestStampMillis, used);
-            accounts.book(account).ofDeadBrokers.note(lease.newestStampMillis, used, timeline);
             accounts.report(account, used, rest - used, accounts.rows.get(account, Accounts.GRANTED));
         }
     }

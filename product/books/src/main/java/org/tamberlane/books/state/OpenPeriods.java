@@ -105,10 +105,4 @@ final class OpenPeriods {
         int room = accounts.getInt(account, ROOM);
         return index < room ? index : index - room;
     }
-
-    /** The part of a period's money that falls after a stamp, if it is spread evenly. The period must end after it. */
-    static long partSince(long stampMillis, long period, long nanoUsd) {
-        long endMillis = (period + 1) * Timeline.PERIOD_MILLIS;
-        return nanoUsd / Timeline.PERIOD_MILLIS * Math.min(endMillis - stampMillis, Timeline.PERIOD_MILLIS);
-    }
 }

@@ -117,6 +117,12 @@ public final class ShardState {
         epochChanges.raiseFormat(format);
     }
 
+    /** From now on the observer hears of bids and outcomes, and first of the bids that are open. */
+    public void observe(BidObserver observer) {
+        campaigns.accounts.observer = observer;
+        campaigns.all().forEach(book -> book.accounts.forEach(campaigns.accounts::showOpenBids));
+    }
+
     public History history() {
         return history;
     }

@@ -234,7 +234,7 @@ public final class ShardLeader {
             long nowNanos = System.nanoTime();
             office = books.withBooks(now -> new Office(
                     term,
-                    new Leader(now, new DemandPacer(), Forwarding.answering(brokers), nowNanos),
+                    new Leader(now, new DemandPacer(now.estimator()), Forwarding.answering(brokers), nowNanos),
                     new DateWait(nowNanos)));
         } else if (!restoring && books.awaitsRestore()) {
             OptionalLong wallMillis = restoreClock.read(

@@ -1,0 +1,131 @@
+package org.tamberlane.books.pacing;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.tamberlane.books.state.BidObserver;
+import org.tamberlane.books.state.CampaignBook;
+import org.tamberlane.books.state.Timeline;
+import org.tamberlane.escrow.Terms;
+
+/**
+ * Tells lost bids from wins whose notices are still to come. One campaign can't, but delay belongs mostly to the
+ * exchange, and all campaigns together measure that well.
+ *
+ * <p>Every replica keeps one as it applies the log, so a new leader knows what the last one did. It only advises, and
+ * is in no snapshot, so it may use floating point. It starts afresh with a snapshot, or with another win window.
+ */
+public final class WinEstimator implements BidObserver {
+    /** Any more share the last place. A bidder's key could make up any number. */
+    private static final int MOST_EXCHANGES = 100;
+
+    private static final long MEASURE_MILLIS = 1_000;
+
+    /** A stamp is about this far ahead of its bid. */
+    private static final long STAMP_LEAD_MILLIS = 700;
+
+    private final Timeline timeline;
+    private final Int2ObjectOpenHashMap<CampaignResults> campaigns = new Int2ObjectOpenHashMap<>();
+    private final List<ExchangeDelays> exchanges = new ArrayList<>();
+    private final Object2IntOpenHashMap<String> exchangeNumbers = new Object2IntOpenHashMap<>();
+    private Hold hold = new Hold(0);
+
+    /** Bids with older stamps may have had wins before this estimator began. */
+    private long fromStampMillis;
+
+    private long measuredMillis;
+
+    public WinEstimator(Timeline timeline) {
+        this.timeline = timeline;
+        followWindow();
+    }
+
+    @Override
+    public void bid(int campaign, long stampMillis, long nanoUsd) {
+        if (isOpen(stampMillis)) {
+            results(campaign).bid(stampMillis, nanoUsd, timeline.ledgerMillis());
+        }
+    }
+
+    @Override
+    public void won(int campaign, String exchange, long stampMillis, long reservedNanoUsd, long owedNanoUsd) {
+        if (!isOpen(stampMillis)) {
+            return;
+        }
+        int number = exchangeNumbers.getOrDefault(exchange, Math.min(exchanges.size(), MOST_EXCHANGES - 1));
+        if (number == exchanges.size()) {
+            exchangeNumbers.put(exchange, number);
+            exchanges.add(new ExchangeDelays(hold));
+        }
+        results(campaign).won(number, stampMillis, reservedNanoUsd, owedNanoUsd, timeline.ledgerMillis());
+        if (stampMillis >= fromStampMillis) {
+            exchanges.get(number).won(stampMillis, timeline.ledgerMillis());
+        }
+        measureIfDue();
+    }
+
+    @Override
+    public void lost(int campaign, long stampMillis, long reservedNanoUsd) {
+        if (isOpen(stampMillis)) {
+            results(campaign).lost(stampMillis, reservedNanoUsd, timeline.ledgerMillis());
+        }
+    }
+
+    /** Only today's bids count as unheard, since a win is charged to the day of its bid. */
+    public AwaitedWins awaited(CampaignBook book) {
+        measureIfDue();
+        CampaignResults results = campaigns.get(book.number());
+        if (results == null) {
+            return AwaitedWins.BEFORE_ANY_BID;
+        }
+        long nowMillis = timeline.ledgerMillis();
+        AwaitedWins awaited =
+                results.awaited(exchanges, (double) Math.max(1, book.terms().bidNanoUsd()), nowMillis);
+        long dayMillis = timeline.wallMillis() - book.today().startMillis();
+        if (dayMillis < 0 || dayMillis > hold.millis()) {
+            return awaited;
+        }
+        double openToday = results.openOfLast((double) (dayMillis - STAMP_LEAD_MILLIS), nowMillis);
+        return awaited.plus(0, Math.min(0, openToday - awaited.unheardNanoUsd()));
+    }
+
+    /** What a campaign has bid in the last so long, up to a hold. */
+    double bidInLast(int campaign, double millis) {
+        CampaignResults results = campaigns.get(campaign);
+        return results == null ? 0 : results.bidInLast(millis, timeline.ledgerMillis());
+    }
+
+    private void measureIfDue() {
+        if (timeline.ledgerMillis() - measuredMillis >= MEASURE_MILLIS) {
+            measuredMillis = timeline.ledgerMillis();
+            exchanges.forEach(exchange -> exchange.measure(measuredMillis));
+        }
+    }
+
+    private boolean isOpen(long stampMillis) {
+        followWindow();
+        long nowMillis = timeline.ledgerMillis();
+        return stampMillis > nowMillis - hold.millis() && stampMillis <= nowMillis + Terms.MOST_STAMP_LEAD_MILLIS;
+    }
+
+    private void followWindow() {
+        long millis = timeline.settings().winWindowMillis() + Timeline.GRACE_MILLIS;
+        if (millis != hold.millis()) {
+            hold = new Hold(millis);
+            fromStampMillis = timeline.ledgerMillis() - timeline.ledgerMillis() % Cohorts.FIRST_MILLIS;
+            campaigns.clear();
+            exchanges.clear();
+            exchangeNumbers.clear();
+        }
+    }
+
+    private CampaignResults results(int campaign) {
+        CampaignResults results = campaigns.get(campaign);
+        if (results == null) {
+            results = new CampaignResults(hold, fromStampMillis);
+            campaigns.put(campaign, results);
+        }
+        return results;
+    }
+}

@@ -1,0 +1,15 @@
+package org.tamberlane.books.state;
+
+/** Hears of bids and their first outcomes as the books apply them. Nothing that it keeps is part of the books. */
+public interface BidObserver {
+    BidObserver NONE = new BidObserver() {};
+
+    /** Money that was bid under about this stamp. What a dead holder had is left out. */
+    default void bid(int campaign, long stampMillis, long nanoUsd) {}
+
+    /** @param owedNanoUsd its price, or all that it reserved if a correction may still raise that */
+    default void won(int campaign, String exchange, long stampMillis, long reservedNanoUsd, long owedNanoUsd) {}
+
+    /** A final loss. */
+    default void lost(int campaign, long stampMillis, long reservedNanoUsd) {}
+}
