@@ -63,6 +63,9 @@ public final class SnapshotLayout {
         if (state.timeline.format() >= Format.RANDOM_EPOCHS) {
             header.number(state.epochs.upgradeMark);
         }
+        if (state.timeline.isSteady()) {
+            header.record(state.timeline.wallClock, (out, part) -> part.write(out));
+        }
         state.campaigns.accounts.sums.noteSnapshot();
         return new Snapshot(header.toBytes(), pages);
     }
@@ -137,6 +140,9 @@ public final class SnapshotLayout {
         }
         if (state.timeline.format() >= Format.RANDOM_EPOCHS) {
             state.epochs.upgradeMark = header.amount();
+        }
+        if (state.timeline.isSteady()) {
+            header.recordInto(state.timeline.wallClock::read);
         }
         return state;
     }
