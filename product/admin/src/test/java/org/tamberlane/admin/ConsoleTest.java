@@ -561,7 +561,10 @@ class ConsoleTest {
         assertThat(text("#outcome")).startsWith("Not saved");
         assertThat(stored()).isEqualTo("100.00 active");
 
-        typeBudget("1.5000" + Keys.ENTER);
+        typeBudget("1,500" + Keys.ENTER);
+        awaitText("#outcome", "no separators");
+
+        typeBudget("$1.5000" + Keys.ENTER);
         awaitText("#outcome", "The budget is saved.");
         assertThat(stored()).isEqualTo("1.50 active");
     }

@@ -100,7 +100,7 @@ record Verdict(State state, String summary) {
         List<String> idle = fleet.regionsThatAre(RegionState.NOT_BIDDING);
         if (!idle.isEmpty()) {
             return "It is not bidding: no bidder is ready in " + String.join(", ", idle)
-                    + ", and it has made no bid elsewhere lately.";
+                    + ", and no sampled request has matched it elsewhere lately.";
         }
         Traffic traffic = fleet.traffic();
         if (traffic.requests() == 0) {

@@ -13,6 +13,8 @@ const UNCONFIRMED_MILLIS = 2500;
 /** As for an import, a raise by more than this factor is asked about. */
 const STEEP_FACTOR = 10;
 
+const AMOUNT = /^\d*\.?\d+$/;
+
 /** As in 1.500, which is fifteen hundred in much of the world. */
 const READS_TWO_WAYS = /^[1-9]\d{0,2}\.\d{3}$/;
 
@@ -141,6 +143,10 @@ export function campaignControls(id, path, show) {
 
   /** Only another budget stands in its way. A change to anything else, such as the user's own pause, does not. */
   async function saveBudget(/** @type {string} */ wanted) {
+    if (!AMOUNT.test(wanted)) {
+      say("bad", "Not saved: type an amount of dollars with no separators but a decimal point, such as 1000 or 12.50.");
+      return;
+    }
     if (READS_TWO_WAYS.test(wanted)) {
       const thousands = wanted.replace(".", "");
       say("bad", `Not saved: ${wanted} reads two ways. Type ${thousands} for thousands, or ${wanted}0 for decimals.`);
@@ -208,7 +214,7 @@ export function campaignControls(id, path, show) {
   form.onsubmit = (event) => {
     event.preventDefault();
     if (!save.disabled) {
-      send("daily_budget", budget.value.trim(), saveBudget, "be bidding as before");
+      send("daily_budget", budget.value.trim().replace(/^\$\s*/, ""), saveBudget, "be bidding as before");
     }
   };
   pause.onclick = () => {
