@@ -170,10 +170,18 @@ class FencesTest extends ApiTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "null", "7", "AQEAAA", "Af____8H", "a b"})
+    @ValueSource(strings = {"7", "AQEAAA", "Af____8H", "a b"})
     void whatIsNoPositionOfThisLedgerIsRefused(String fence) {
         assertThat(api.patch("a", RESUME, FENCE, fence).expect(400).text("field"))
                 .isEqualTo(FENCE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "null"})
+    void anUnsetVariableLoosensNothingAndKeepsNoCutOut(String fence) {
+        api.patch("a", RESUME, FENCE, fence).expect(412);
+        api.patch("a", "{\"daily_budget\": 5}", FENCE, fence).expect(200);
+        api.call("PUT", "/v1/bidding", STOP, FENCE, fence).expect(200);
     }
 
     private void overtakeWith(String patch) {

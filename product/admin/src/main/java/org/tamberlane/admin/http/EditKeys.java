@@ -29,7 +29,11 @@ public final class EditKeys {
 
     /** The call's {@link #HEADER}, if that holds a key. */
     public static Optional<String> given(Call call) {
-        return call.header(HEADER).filter(UNSET.asMatchPredicate().negate());
+        return call.header(HEADER).filter(text -> !isUnset(text));
+    }
+
+    static boolean isUnset(String header) {
+        return UNSET.matcher(header).matches();
     }
 
     /** The same at every node, if the same caller sends the same request under the same {@link #HEADER}. */

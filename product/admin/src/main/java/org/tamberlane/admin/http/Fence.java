@@ -1,6 +1,7 @@
 package org.tamberlane.admin.http;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,7 +43,9 @@ public final class Fence {
         queuedNanos = readNanos - call.request().ageNanos();
         stallsOnArrival = stalls.around(queuedNanos);
         Position seen = call.seen().position();
-        Optional<Position> named = call.header(Position.FENCE_HEADER).map(text -> parse(text, call.seen()));
+        Optional<Position> named = call.header(Position.FENCE_HEADER)
+                .filter(text -> seen != null || !EditKeys.isUnset(text))
+                .map(text -> parse(text, call.seen()));
         isNamed = named.isPresent();
         isEnforced = seen != null;
         position = named.orElse(seen);
@@ -114,6 +117,10 @@ public final class Fence {
     }
 
     private static Position parse(String text, Seen seen) {
+        if (EditKeys.isUnset(text)) {
+            // The caller has read nothing, but that must not keep a pause out.
+            return new Position(Collections.nCopies(seen.shardCount(), EditPosition.UNKNOWN));
+        }
         Problem invalid = Problem.invalid(Position.FENCE_HEADER, "must be a " + Position.HEADER + " of this ledger");
         Position named;
         try {
