@@ -35,6 +35,7 @@ class FailedSeedsTest {
         "830170292371, a price overtook its zero past the horizon",
         "830170331864, short claims named no bids",
         "830170890207, short claims kept money under every lease",
+        "940170660168, claims went back to full length in a lull, and filled a starved log",
         "940170460501, short claims kept too much",
         "940170340645, a starved log stood idle while spools forwarded repeats",
         "55096601837696, claims that could pay for no win kept money for a later window",
@@ -51,15 +52,14 @@ class FailedSeedsTest {
     }
 
     /**
-     * Expected to fail, as these faults are open. Any change to the messages may make a seed pass by chance, so only a
-     * failure of another kind fails the test.
+     * Expected to fail: the shortest claims of 37 bidders take over a tenth of a log of 835 notices a second. Any change to the
+     * messages may make it pass by chance, so only a failure of another kind fails the test.
      */
-    @ParameterizedTest
-    @ValueSource(longs = {940170660168L, 186327310378804L})
-    void failsOnlyByCommitting70To89Percent(long seed) {
-        Simulation.Outcome outcome = Simulation.run(Simulation.Plan.ANY, seed, _ -> {});
+    @Test
+    void aFullLogGivesClaimsNoMoreThanASeventh() {
+        Simulation.Outcome outcome = Simulation.run(Simulation.Plan.ANY, 186327310378804L, _ -> {});
         assertThat(Optional.ofNullable(outcome.failure()).stream().map(Object::toString))
-                .allSatisfy(failure -> assertThat(failure).containsPattern("ledger committed ([78]\\d|90)%"));
+                .allSatisfy(failure -> assertThat(failure).containsPattern("ledger committed (8[5-9]|90)%"));
     }
 
     @Test

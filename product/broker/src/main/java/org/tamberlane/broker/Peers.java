@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import org.tamberlane.escrow.flow.Lane;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.message.Wire;
@@ -63,9 +64,10 @@ final class Peers implements Outbox {
         traffic.dropped().inc();
     }
 
+    /** A status frame, in place of any that is still waiting. */
     void broadcast(byte[] frame) {
         for (Link link : linksByName.values()) {
-            if (link.send(frame)) {
+            if (link.send(frame, Lane.OTHER, "status")) {
                 traffic.sentBytes().inc(frame.length);
             }
         }

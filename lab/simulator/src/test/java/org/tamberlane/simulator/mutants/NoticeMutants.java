@@ -68,21 +68,18 @@ final class NoticeMutants {
                                 new Edit("escrow/flow/SendWindow", "return (int) size;", "return 200_000;"))
                         .in(Scenario.OVERLOAD),
                 new Mutant(
-                                "reports and claims leave a full log to the wins",
+                                "reports and claims keep to a share of the wins that are answered",
                                 new Edit(
                                         "escrow/notice/NoticeSender",
                                         "(int) (sent.underWayThen * 1e9 / tookNanos)",
                                         "Integer.MAX_VALUE"))
-                        .in(Scenario.STARVED),
-                new Mutant(
-                                "bulk waits for its link's window",
-                                new Edit(
-                                        "escrow/flow/LinkWindow",
-                                        "boolean full = underWay + chunk > most;",
-                                        "boolean full = false; size = MOST;"))
                         .in(Scenario.SLOW_LINK),
                 new Mutant(
-                                "claims leave a slow link to the wins",
+                                "bulk waits for its link's window",
+                                new Edit("escrow/flow/Lane", "batch -> of(batch);", "batch -> CONTROL;"))
+                        .in(Scenario.SLOW_LINK),
+                new Mutant(
+                                "a lane is behind when its link is slow, though the log is not",
                                 new Edit(
                                         "escrow/notice/NoticeSender",
                                         "|| nowNanos - unqueuedNanos >= BEHIND_AFTER_NANOS",

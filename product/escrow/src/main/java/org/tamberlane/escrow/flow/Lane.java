@@ -14,7 +14,7 @@ import org.tamberlane.escrow.message.QuorumMessage;
 public enum Lane {
     /** Votes, holds, renewals and answers. */
     CONTROL(0),
-    /** Those of them that would delay the rest on a slow link. */
+    /** Those of them that would delay the rest on a slow link, and calls for bulk, which comes back the same way. */
     LARGE_CONTROL(32),
     /** An exchange is waiting for their answers. */
     WINS(16),
@@ -44,6 +44,7 @@ public enum Lane {
             case QuorumMessage.Return answer -> of(answer.message(), bytes);
             case NoticeMessage.Notices batch -> of(batch);
             case NoticeMessage.Claims _ -> CLAIMS;
+            case DefinitionMessage.FetchDefinitions _ -> LARGE_CONTROL;
             case DefinitionMessage.Definitions _, DefinitionMessage.PackedDefinitions _ -> OTHER;
             default -> CONTROL.orIfLarge(LARGE_CONTROL, bytes);
         };

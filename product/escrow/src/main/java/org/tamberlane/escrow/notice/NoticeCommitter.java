@@ -75,6 +75,7 @@ public final class NoticeCommitter {
 
     private volatile int fullAt = FULL_AT;
     private double bidShare = 1;
+    private int mostListed = Claims.MOST_LISTED;
     private boolean hurried;
     private long tickNanos;
 
@@ -255,7 +256,9 @@ public final class NoticeCommitter {
             wins.addTo(waiting);
         }
         int perSecond = Math.min(wins.sender.perSecondIfSlow(tickNanos), forwarder.perSecondIfSlow(tickNanos));
-        int mostListed = Math.clamp(perSecond / WINS_A_SECOND_PER_LISTED, LEAST_LISTED, Claims.MOST_LISTED);
+        // They grow back by steps, as a lull may only mean that an exchange has stopped retrying.
+        mostListed = Math.clamp(
+                Math.min(perSecond / WINS_A_SECOND_PER_LISTED, 2 * mostListed), LEAST_LISTED, Claims.MOST_LISTED);
         claims.count(stampMillis, waiting, mostListed, pending.knowsInherited(), tickNanos);
     }
 

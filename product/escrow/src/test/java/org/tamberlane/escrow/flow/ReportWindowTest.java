@@ -32,6 +32,13 @@ class ReportWindowTest {
     }
 
     @Test
+    void whileWinsAreBehindItTakesOnlyAFew() {
+        var window = new ReportWindow();
+        assertThat(window.size(1_000)).isEqualTo(20);
+        assertThat(window.size(0)).isEqualTo(4);
+    }
+
+    @Test
     void aSlowLogGetsUnderASecondOfThem() {
         var window = new ReportWindow();
         int most = 0;

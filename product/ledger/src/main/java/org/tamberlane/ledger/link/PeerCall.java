@@ -69,6 +69,9 @@ public record PeerCall(long id, Kind kind, int shard, byte[] body, Origin origin
     /** A small one, such as a cut or a suspicion, is control. */
     boolean sendOn(Link link) {
         byte[] frame = encode();
+        if (kind == Kind.FETCH_WINS || kind == Kind.FETCH_HISTORY) {
+            return link.send(frame, Lane.LARGE_CONTROL, null);
+        }
         return link.send(frame, Lane.CONTROL.orIfLarge(Lane.OTHER, frame.length), null);
     }
 
