@@ -1,8 +1,6 @@
 package org.tamberlane.bidder.metrics;
 
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
-import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
-import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.List;
 import java.util.stream.Stream;
 import org.tamberlane.auction.NoBidReason;
@@ -18,7 +16,7 @@ public final class ExchangeMeters {
     private final List<CounterDataPoint> lateWins;
     private final List<CounterDataPoint> byNoBidReason;
     private final List<CounterDataPoint> byDecline;
-    private final DistributionDataPoint latency;
+    private final LatencyHistogram latency;
 
     ExchangeMeters(Meters all, String exchange) {
         answeredWithBids = all.requests.labelValues(exchange, "bid");
@@ -72,6 +70,6 @@ public final class ExchangeMeters {
     }
 
     public void observe(long arrivalNanos, long answeredNanos) {
-        latency.observe(Unit.nanosToSeconds(answeredNanos - arrivalNanos));
+        latency.observe(answeredNanos - arrivalNanos);
     }
 }

@@ -3,7 +3,6 @@ package org.tamberlane.bidder.metrics;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
-import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Locale;
@@ -23,7 +22,7 @@ public final class Meters {
     final Counter requests;
     final Counter bids;
     final Counter noBids;
-    final Histogram latency;
+    final LatencyHistogram latency;
     final Counter wins;
     private final Counter notices;
     private final List<CounterDataPoint> winOutcomes;
@@ -42,13 +41,10 @@ public final class Meters {
                 "exchange",
                 "timing",
                 "price");
-        latency = Histogram.builder()
-                .name(PREFIX + "request_seconds")
-                .help("From the earliest that a bid request can have reached the machine to its answer.")
-                .classicOnly()
-                .classicUpperBounds(0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.015, 0.025, 0.05, 0.08, 0.15, 1)
-                .withoutExemplars()
-                .register(registry);
+        latency = new LatencyHistogram(
+                PREFIX + "request_seconds",
+                "From the earliest that a bid request can have reached the machine to its answer.");
+        registry.register(latency);
         winOutcomes = outcomesOf(NoticeUrls.WIN);
         lossOutcomes = outcomesOf(NoticeUrls.LOSS);
     }
