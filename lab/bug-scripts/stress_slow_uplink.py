@@ -24,7 +24,7 @@ CLAIMS = "--no-claims" not in sys.argv
 CAMPAIGNS, BIDDERS, WINDOW_S = (10, 6, 30) if CLAIMS else (5_000, 2, 300)
 WINS, BIDDING_S, DELAY_S, WATCH_S = 150_000, 10, 12, 60
 BYTES_PER_S = 250_000
-WIN_BYTES = 32  # on the link, when nothing else is
+WIN_BYTES = 31  # on the link, when nothing else is
 ops_fleet.SMALL_JVM = "-Xmx1g -XX:ActiveProcessorCount=2"
 
 

@@ -1,7 +1,9 @@
 package org.tamberlane.simulator.scenario;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.BooksSettings;
@@ -13,6 +15,7 @@ import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage;
+import org.tamberlane.escrow.message.QuorumMessage;
 import org.tamberlane.simulator.check.Tally.Figure;
 import org.tamberlane.simulator.check.Violation;
 import org.tamberlane.simulator.world.BidderNode;
@@ -37,6 +40,9 @@ final class SlowLinkScript extends Script implements Observer {
     /** The rest is for claims, control and the heads of messages, and for probes of the link. */
     private static final double LEAST_SHARE = 0.8;
 
+    /** With the longest way back, its vote is then still fresh. */
+    private static final long LONGEST_QUERY_MILLIS = 500;
+
     private final List<String> campaigns;
     private final List<Notice> wins = new ArrayList<>();
     private final boolean biddersAreSlow;
@@ -45,6 +51,9 @@ final class SlowLinkScript extends Script implements Observer {
     private long sentBytes;
 
     private long sentWins;
+
+    private final Map<Long, Long> askedMillisByQuery = new HashMap<>();
+    private long longestQueryMillis;
 
     SlowLinkScript(Setup setup) {
         super(setup, layout(setup));
@@ -102,6 +111,10 @@ final class SlowLinkScript extends Script implements Observer {
                 / bytesPerSecond
                 / slow.size();
         trace("the uplink carried %.1f%% of the wins that it could".formatted(100 * share));
+        trace("the slowest query for a permit took %d ms to arrive".formatted(longestQueryMillis));
+        if (longestQueryMillis > LONGEST_QUERY_MILLIS) {
+            throw new Violation("a query for a permit took %d ms to arrive", longestQueryMillis);
+        }
         if (share < LEAST_SHARE) {
             throw new Violation("the uplink carried %.0f%% of the wins that it could", 100 * share);
         }
@@ -118,6 +131,11 @@ final class SlowLinkScript extends Script implements Observer {
         if (from instanceof BidderNode && message instanceof NoticeMessage.Notices batch) {
             sentBytes += batch.notices().packedBytes();
             sentWins += batch.notices().size();
+        } else if (message instanceof QuorumMessage.PermitQuery query) {
+            askedMillisByQuery.put(query.id(), scheduler.millis());
+        } else if (message instanceof QuorumMessage.PermitVote vote) {
+            long tookMillis = scheduler.millis() - askedMillisByQuery.getOrDefault(vote.query(), scheduler.millis());
+            longestQueryMillis = Math.max(longestQueryMillis, tookMillis);
         }
     }
 
