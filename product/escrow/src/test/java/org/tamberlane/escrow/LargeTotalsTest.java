@@ -44,7 +44,7 @@ class LargeTotalsTest {
             Permit permit = rig.wallet.permit();
             int row = permit.reserve(0, Rig.REVISION, LARGE_BID);
             if (row != Permit.REFUSED) {
-                permit.commit(row, LARGE_BID, 0);
+                permit.commit(row, LARGE_BID, 0, 0);
                 bids++;
             }
         }

@@ -604,7 +604,7 @@ class LeasingTest {
                         permit.cancel(row, BID);
                     } else if (row != Permit.REFUSED) {
                         committed.addAndGet(BID);
-                        permit.commit(row, BID, 0);
+                        permit.commit(row, BID, 0, 0);
                     }
                 }
             }));

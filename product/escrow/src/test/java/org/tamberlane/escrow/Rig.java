@@ -185,7 +185,7 @@ final class Rig implements Wallet.Listener {
         var permit = wallet.permit();
         int row = permit.isValid(nowNanos) ? permit.reserve(campaign, REVISION, BID) : Permit.REFUSED;
         if (row != Permit.REFUSED) {
-            permit.commit(row, BID, 0);
+            permit.commit(row, BID, 0, 0);
         }
         return row != Permit.REFUSED;
     }

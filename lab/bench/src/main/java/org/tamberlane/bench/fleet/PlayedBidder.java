@@ -117,7 +117,7 @@ final class PlayedBidder implements Wallet.Listener {
             if (row != Permit.REFUSED) {
                 counts.bids.increment();
                 settle(permit, campaign, row, nextNumber++, nowNanos);
-                permit.commit(row, prices[campaign], 0);
+                permit.commit(row, prices[campaign], 0, 0);
                 return;
             }
         }

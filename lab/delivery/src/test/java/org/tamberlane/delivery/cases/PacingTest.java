@@ -257,8 +257,7 @@ class PacingTest {
     void anHoursPlanOnAKnownExchangeKeepsWithinFivePercentWhateverItsDelays() {
         Figures figures = Case.KNOWN_EXCHANGES.run(new Case.Size(12, 20, 480, 7));
         assertThat(named(figures, "longest pause")).hasSize(18).allMatch(pause -> pause <= 30);
-        figures.byName().keySet().removeIf(name -> name.contains("a prompt and a slow"));
-        assertThat(named(figures, "furthest ahead")).hasSize(16).allMatch(percent -> percent <= 5);
+        assertThat(named(figures, "furthest ahead")).hasSize(18).allMatch(percent -> percent <= 5);
     }
 
     @ParameterizedTest

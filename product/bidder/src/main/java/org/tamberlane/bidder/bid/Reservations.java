@@ -126,8 +126,9 @@ final class Reservations implements Buyer {
         for (Held each = money, earlier; each != null; each = earlier) {
             Permit permit = Objects.requireNonNull(each.permit);
             if (sent && !each.test) {
-                permit.commit(each.row, each.nanoUsd, each.delaySeconds);
-                Objects.requireNonNull(each.ofSource).countBid(each.shard);
+                Source ofBid = Objects.requireNonNull(each.ofSource);
+                permit.commit(each.row, each.nanoUsd, each.delaySeconds, ofBid.exchangeMark());
+                ofBid.countBid(each.shard);
             } else {
                 permit.cancel(each.row, each.nanoUsd);
                 funded.markFunded(each.slot);

@@ -46,6 +46,7 @@ final class CampaignResults {
     // Reserved money, which fades with the age of its bids.
     private final double[] wonByStep;
     private double[] wonByExchange = {};
+    private double[] bidByExchange = {};
     private double closed;
 
     // Fading sums over all its wins.
@@ -64,8 +65,12 @@ final class CampaignResults {
         wonByStep = new double[hold.steps()];
     }
 
-    void bid(long stampMillis, long nanoUsd, long nowMillis) {
+    /** @param exchange the number of one that some of it was bid on, or -1 */
+    void bid(int exchange, long stampMillis, long nanoUsd, long nowMillis) {
         age(nowMillis);
+        if (exchange >= 0) {
+            bidByExchange = plus(bidByExchange, exchange, (double) nanoUsd);
+        }
         cohorts.add(stampMillis, Cohorts.BID, nanoUsd);
         follow((double) nanoUsd, latest == null ? 0 : latest.share());
     }
@@ -88,10 +93,7 @@ final class CampaignResults {
             firstWinMillis = firstWinMillis == 0 ? nowMillis : firstWinMillis;
             double faded = (double) reservedNanoUsd * hold.fading((double) (agedMillis - stampMillis));
             wonByStep[(int) hold.stepAt((double) (nowMillis - stampMillis))] += faded;
-            if (exchange >= wonByExchange.length) {
-                wonByExchange = Arrays.copyOf(wonByExchange, exchange + 1);
-            }
-            wonByExchange[exchange] += faded;
+            wonByExchange = plus(wonByExchange, exchange, faded);
         }
     }
 
@@ -125,7 +127,7 @@ final class CampaignResults {
         double[] steps = new double[cohorts.count()];
         Arrays.setAll(steps, i -> hold.stepAt(cohorts.ageMillis(i, nowMillis)));
         double[] reached = reachedByStep(steps);
-        var curve = new WinCurve(hold, exchanges, wonByExchange, wonByStep, reached, win);
+        var curve = new WinCurve(hold, exchanges, bidByExchange, wonByExchange, wonByStep, reached, win);
         if (findChange(reached, win, nowMillis - (long) (LATE_MILLIS + 2 * curve.meanWaitMillis))) {
             return estimate(exchanges, win, nowMillis);
         }
@@ -224,6 +226,12 @@ final class CampaignResults {
         return first >= 0;
     }
 
+    private static double[] plus(double[] byExchange, int exchange, double nanoUsd) {
+        double[] sums = exchange < byExchange.length ? byExchange : Arrays.copyOf(byExchange, exchange + 1);
+        sums[exchange] += nanoUsd;
+        return sums;
+    }
+
     private boolean isEvidence(int cohort) {
         return cohorts.fromMillis(cohort) >= (double) fromStampMillis;
     }
@@ -236,6 +244,7 @@ final class CampaignResults {
         agedMillis = nowMillis;
         Arrays.setAll(wonByStep, step -> wonByStep[step] * fading);
         Arrays.setAll(wonByExchange, exchange -> wonByExchange[exchange] * fading);
+        Arrays.setAll(bidByExchange, exchange -> bidByExchange[exchange] * fading);
         closed *= fading;
         wins *= fading;
         reserved *= fading;

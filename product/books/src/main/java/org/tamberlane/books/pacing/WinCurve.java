@@ -11,7 +11,7 @@ final class WinCurve {
     /** The exchanges' delays count for as much as so many of the campaign's own wins. */
     private static final double EXCHANGE_WINS = 8;
 
-    /** An exchange with less of a campaign's wins than this does not set its timing. */
+    /** An exchange with less of a campaign's bids than this does not set its timing. */
     private static final double LEAST_MIX = 0.02;
 
     /** All the steps before each one. */
@@ -20,7 +20,7 @@ final class WinCurve {
     /** The bids that would have had their wins by now on its slowest exchange. Zero if any is not known. */
     double overdue;
 
-    // The most among the exchanges that it has won on.
+    // The most among the exchanges that it bids on.
     double meanMillis;
     double meanWaitMillis;
     boolean isKnown = true;
@@ -32,11 +32,12 @@ final class WinCurve {
     WinCurve(
             Hold hold,
             List<ExchangeDelays> exchanges,
+            double[] bidByExchange,
             double[] wonByExchange,
             double[] wonByStep,
             double[] reached,
             double win) {
-        double[] expected = byExchanges(exchanges, wonByExchange, reached, win);
+        double[] expected = byExchanges(exchanges, bidByExchange, wonByExchange, reached, win);
         double own = 0;
         int oldest = 0;
         for (int step = 0; step < hold.steps(); step++) {
@@ -76,12 +77,23 @@ final class WinCurve {
 
     /**
      * The share by step if its wins on each exchange took as long as all of that exchange's. It is taken to have had one
-     * more win, which is divided among the exchanges as the whole shard's are. So a slow one counts before its first win.
+     * more win, which is divided among the exchanges as its bids are, so that a slow one counts before its first win.
+     * Before {@link org.tamberlane.escrow.wire.Format#EXCHANGE_MARKS}, the shard's wins stand in for its bids.
      */
-    private double[] byExchanges(List<ExchangeDelays> exchanges, double[] wonByExchange, double[] reached, double win) {
+    private double[] byExchanges(
+            List<ExchangeDelays> exchanges,
+            double[] bidByExchange,
+            double[] wonByExchange,
+            double[] reached,
+            double win) {
         double[] shares = new double[reached.length];
-        double allWins = exchanges.stream().mapToDouble(ExchangeDelays::wins).sum();
-        if (allWins < 1e-9) {
+        double[] mix = Arrays.copyOf(bidByExchange, exchanges.size());
+        boolean hasMarks = sum(mix) >= win / 2;
+        if (!hasMarks) {
+            Arrays.setAll(mix, i -> exchanges.get(i).wins());
+        }
+        double allMix = sum(mix);
+        if (allMix < 1e-9) {
             shares[shares.length - 1] = win / (reached[shares.length - 1] + win);
             return shares;
         }
@@ -95,14 +107,15 @@ final class WinCurve {
             for (int step = 0; step < shares.length; step++) {
                 heard[i] += exchange.share(step) * reached[step];
             }
-            if (won[i] > LEAST_MIX * allWon) {
+            won[i] += win * mix[i] / allMix;
+            double part = hasMarks ? mix[i] / allMix : won[i] / allWon;
+            allHeard += part * heard[i];
+            if (part > LEAST_MIX) {
                 meanMillis = Math.max(meanMillis, exchange.meanMillis());
                 meanWaitMillis = Math.max(meanWaitMillis, exchange.meanWaitMillis());
                 isKnown &= exchange.isKnown();
+                overdue = Math.min(overdue, exchange.isKnown() ? heard[i] : 0);
             }
-            won[i] += win * exchange.wins() / allWins;
-            allHeard += heard[i] * won[i] / allWon;
-            overdue = won[i] > LEAST_MIX * allWon ? Math.min(overdue, exchange.isKnown() ? heard[i] : 0) : overdue;
         }
         double bidPerWin = win * Math.max(1, (allHeard + win) / allWon);
         for (int i = 0; i < won.length; i++) {

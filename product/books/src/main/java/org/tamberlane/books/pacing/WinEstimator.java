@@ -1,13 +1,14 @@
 package org.tamberlane.books.pacing;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.tamberlane.books.state.BidObserver;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.Timeline;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.message.Report;
 
 /**
  * Tells lost bids from wins whose notices are still to come. One campaign can't, but delay belongs mostly to the
@@ -28,7 +29,7 @@ public final class WinEstimator implements BidObserver {
     private final Timeline timeline;
     private final Int2ObjectOpenHashMap<CampaignResults> campaigns = new Int2ObjectOpenHashMap<>();
     private final List<ExchangeDelays> exchanges = new ArrayList<>();
-    private final Object2IntOpenHashMap<String> exchangeNumbers = new Object2IntOpenHashMap<>();
+    private final Int2IntOpenHashMap exchangeNumbers = new Int2IntOpenHashMap();
     private Hold hold = new Hold(0);
 
     /** Bids with older stamps may have had wins before this estimator began. */
@@ -42,9 +43,14 @@ public final class WinEstimator implements BidObserver {
     }
 
     @Override
-    public void bid(int campaign, long stampMillis, long nanoUsd) {
+    public void bid(int campaign, int exchangeMark, long stampMillis, long nanoUsd) {
         if (isOpen(stampMillis)) {
-            results(campaign).bid(stampMillis, nanoUsd, timeline.ledgerMillis());
+            results(campaign)
+                    .bid(
+                            exchangeMark == Report.NO_MARK ? -1 : numberOf(exchangeMark),
+                            stampMillis,
+                            nanoUsd,
+                            timeline.ledgerMillis());
         }
     }
 
@@ -53,11 +59,7 @@ public final class WinEstimator implements BidObserver {
         if (!isOpen(stampMillis)) {
             return;
         }
-        int number = exchangeNumbers.getOrDefault(exchange, Math.min(exchanges.size(), MOST_EXCHANGES - 1));
-        if (number == exchanges.size()) {
-            exchangeNumbers.put(exchange, number);
-            exchanges.add(new ExchangeDelays(hold));
-        }
+        int number = numberOf(Report.markOf(exchange));
         results(campaign).won(number, stampMillis, reservedNanoUsd, owedNanoUsd, timeline.ledgerMillis());
         if (stampMillis >= fromStampMillis) {
             exchanges.get(number).won(stampMillis, timeline.ledgerMillis());
@@ -94,6 +96,15 @@ public final class WinEstimator implements BidObserver {
     double bidInLast(int campaign, double millis) {
         CampaignResults results = campaigns.get(campaign);
         return results == null ? 0 : results.bidInLast(millis, timeline.ledgerMillis());
+    }
+
+    private int numberOf(int exchangeMark) {
+        int number = exchangeNumbers.getOrDefault(exchangeMark, Math.min(exchanges.size(), MOST_EXCHANGES - 1));
+        if (number == exchanges.size()) {
+            exchangeNumbers.put(exchangeMark, number);
+            exchanges.add(new ExchangeDelays(hold));
+        }
+        return number;
     }
 
     private void measureIfDue() {

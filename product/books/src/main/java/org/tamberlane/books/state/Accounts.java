@@ -238,7 +238,8 @@ final class Accounts {
     void showOpenBids(int account) {
         for (int i = 0; i < periods.count(account) && !lease(account).hasEnded(); i++) {
             long middleMillis = periods.period(account, i) * Timeline.PERIOD_MILLIS + Timeline.PERIOD_MILLIS / 2;
-            observer.bid(book(account).number(), middleMillis, Math.max(0, periods.nanoUsd(account, i)));
+            observer.bid(
+                    book(account).number(), Report.NO_MARK, middleMillis, Math.max(0, periods.nanoUsd(account, i)));
         }
     }
 
@@ -351,7 +352,8 @@ final class Accounts {
                 rows.get(account, FORFEITED),
                 0,
                 0,
-                largeWant(account));
+                largeWant(account),
+                Report.NO_MARK);
         out.record(report, Report::write).number(rows.getInt(account, EPOCH_DAY));
         out.number(lease(account).id()).number(rows.get(account, GRANTED));
         out.number(rows.get(account, UNRESOLVED_IN_CLOSED_PERIODS)).number(rows.get(account, RESOLVED));

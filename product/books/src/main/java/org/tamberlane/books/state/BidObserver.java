@@ -4,8 +4,8 @@ package org.tamberlane.books.state;
 public interface BidObserver {
     BidObserver NONE = new BidObserver() {};
 
-    /** Money that was bid under about this stamp. What a dead holder had is left out. */
-    default void bid(int campaign, long stampMillis, long nanoUsd) {}
+    /** Money that was bid under about this stamp. What a dead holder had is left out. The mark is of one of its bids. */
+    default void bid(int campaign, int exchangeMark, long stampMillis, long nanoUsd) {}
 
     /** @param owedNanoUsd its price, or all that it reserved if a correction may still raise that */
     default void won(int campaign, String exchange, long stampMillis, long reservedNanoUsd, long owedNanoUsd) {}

@@ -196,7 +196,7 @@ final class Leases {
             periods.use(account, forfeitStampMillis, earlier);
             periods.use(account, stampMillis, used - earlier);
             if (used > forfeited) {
-                accounts.observer.bid(report.campaign(), stampMillis, used - forfeited);
+                accounts.observer.bid(report.campaign(), report.exchangeMark(), stampMillis, used - forfeited);
             }
             accounts.report(account, used, returned, report.wantedNanoUsd());
         }

@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Report;
 
 /** One exchange as a source of bids in this bidder's region. Any thread may use it. */
 public final class Source {
@@ -13,11 +14,13 @@ public final class Source {
     private static final double SILENT_SHARE = 0.01;
 
     private final int id;
+    private final int exchangeMark;
     private final LongAdder[] bidsByShard;
     private volatile boolean silent;
 
-    Source(int id, int shards) {
-        this.id = id;
+    Source(String region, String exchange, int shards) {
+        id = idOf(region, exchange);
+        exchangeMark = Report.markOf(exchange);
         bidsByShard = Stream.generate(LongAdder::new).limit(shards).toArray(LongAdder[]::new);
     }
 
@@ -30,6 +33,10 @@ public final class Source {
 
     public int id() {
         return id;
+    }
+
+    public int exchangeMark() {
+        return exchangeMark;
     }
 
     /** Counts a bid that was sent, and was no test. */

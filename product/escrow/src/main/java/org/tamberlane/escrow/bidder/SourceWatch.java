@@ -56,7 +56,7 @@ public final class SourceWatch {
     }
 
     private Source open(String exchange) {
-        return new Source(Source.idOf(region, exchange), wallets.size());
+        return new Source(region, exchange, wallets.size());
     }
 
     /** A win in any shard shows that notices arrive, so only the bids since the newest count. Shards' stamps differ, and ages don't. */

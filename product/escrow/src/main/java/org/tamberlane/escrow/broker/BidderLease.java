@@ -188,7 +188,7 @@ final class BidderLease {
         takeBack(pool, returned, account.unspentNanoUsd());
         setLargeWant(pool.row, report.large());
         if (used > 0) {
-            pool.hearDelay(report.delaySeconds());
+            pool.hearOfBids(report);
             pools.use(pool, used, Math.min(report.usedStampMillis(), newestStampMillis), nowNanos);
         }
         startWaiting(pool, account, report.urgent());

@@ -23,7 +23,10 @@ public class HeldAccount extends Totals {
     /** See {@link ShowingDelay}. */
     public static final int DELAY_SECONDS = FLAGS + 1;
 
-    public static final int BID = DELAY_SECONDS + 1;
+    /** See {@link Report#exchangeMark}. */
+    public static final int EXCHANGE_MARK = DELAY_SECONDS + 1;
+
+    public static final int BID = EXCHANGE_MARK + 1;
 
     /** The campaign above the generation. */
     public static final int KEY = BID + 1;
@@ -113,7 +116,8 @@ public class HeldAccount extends Totals {
                 get(FORFEITED),
                 (int) Math.max(0, get(DELAY_SECONDS)),
                 forfeitAgeMillis(),
-                is(RECALLED) ? LargeWant.NONE : LargeWant.of(get(LEAST_LARGE), get(MOST_LARGE)));
+                is(RECALLED) ? LargeWant.NONE : LargeWant.of(get(LEAST_LARGE), get(MOST_LARGE)),
+                (int) get(EXCHANGE_MARK));
     }
 
     static long key(int campaign, int generation) {

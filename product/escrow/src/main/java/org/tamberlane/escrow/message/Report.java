@@ -14,6 +14,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  *     little that reached a broker after its win window had been changed
  * @param delaySeconds about how long after its recent bids their ads may be shown, for the pacer
  * @param forfeitAgeMillis how much older than {@code usedStampMillis} the stamps of all the forfeited money are
+ * @param exchangeMark of its latest bid, as a sample for the pacer
  */
 public record Report(
         int campaign,
@@ -26,9 +27,20 @@ public record Report(
         long forfeitedNanoUsd,
         int delaySeconds,
         long forfeitAgeMillis,
-        LargeWant large) {
+        LargeWant large,
+        int exchangeMark) {
+    public static final int NO_MARK = 0;
+
+    /** So many fit two bytes. */
+    private static final int MARKS = 16_383;
+
     public Report {
         forfeitAgeMillis = forfeitedNanoUsd == 0 ? 0 : forfeitAgeMillis;
+    }
+
+    /** Stands for an exchange's name. Two that have one mark by chance are paced as one. */
+    public static int markOf(String exchange) {
+        return Math.floorMod(exchange.hashCode(), MARKS) + 1;
     }
 
     /** With nothing forfeited, no delay and no large want. */
@@ -51,7 +63,8 @@ public record Report(
                 0,
                 0,
                 0,
-                LargeWant.NONE);
+                LargeWant.NONE,
+                NO_MARK);
     }
 
     /** With only the use that an earlier report had. */
@@ -67,7 +80,8 @@ public record Report(
                 earlier.forfeitedNanoUsd,
                 delaySeconds,
                 earlier.forfeitAgeMillis,
-                large);
+                large,
+                exchangeMark);
     }
 
     public static void write(WireWriter out, Report report) {
@@ -83,8 +97,12 @@ public record Report(
         if (out.has(Format.DATED_FORFEITS)) {
             out.number(report.forfeitAgeMillis());
         }
-        if (out.has(Format.LARGE_WANTS) && !report.large().isNone()) {
+        boolean isMarked = out.has(Format.EXCHANGE_MARKS) && report.exchangeMark() != NO_MARK;
+        if (isMarked || (out.has(Format.LARGE_WANTS) && !report.large().isNone())) {
             LargeWant.write(out, report.large());
+        }
+        if (isMarked) {
+            out.number(report.exchangeMark());
         }
     }
 
@@ -100,6 +118,7 @@ public record Report(
                 in.more() ? in.number() : 0,
                 in.more() ? in.index() : 0,
                 in.more() ? in.amount() : 0,
-                in.more() ? LargeWant.read(in) : LargeWant.NONE);
+                in.more() ? LargeWant.read(in) : LargeWant.NONE,
+                in.more() ? in.index() : NO_MARK);
     }
 }

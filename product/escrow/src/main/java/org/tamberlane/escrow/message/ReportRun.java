@@ -18,11 +18,13 @@ final class ReportRun {
 
     private final int flagBits;
     private final boolean datesForfeits;
+    private final boolean marksExchanges;
     private long stampMillis;
 
     ReportRun(int format) {
         flagBits = format >= Format.LARGE_WANTS ? 5 : format >= Format.SHOWING_DELAYS ? 4 : 2;
         datesForfeits = format >= Format.DATED_FORFEITS;
+        marksExchanges = format >= Format.EXCHANGE_MARKS;
     }
 
     void write(WireWriter out, Report report) {
@@ -50,6 +52,9 @@ final class ReportRun {
         if ((flags & LARGE) != 0) {
             LargeWant.write(out, report.large());
         }
+        if (marksExchanges) {
+            out.number(report.exchangeMark());
+        }
     }
 
     Report read(WireReader in) {
@@ -71,6 +76,7 @@ final class ReportRun {
                 (flags & FORFEITS) != 0 ? in.money() : 0,
                 (flags & DELAY) != 0 ? in.index() : 0,
                 (flags & FORFEITS) != 0 && datesForfeits ? in.amount() : 0,
-                (flags & LARGE) != 0 ? LargeWant.read(in) : LargeWant.NONE);
+                (flags & LARGE) != 0 ? LargeWant.read(in) : LargeWant.NONE,
+                marksExchanges ? in.index() : Report.NO_MARK);
     }
 }

@@ -69,8 +69,8 @@ public final class Permit {
     }
 
     /** The bid's send can no longer be cancelled. Its ad may be shown up to {@code delaySeconds} later. */
-    public void commit(int row, long nanoUsd, int delaySeconds) {
-        slices.commit(row, nanoUsd, delaySeconds);
+    public void commit(int row, long nanoUsd, int delaySeconds, int exchangeMark) {
+        slices.commit(row, nanoUsd, delaySeconds, exchangeMark);
     }
 
     /** The bid was not sent, and never will be. */

@@ -2,6 +2,7 @@ package org.tamberlane.escrow.wallet;
 
 import static org.tamberlane.escrow.lease.HeldAccount.BID;
 import static org.tamberlane.escrow.lease.HeldAccount.DELAY_SECONDS;
+import static org.tamberlane.escrow.lease.HeldAccount.EXCHANGE_MARK;
 import static org.tamberlane.escrow.lease.HeldAccount.KEY;
 import static org.tamberlane.escrow.wallet.Slice.ATOMIC;
 import static org.tamberlane.escrow.wallet.Slice.AVAILABLE;
@@ -74,10 +75,11 @@ final class Slices {
         return Permit.REFUSED;
     }
 
-    void commit(int row, long nanoUsd, int delaySeconds) {
+    void commit(int row, long nanoUsd, int delaySeconds, int exchangeMark) {
         long[] page = rows.page(row);
         int start = rows.start(row);
         page[start + DELAY_SECONDS] = ShowingDelay.blend((int) page[start + DELAY_SECONDS], delaySeconds);
+        page[start + EXCHANGE_MARK] = exchangeMark;
         var _ = takeDrawn(page, start, nanoUsd);
         var _ = (long) ATOMIC.getAndAdd(page, start + COMMITTED, nanoUsd);
         touch(row);

@@ -173,8 +173,8 @@ public final class Format {
 
     // Format 7: pacing
 
-    /** The books keep how long each source's wins take, over all campaigns. */
-    public static final int POOLED_DELAYS = 7;
+    /** A report marks the exchange of its latest bid, which tells the pacer where a campaign bids before it wins. */
+    public static final int EXCHANGE_MARKS = 7;
 
     /** The newest that this build knows. */
     public static final int NEWEST = 7;

@@ -129,7 +129,18 @@ class PackedMessagesTest {
             // Totals wrap around.
             reports.add(report);
             reports.add(new Report(
-                    1, 2, random.nextLong(), random.nextLong(), random.nextLong(), false, 3, -4, 0, 5, LargeWant.NONE));
+                    1,
+                    2,
+                    random.nextLong(),
+                    random.nextLong(),
+                    random.nextLong(),
+                    false,
+                    3,
+                    -4,
+                    0,
+                    5,
+                    LargeWant.NONE,
+                    6));
         }
         return List.of(
                 new NoticeMessage.Notices(1, 2, drawMany(Notice.class, random)),

@@ -43,7 +43,7 @@ class SavingsTest {
     void whatASentBidTookIsNotSavedAgain() {
         slice.deposit(5 * BID);
         assertThat(reserve(LARGE)).isTrue();
-        slices.commit(0, LARGE, 0);
+        slices.commit(0, LARGE, 0, 0);
         assertThat(reserve(2 * BID)).isTrue();
         slices.cancel(0, 2 * BID);
         assertThat(slice.savedNanoUsd()).isZero();
