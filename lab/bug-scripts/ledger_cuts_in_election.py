@@ -19,7 +19,7 @@ from lib.check import Json, require, run
 from lib.cluster import Cluster
 from lib.fixtures import campaign
 
-BYTES_PER_S, WINS_PER_S, CUTS = 100_000, 3_000, 20
+BYTES_PER_S, WINS_PER_S, CUTS = 100_000, 4_000, 20
 
 
 class ColdLinks(Network):
@@ -46,22 +46,21 @@ def check() -> str:
         cluster, network = made.cluster, ColdLinks(made.cluster)
         time.sleep(4)
         cluster.create([campaign(f"c{number}") for number in range(100)])
-        cluster.create([campaign(f"victim{number}") for number in range(3 * CUTS + 3)])
+        cluster.create([campaign(f"victim{number}") for number in range(3 * CUTS + 5)])
         with stress_load.load(cluster, 200_000, "600m") as load:
             load.counts()
-            lost = made.leader().region
-            survivors = [node for node in cluster.ledgers if node.region != lost]
-            at = [place for place, node in enumerate(cluster.bidders) if node.region != lost]
-            victims = (f"/v1/campaigns/victim{number}" for number in range(3 * CUTS + 3))
-            for node in survivors:
+            victims = (f"/v1/campaigns/victim{number}" for number in range(3 * CUTS + 5))
+            for node in cluster.ledgers:
                 call(cluster, node, "PATCH", next(victims), {"daily_budget": 1})
             if not CONTROL:
-                load.stream("a", rate=WINS_PER_S, campaigns=100, at=at, notify=at)
+                load.stream("a", rate=WINS_PER_S, campaigns=100)
+            # Followers doubt no leader for its silence in its first 10 s.
             time.sleep(11)
-            require(made.leader().region == lost, "could not be judged: the leader moved")
 
-            away = [node for node in cluster.nodes if node.region != lost]
-            network.cut([node for node in cluster.nodes if node.region == lost], away)
+            lost = made.leader().region
+            survivors = [node for node in cluster.ledgers if node.region != lost][-3:]
+            away = survivors + [node for node in cluster.nodes if node.region != lost and node.role != "ledger"]
+            network.cut([node for node in cluster.nodes if node not in away], away)
             network.is_cold, sent = True, []
             for _ in range(CUTS):
                 sent += [
