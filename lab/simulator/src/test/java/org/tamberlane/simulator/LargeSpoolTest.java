@@ -7,7 +7,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.campaign.Campaign;

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.tamberlane.admin.cli.CampaignsCommand;
 import org.tamberlane.admin.cli.SpendCommand;
 import org.tamberlane.admin.http.Route;
+import org.tamberlane.admin.shard.UnavailableException;
 import picocli.CommandLine;
 
 /** Downloads through a real nginx, which asks in HTTP/1.0, where a closed connection looks like the end. */

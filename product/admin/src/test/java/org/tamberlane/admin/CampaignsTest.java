@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.EditCommand;
 
 class CampaignsTest extends ApiTest {

@@ -42,6 +42,7 @@ import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.support.ui.ExpectedConditions;
 import org.openqa.selenium.support.ui.Wait;
 import org.openqa.selenium.support.ui.WebDriverWait;
+import org.tamberlane.admin.shard.UnavailableException;
 
 /** The console in headless Chromium. Every assertion is on what a user can see. */
 @Tag("slow")

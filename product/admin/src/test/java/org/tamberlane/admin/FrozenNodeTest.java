@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.admin.cli.BiddingCommand;
 import org.tamberlane.admin.cli.CampaignsCommand;
+import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.EditCommand;
 import picocli.CommandLine;
 

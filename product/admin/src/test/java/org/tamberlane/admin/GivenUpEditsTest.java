@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.tamberlane.admin.http.Admission;
+import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.campaign.codec.PackedCampaign;

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.admin.http.Admission;
+import org.tamberlane.admin.shard.Shards;
 
 /** Many, large or stalled calls are slowed or refused, and keep no other kind of call waiting. */
 @Timeout(120)

@@ -12,13 +12,15 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.Books;
-import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
 import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.wins.WinRow;
 
 /** Real books behind a replica that lags as far as it may: it applies nothing until it is told to catch up. */
 final class MemoryShard implements Shard {

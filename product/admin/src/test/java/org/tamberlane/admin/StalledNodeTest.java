@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.campaign.codec.PackedCampaign;

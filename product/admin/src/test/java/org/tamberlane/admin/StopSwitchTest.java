@@ -13,6 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.EditCommand;
 
 /** Turns of the stop switch that race, or reach only one of the two shards. */

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.tamberlane.admin.fleet.Replicas;
 import org.tamberlane.admin.http.Admission;
 import org.tamberlane.admin.http.Stalls;
+import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.campaign.json.Json;

@@ -2,6 +2,7 @@ package org.tamberlane.admin;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.tamberlane.admin.shard.UnavailableException;
 
 /** Two nodes that are in each other's fleet file. Their books are apart, which shows which of them took an edit. */
 final class TestPair implements AutoCloseable {

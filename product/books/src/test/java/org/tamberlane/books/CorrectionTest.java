@@ -10,6 +10,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.report.Totals;
+import org.tamberlane.books.wins.WinRow;
+import org.tamberlane.books.wins.WinRows;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.wire.Format;

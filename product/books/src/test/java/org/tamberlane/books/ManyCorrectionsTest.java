@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.report.Totals;

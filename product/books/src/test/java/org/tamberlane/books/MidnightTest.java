@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Listing;

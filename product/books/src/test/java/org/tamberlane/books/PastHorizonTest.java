@@ -18,6 +18,8 @@ import org.tamberlane.books.command.Result;
 import org.tamberlane.books.leader.Leader;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.Totals;
+import org.tamberlane.books.wins.BidKey;
+import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;

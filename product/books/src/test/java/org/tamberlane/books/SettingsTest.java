@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.LeaseMessage.Reply;

@@ -32,6 +32,7 @@ import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.snapshot.Snapshot;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.ShardState;
+import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;

@@ -3,6 +3,7 @@ package org.tamberlane.consensus;
 import java.util.Map;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.tamberlane.consensus.transport.ReplicaSettings;
 
 /** Where this project departs from Ratis's defaults, and why. */
 final class RatisSettings {

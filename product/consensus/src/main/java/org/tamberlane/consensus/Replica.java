@@ -38,11 +38,13 @@ import org.tamberlane.consensus.gate.Lineage;
 import org.tamberlane.consensus.gate.Origin;
 import org.tamberlane.consensus.storage.Durable;
 import org.tamberlane.consensus.storage.OriginFile;
+import org.tamberlane.consensus.storage.ReplicatedState;
 import org.tamberlane.consensus.storage.ShardFolder;
 import org.tamberlane.consensus.storage.SnapshotFiles;
 import org.tamberlane.consensus.transport.GuardedTransport;
 import org.tamberlane.consensus.transport.OriginHeaders;
 import org.tamberlane.consensus.transport.Prober;
+import org.tamberlane.consensus.transport.ReplicaSettings;
 import org.tamberlane.consensus.transport.ShardGuard;
 
 /** One process's replicas of every shard: a Ratis server with a Raft group for each. */

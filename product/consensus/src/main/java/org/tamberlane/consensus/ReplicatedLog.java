@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.consensus.gate.Gate;
 import org.tamberlane.consensus.gate.Lineage;
 import org.tamberlane.consensus.transport.Prober;
+import org.tamberlane.consensus.transport.ReplicaSettings;
 import org.tamberlane.consensus.transport.ShardGuard;
 
 /** One shard's log, as one replica sees it. Safe for any thread. */

@@ -44,6 +44,7 @@ import org.slf4j.LoggerFactory;
 import org.tamberlane.consensus.storage.DiskWaits;
 import org.tamberlane.consensus.storage.Durable;
 import org.tamberlane.consensus.storage.Replacements;
+import org.tamberlane.consensus.storage.ReplicatedState;
 import org.tamberlane.consensus.storage.ShardFolder;
 import org.tamberlane.consensus.storage.SnapshotFiles;
 

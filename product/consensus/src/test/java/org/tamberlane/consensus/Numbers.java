@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.tamberlane.consensus.storage.ReplicatedState;
 
 /** A replicated list of numbers. An entry is one number, padded. */
 final class Numbers implements ReplicatedState<Integer> {

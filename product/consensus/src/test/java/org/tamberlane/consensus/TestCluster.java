@@ -34,6 +34,7 @@ import org.apache.ratis.util.IOUtils;
 import org.tamberlane.command.Ports;
 import org.tamberlane.consensus.storage.OriginFile;
 import org.tamberlane.consensus.transport.OriginHeaders;
+import org.tamberlane.consensus.transport.ReplicaSettings;
 
 /** Five replicas, a to e, of one shard in this process, on real sockets and files. */
 final class TestCluster implements AutoCloseable {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.command.UserError;
 import org.tamberlane.consensus.Replica;
+import org.tamberlane.ledger.folder.DataDir;
 import org.tamberlane.ledger.shard.MachineClock;
 import org.tamberlane.node.config.FleetConfig;
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.tamberlane.command.UserError;
 import org.tamberlane.consensus.storage.ShardFolder;
+import org.tamberlane.ledger.folder.DataDir;
 import org.tamberlane.node.StartCheck;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.LedgerConfig;

@@ -15,15 +15,16 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.tamberlane.admin.AdminApi;
 import org.tamberlane.admin.fleet.Replicas;
-import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.consensus.Replica;
-import org.tamberlane.consensus.ReplicaSettings;
 import org.tamberlane.consensus.gate.Origin;
 import org.tamberlane.consensus.storage.OriginFile;
+import org.tamberlane.consensus.transport.ReplicaSettings;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.ledger.blocks.BlockLog;
 import org.tamberlane.ledger.blocks.Segments;
+import org.tamberlane.ledger.folder.DataDir;
 import org.tamberlane.ledger.history.HistoryFiles;
 import org.tamberlane.ledger.leadership.LeaderHandOver;
 import org.tamberlane.ledger.leadership.LeaderWatch;
@@ -64,7 +65,7 @@ public final class Ledger implements Service {
     private final List<LeaderWatch> watches = new ArrayList<>();
     private final List<LeaderHandOver> handOvers = new ArrayList<>();
 
-    Ledger(Node<LedgerConfig> node, long snapshotEveryBytes, Consumer<Throwable> onFailure) throws IOException {
+    public Ledger(Node<LedgerConfig> node, long snapshotEveryBytes, Consumer<Throwable> onFailure) throws IOException {
         LedgerConfig self = node.self();
         DataDir dataDir = new DataDir(self.dataDir());
         dataDir.claim(node.fleet().shards());

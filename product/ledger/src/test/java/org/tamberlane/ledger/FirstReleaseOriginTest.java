@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.consensus.gate.Origin;
 import org.tamberlane.consensus.storage.OriginFile;
+import org.tamberlane.ledger.folder.DataDir;
 
 class FirstReleaseOriginTest {
     private static final String[] ALL = {"us-east-ledger-1", "us-east-ledger-2", "us-east-ledger-3"};

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.ledger.backup.Backup;
+import org.tamberlane.ledger.folder.DataDir;
 
 /** The history is the same on every replica, however it got there. */
 @Tag("cluster")

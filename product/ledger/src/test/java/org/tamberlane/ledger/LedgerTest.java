@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.ledger.folder.DataDir;
 
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("cluster")

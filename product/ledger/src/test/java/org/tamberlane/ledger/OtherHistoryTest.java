@@ -20,6 +20,7 @@ import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.consensus.storage.ShardFolder;
 import org.tamberlane.ledger.backup.Backup;
+import org.tamberlane.ledger.folder.DataDir;
 
 /** An operator's slips with {@code ledger init} and {@code ledger restore}. */
 @Execution(ExecutionMode.CONCURRENT)

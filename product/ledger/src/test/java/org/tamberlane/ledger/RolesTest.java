@@ -21,6 +21,7 @@ import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.consensus.storage.OriginFile;
 import org.tamberlane.escrow.wire.WireWriter;
+import org.tamberlane.ledger.folder.DataDir;
 import org.tamberlane.ledger.link.PeerCall;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.node.link.Link;

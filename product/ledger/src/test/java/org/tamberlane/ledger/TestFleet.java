@@ -24,6 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.tamberlane.command.Ports;
+import org.tamberlane.ledger.cli.LedgerCommand;
 import org.tamberlane.ledger.shard.HostedShard;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.config.FleetConfig;

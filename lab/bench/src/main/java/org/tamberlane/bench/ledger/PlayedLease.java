@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.lease.HeldAccount;
 import org.tamberlane.escrow.lease.Holder;
-import org.tamberlane.escrow.lease.Totals;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Feed;
 import org.tamberlane.escrow.message.LeaseMessage.Opened;
@@ -21,6 +20,7 @@ import org.tamberlane.escrow.message.LeaseMessage.Reply;
 import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.TakenBy;
+import org.tamberlane.escrow.message.Totals;
 import org.tamberlane.escrow.table.Rows;
 
 /** A broker's lease on one shard, and the bids of its 75 bidders. A few campaigns make most of them. */

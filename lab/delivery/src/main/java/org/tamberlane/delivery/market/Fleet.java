@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.simulator.world.BidderNode;
 import org.tamberlane.simulator.world.Geography;
 import org.tamberlane.simulator.world.Layout;

@@ -4,12 +4,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.StreamSupport;
-import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.books.history.CampaignChange.Statement;
 import org.tamberlane.books.report.DaySpend;
+import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.simulator.world.ShardLog;
 import org.tamberlane.simulator.world.World;
 

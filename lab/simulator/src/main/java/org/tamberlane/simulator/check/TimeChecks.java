@@ -2,11 +2,11 @@ package org.tamberlane.simulator.check;
 
 import java.util.List;
 import org.tamberlane.books.Books;
-import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.Timeline;
+import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.simulator.world.Observer;
 import org.tamberlane.simulator.world.World;
 

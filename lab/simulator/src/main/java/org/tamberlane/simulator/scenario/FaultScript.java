@@ -3,7 +3,7 @@ package org.tamberlane.simulator.scenario;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
-import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.simulator.check.ExchangeBooks;
 import org.tamberlane.simulator.check.MidnightChecks;

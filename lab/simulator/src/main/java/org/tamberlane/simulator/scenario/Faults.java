@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.simulator.check.Tally;

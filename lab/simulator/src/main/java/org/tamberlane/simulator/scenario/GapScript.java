@@ -2,7 +2,7 @@ package org.tamberlane.simulator.scenario;
 
 import java.util.Arrays;
 import java.util.List;
-import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.simulator.check.Tally.Figure;
 import org.tamberlane.simulator.check.Violation;

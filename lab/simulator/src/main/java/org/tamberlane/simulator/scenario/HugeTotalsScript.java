@@ -1,7 +1,7 @@
 package org.tamberlane.simulator.scenario;
 
 import java.time.Duration;
-import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.simulator.check.ExchangeBooks;

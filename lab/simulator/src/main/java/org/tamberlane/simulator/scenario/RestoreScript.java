@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;

@@ -3,7 +3,7 @@ package org.tamberlane.simulator.scenario;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.escrow.bidder.Source;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;

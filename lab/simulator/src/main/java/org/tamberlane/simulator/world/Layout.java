@@ -1,6 +1,6 @@
 package org.tamberlane.simulator.world;
 
-import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.command.BooksSettings;
 
 /**
  * The shape of a simulated fleet. The ledger has five replicas.

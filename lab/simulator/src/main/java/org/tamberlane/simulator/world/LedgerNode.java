@@ -3,7 +3,7 @@ package org.tamberlane.simulator.world;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.escrow.message.Message;

@@ -2,9 +2,9 @@ package org.tamberlane.simulator.world;
 
 import java.util.List;
 import org.tamberlane.books.Books;
-import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.Books;
-import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.leader.Leader;

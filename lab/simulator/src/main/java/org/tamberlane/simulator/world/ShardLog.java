@@ -12,13 +12,13 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.Books;
-import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.LeaseCommand;
 import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.escrow.message.FeedPosition;
 
 /**

@@ -10,12 +10,12 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.Books;
-import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.history.MemoryHistoryLog;
 import org.tamberlane.books.snapshot.Snapshot;
+import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.escrow.wire.MalformedException;
 
 /**

@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.tamberlane.books.Reports;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.EditCommand;
-import org.tamberlane.books.report.Reports;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.escrow.Terms;
 

@@ -152,7 +152,7 @@ final class NoticeMutants {
                         new Edit("books/state/WinState", "out.number(AS_UNPRICED)", "out.number(AS_SETTLED)")),
                 new Mutant(
                         "a multiplier corrects a win that had none",
-                        new Edit("books/RecordedWin", "unpriced() || lacksMultiplier()", "unpriced()")),
+                        new Edit("books/wins/RecordedWin", "unpriced() || lacksMultiplier()", "unpriced()")),
                 new Mutant(
                         "a price corrects a win only once",
                         new Edit(

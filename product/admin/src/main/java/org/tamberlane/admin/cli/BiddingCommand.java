@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.admin.Position;
+import org.tamberlane.admin.shard.Position;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.command.Subcommand;
 import org.tamberlane.command.UserError;

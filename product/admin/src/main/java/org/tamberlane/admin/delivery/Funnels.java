@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import org.tamberlane.admin.Shards;
+import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.campaign.Campaign;

@@ -7,15 +7,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Table;
+import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.books.Reports;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.books.history.CampaignHistory;
-import org.tamberlane.books.report.Reports;
 import org.tamberlane.campaign.Money;
 
 /** Who changed each campaign, and when. */

@@ -11,16 +11,16 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Table;
+import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.books.Reports;
 import org.tamberlane.books.history.CampaignHistory;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.Refusals;
-import org.tamberlane.books.report.Reports;
 
 /** What campaigns have spent, and the notices that came too late to count. */
 public record SpendRoutes(Shards shards) {

@@ -10,8 +10,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.tamberlane.admin.Shard;
 import org.tamberlane.admin.http.Problem;
+import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.books.report.EpochSpan;
 
 /**

@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Query;
-import org.tamberlane.books.WinRow;
+import org.tamberlane.books.wins.WinRow;
 
 /** Picks the wins that a query asks for. A date bounds the budget day, as in the spend report; a time bounds the bid. */
 final class WinFilter {

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.tamberlane.admin.http.Download;
 import org.tamberlane.admin.http.Table;
-import org.tamberlane.books.WinRow;
+import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.escrow.message.Bid;
 
 /** Wins as the rows of a table. */

@@ -7,13 +7,13 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.admin.Shard;
-import org.tamberlane.admin.Shards;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Download;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Table;
-import org.tamberlane.books.WinRow;
+import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.books.wins.WinRow;
 
 /**
  * Downloads the win log, one shard after another. Each line's cursor holds the next row of every shard, so it resumes at

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Pattern;
-import org.tamberlane.admin.Shard;
+import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.escrow.wire.Format;
 

@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.admin.Position;
-import org.tamberlane.admin.Seen;
-import org.tamberlane.admin.Shard;
-import org.tamberlane.admin.UnavailableException;
+import org.tamberlane.admin.shard.Position;
+import org.tamberlane.admin.shard.Seen;
+import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.escrow.wire.MalformedException;
 

@@ -5,7 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import org.tamberlane.admin.UnavailableException;
+import org.tamberlane.admin.shard.UnavailableException;
 
 /**
  * The calls that are running in one lane, and those that wait to. While any waits, calls whose clients have stalled are

@@ -2,7 +2,7 @@ package org.tamberlane.admin.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.tamberlane.admin.UnavailableException;
+import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.campaign.file.UnreadableFileException;
 import org.tamberlane.campaign.json.InvalidFieldException;
 import org.tamberlane.campaign.json.Json;

@@ -7,8 +7,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.admin.Position;
-import org.tamberlane.admin.Seen;
+import org.tamberlane.admin.shard.Position;
+import org.tamberlane.admin.shard.Seen;
 import org.tamberlane.node.web.WebRequest;
 
 /** The answer to one request. */

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.admin.Position;
-import org.tamberlane.admin.Seen;
+import org.tamberlane.admin.shard.Position;
+import org.tamberlane.admin.shard.Seen;
 
 /** Notices when this process has stood still, as a frozen one does, and keeps what it had seen of the ledger until then. */
 public final class Stalls {

@@ -9,7 +9,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.tamberlane.admin.Shard;
+import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditPosition;

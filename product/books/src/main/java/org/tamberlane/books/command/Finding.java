@@ -1,8 +1,8 @@
 package org.tamberlane.books.command;
 
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.books.BidKey;
-import org.tamberlane.books.RecordedWin;
+import org.tamberlane.books.wins.BidKey;
+import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 

@@ -2,7 +2,6 @@ package org.tamberlane.books.command;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.books.BooksSettings;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;

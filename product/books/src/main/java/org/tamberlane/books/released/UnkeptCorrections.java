@@ -1,6 +1,6 @@
 package org.tamberlane.books.released;
 
-import org.tamberlane.books.RecordedWin;
+import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.Format;
 

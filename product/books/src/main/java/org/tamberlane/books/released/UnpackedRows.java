@@ -1,8 +1,8 @@
 package org.tamberlane.books.released;
 
-import org.tamberlane.books.RecordedWin;
-import org.tamberlane.books.WinRow;
-import org.tamberlane.books.WinRow.Timing;
+import org.tamberlane.books.wins.RecordedWin;
+import org.tamberlane.books.wins.WinRow;
+import org.tamberlane.books.wins.WinRow.Timing;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;

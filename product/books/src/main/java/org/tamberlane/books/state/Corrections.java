@@ -1,8 +1,8 @@
 package org.tamberlane.books.state;
 
 import java.util.Objects;
-import org.tamberlane.books.RecordedWin;
-import org.tamberlane.books.WinSink;
+import org.tamberlane.books.wins.RecordedWin;
+import org.tamberlane.books.wins.WinSink;
 import org.tamberlane.escrow.message.NoticeFields;
 
 /** Changes a win that is on record, when a further notice says more of it. */

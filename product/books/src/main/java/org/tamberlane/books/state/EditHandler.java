@@ -2,10 +2,10 @@ package org.tamberlane.books.state;
 
 import java.util.List;
 import java.util.Objects;
-import org.tamberlane.books.WinSink;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
+import org.tamberlane.books.wins.WinSink;
 
 /** Applies admins' edits and turns of the stop switch. */
 final class EditHandler {

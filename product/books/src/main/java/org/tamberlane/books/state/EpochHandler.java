@@ -1,9 +1,9 @@
 package org.tamberlane.books.state;
 
-import org.tamberlane.books.WinSink;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.report.Totals;
+import org.tamberlane.books.wins.WinSink;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.wire.Format;
 

@@ -1,10 +1,10 @@
 package org.tamberlane.books.state;
 
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.books.RecordedWin;
-import org.tamberlane.books.WinRow.Timing;
-import org.tamberlane.books.WinSink;
 import org.tamberlane.books.command.Finding;
+import org.tamberlane.books.wins.RecordedWin;
+import org.tamberlane.books.wins.WinRow.Timing;
+import org.tamberlane.books.wins.WinSink;
 import org.tamberlane.escrow.message.NoticeFields;
 
 /** Puts a win on record at its first notice. */

@@ -1,10 +1,10 @@
 package org.tamberlane.books.state;
 
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.books.WinSink;
 import org.tamberlane.books.command.Finding;
 import org.tamberlane.books.history.History;
 import org.tamberlane.books.report.Totals;
+import org.tamberlane.books.wins.WinSink;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;

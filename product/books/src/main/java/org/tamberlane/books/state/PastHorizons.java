@@ -2,7 +2,7 @@ package org.tamberlane.books.state;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.tamberlane.books.BooksSettings;
+import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 

@@ -1,8 +1,8 @@
 package org.tamberlane.books.state;
 
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.books.RecordedWin;
-import org.tamberlane.books.WinRow.Timing;
+import org.tamberlane.books.wins.RecordedWin;
+import org.tamberlane.books.wins.WinRow.Timing;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.Format;
 

@@ -2,14 +2,14 @@ package org.tamberlane.books.state;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.books.RecordedWin;
-import org.tamberlane.books.WinSink;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.books.history.CampaignChange.Statement;
 import org.tamberlane.books.history.History;
 import org.tamberlane.books.state.Unsettled.Stage;
+import org.tamberlane.books.wins.RecordedWin;
+import org.tamberlane.books.wins.WinSink;
 import org.tamberlane.escrow.message.NoticeFields;
 
 /**

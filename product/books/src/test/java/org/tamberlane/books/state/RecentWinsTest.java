@@ -3,8 +3,8 @@ package org.tamberlane.books.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.tamberlane.books.RecordedWin;
-import org.tamberlane.books.WinRow.Timing;
+import org.tamberlane.books.wins.RecordedWin;
+import org.tamberlane.books.wins.WinRow.Timing;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;

@@ -25,7 +25,6 @@ import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.tamberlane.consensus.ReplicatedState;
 
 /** A shard's snapshots, each beside its checksum. One becomes visible only when both are on disk. */
 public final class SnapshotFiles extends SimpleStateMachineStorage {

@@ -39,7 +39,6 @@ import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 import org.apache.ratis.util.NettyUtils;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.consensus.ReplicaSettings;
 
 /**
  * Ratis's gRPC protocol with mutual TLS on one Raft thread, and a {@link ShardGuard} on the way in and out. Peers are dialled at the

@@ -1,21 +1,21 @@
 package org.tamberlane.escrow.broker;
 
-import static org.tamberlane.escrow.lease.Totals.GRANTED;
-import static org.tamberlane.escrow.lease.Totals.RETURNED;
-import static org.tamberlane.escrow.lease.Totals.USED;
-import static org.tamberlane.escrow.lease.Totals.WANTED;
+import static org.tamberlane.escrow.message.Totals.GRANTED;
+import static org.tamberlane.escrow.message.Totals.RETURNED;
+import static org.tamberlane.escrow.message.Totals.USED;
+import static org.tamberlane.escrow.message.Totals.WANTED;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import org.tamberlane.escrow.Terms;
-import org.tamberlane.escrow.lease.Totals;
 import org.tamberlane.escrow.lease.Unacknowledged;
 import org.tamberlane.escrow.message.Grant;
 import org.tamberlane.escrow.message.LargeWant;
 import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 import org.tamberlane.escrow.message.LeaseMessage.Reply;
 import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.message.Totals;
 import org.tamberlane.escrow.table.RowSet;
 import org.tamberlane.escrow.table.Rows;
 

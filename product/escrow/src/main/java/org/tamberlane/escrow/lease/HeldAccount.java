@@ -2,6 +2,7 @@ package org.tamberlane.escrow.lease;
 
 import org.tamberlane.escrow.message.LargeWant;
 import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.message.Totals;
 import org.tamberlane.escrow.table.Rows;
 
 /** An account at the holder's end, with what it needs of its generation's latest listing. */

@@ -14,6 +14,7 @@ import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.PermitTerms;
 import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.message.Stops;
+import org.tamberlane.escrow.message.Totals;
 import org.tamberlane.escrow.table.Rows;
 
 /**

@@ -1,6 +1,5 @@
 package org.tamberlane.escrow.message;
 
-import org.tamberlane.escrow.lease.Totals;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 

@@ -20,15 +20,15 @@ import java.util.zip.ZipOutputStream;
 import org.apache.ratis.thirdparty.com.google.common.hash.Hashing;
 import org.apache.ratis.thirdparty.com.google.common.io.MoreFiles;
 import org.tamberlane.books.Books;
-import org.tamberlane.books.WinRows;
 import org.tamberlane.books.history.History;
 import org.tamberlane.books.report.EpochSpan;
+import org.tamberlane.books.wins.WinRows;
 import org.tamberlane.command.UserError;
 import org.tamberlane.consensus.Replica;
 import org.tamberlane.escrow.wire.MalformedException;
-import org.tamberlane.ledger.DataDir;
 import org.tamberlane.ledger.blocks.Block;
 import org.tamberlane.ledger.blocks.Segments;
+import org.tamberlane.ledger.folder.DataDir;
 import org.tamberlane.ledger.shard.HostedShard;
 import org.tamberlane.ledger.shard.ShardBooks;
 

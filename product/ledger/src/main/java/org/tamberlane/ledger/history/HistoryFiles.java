@@ -6,7 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.tamberlane.admin.UnavailableException;
+import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.history.HistoryLog;
 import org.tamberlane.ledger.blocks.Block;
 import org.tamberlane.ledger.blocks.BlockLog;

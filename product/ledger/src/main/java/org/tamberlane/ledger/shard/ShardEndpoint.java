@@ -9,7 +9,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.admin.UnavailableException;
+import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.consensus.Replica;
 import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.escrow.message.Message;

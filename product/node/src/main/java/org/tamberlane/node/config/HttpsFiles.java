@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.SSLException;
 import org.tamberlane.command.UserError;
-import org.tamberlane.node.tls.Pem;
 
 /** PEM files for a listener that outside clients use: a certificate chain and its key, which may share one file. */
 public record HttpsFiles(String setting, Path certFile, Path keyFile) {

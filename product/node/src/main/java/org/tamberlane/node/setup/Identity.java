@@ -40,10 +40,10 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.command.UserError;
+import org.tamberlane.node.config.Pem;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.node.config.TlsFiles;
 import org.tamberlane.node.tls.CertificateNames;
-import org.tamberlane.node.tls.Pem;
 
 /** A certificate and its private key. */
 record Identity(X509Certificate certificate, PrivateKey key) {

@@ -16,6 +16,7 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 import org.tamberlane.command.UserError;
+import org.tamberlane.node.config.Pem;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.node.config.TlsFiles;
 

@@ -1,4 +1,4 @@
-package org.tamberlane.ledger;
+package org.tamberlane.ledger.folder;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,7 +29,7 @@ public record DataDir(Path root) {
     }
 
     /** Keeps the clocks that the operator was shown at {@code ledger init}. */
-    void saveInitClocks(ClockReading clocks) throws IOException {
+    public void saveInitClocks(ClockReading clocks) throws IOException {
         var out = new WireWriter();
         clocks.write(out);
         Files.write(initClocksFile(), out.toBytes());
@@ -39,7 +39,7 @@ public record DataDir(Path root) {
 
     /** Null unless {@code ledger init} prepared this folder. */
     @Nullable
-    ClockReading initClocks() throws IOException {
+    public ClockReading initClocks() throws IOException {
         return Files.exists(initClocksFile())
                 ? ClockReading.read(new WireReader(Files.readAllBytes(initClocksFile())))
                 : null;
@@ -65,7 +65,7 @@ public record DataDir(Path root) {
     }
 
     /** Passes a folder that is missing or unused, and changes nothing. */
-    void requireLayout(int shards) throws IOException {
+    public void requireLayout(int shards) throws IOException {
         String found = hasLayout() ? Files.readString(layoutFile()).strip() : layout(shards);
         if (!found.startsWith(LAYOUT)) {
             throw new UserError("data_dir: %s has a layout that this release does not know: %s".formatted(root, found));

@@ -1,4 +1,4 @@
-package org.tamberlane.admin;
+package org.tamberlane.admin.shard;
 
 import java.util.Base64;
 import java.util.List;

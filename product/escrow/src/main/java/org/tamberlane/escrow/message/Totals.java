@@ -1,4 +1,4 @@
-package org.tamberlane.escrow.lease;
+package org.tamberlane.escrow.message;
 
 import org.tamberlane.escrow.table.Rows;
 

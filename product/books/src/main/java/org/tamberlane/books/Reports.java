@@ -1,4 +1,4 @@
-package org.tamberlane.books.report;
+package org.tamberlane.books;
 
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -10,6 +10,13 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.history.CampaignHistory;
+import org.tamberlane.books.report.DaySpend;
+import org.tamberlane.books.report.LeaseInfo;
+import org.tamberlane.books.report.Refusals;
+import org.tamberlane.books.report.Standing;
+import org.tamberlane.books.report.Totals;
+import org.tamberlane.books.report.UnsettledDay;
+import org.tamberlane.books.report.Usage;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.Day;
 import org.tamberlane.books.state.LedgerAccount;

@@ -1,4 +1,4 @@
-package org.tamberlane.books;
+package org.tamberlane.books.wins;
 
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.message.TakenBy;

@@ -1,4 +1,4 @@
-package org.tamberlane.node.tls;
+package org.tamberlane.node.config;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -1,4 +1,4 @@
-package org.tamberlane.admin;
+package org.tamberlane.admin.shard;
 
 import java.util.Arrays;
 import java.util.List;
@@ -16,7 +16,7 @@ public final class Seen {
     private final @Nullable EditPosition[] byShard;
 
     /** A node's. It has seen what its replicas hold, and the results of its own writes, which they may lack. */
-    Seen(List<Shard> shards) {
+    public Seen(List<Shard> shards) {
         this(shards, null, new EditPosition[shards.size()]);
     }
 
@@ -27,7 +27,7 @@ public final class Seen {
     }
 
     /** For a call that arrives now. */
-    synchronized Seen forCall() {
+    public synchronized Seen forCall() {
         shards.forEach(shard -> note(shard, shard.position()));
         return new Seen(shards, this, byShard.clone());
     }

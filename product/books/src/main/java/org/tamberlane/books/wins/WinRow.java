@@ -1,4 +1,4 @@
-package org.tamberlane.books;
+package org.tamberlane.books.wins;
 
 import java.time.LocalDate;
 import java.util.ArrayList;

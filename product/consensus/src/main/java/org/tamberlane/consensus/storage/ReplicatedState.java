@@ -1,4 +1,4 @@
-package org.tamberlane.consensus;
+package org.tamberlane.consensus.storage;
 
 import java.io.IOException;
 import java.io.InputStream;

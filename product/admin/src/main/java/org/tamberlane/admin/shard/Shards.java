@@ -1,4 +1,4 @@
-package org.tamberlane.admin;
+package org.tamberlane.admin.shard;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.tamberlane.books.Books;
-import org.tamberlane.books.report.Reports;
+import org.tamberlane.books.Reports;
 import org.tamberlane.escrow.Terms;
 
 /** All the shards, as one ledger. Reads see this node's replicas, so call {@link #catchUp} first. */

@@ -1,4 +1,4 @@
-package org.tamberlane.books;
+package org.tamberlane.books.command;
 
 import java.time.Duration;
 import org.tamberlane.escrow.wire.WireReader;

@@ -1,4 +1,4 @@
-package org.tamberlane.admin;
+package org.tamberlane.admin.shard;
 
 /** A shard cannot serve a call for now. The admin API answers 503, with this message. */
 public final class UnavailableException extends RuntimeException {

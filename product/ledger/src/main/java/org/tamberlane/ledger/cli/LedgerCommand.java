@@ -1,19 +1,11 @@
-package org.tamberlane.ledger;
+package org.tamberlane.ledger.cli;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.tamberlane.command.Subcommand;
 import org.tamberlane.command.UserError;
 import org.tamberlane.escrow.wire.NewerFormatException;
-import org.tamberlane.ledger.cli.BackupCommand;
-import org.tamberlane.ledger.cli.ConfirmTimeCommand;
-import org.tamberlane.ledger.cli.InitCommand;
-import org.tamberlane.ledger.cli.MembersCommand;
-import org.tamberlane.ledger.cli.ReplaceCommand;
-import org.tamberlane.ledger.cli.RestoreCommand;
-import org.tamberlane.ledger.cli.SettleCommand;
-import org.tamberlane.ledger.cli.UpgradeCommand;
-import org.tamberlane.ledger.cli.VouchCommand;
+import org.tamberlane.ledger.Ledger;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.NodeOptions;
 import org.tamberlane.node.config.FleetConfig;

@@ -1,13 +1,13 @@
-package org.tamberlane.admin;
+package org.tamberlane.admin.shard;
 
 import java.io.IOException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.Books;
-import org.tamberlane.books.WinRow;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.wins.WinRow;
 
 /**
  * What the admin API needs from this node's replica of one shard. Every method blocks, may be called from many threads,

@@ -1,8 +1,8 @@
-package org.tamberlane.books;
+package org.tamberlane.books.wins;
 
 import java.math.BigInteger;
-import org.tamberlane.books.WinRow.Timing;
 import org.tamberlane.books.report.Totals;
+import org.tamberlane.books.wins.WinRow.Timing;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;

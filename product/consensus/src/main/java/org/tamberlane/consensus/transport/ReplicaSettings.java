@@ -1,4 +1,4 @@
-package org.tamberlane.consensus;
+package org.tamberlane.consensus.transport;
 
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

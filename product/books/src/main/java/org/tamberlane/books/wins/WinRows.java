@@ -1,12 +1,12 @@
-package org.tamberlane.books;
+package org.tamberlane.books.wins;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.books.WinRow.Timing;
 import org.tamberlane.books.released.UnpackedRows;
+import org.tamberlane.books.wins.WinRow.Timing;
 import org.tamberlane.escrow.message.IdRun;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
