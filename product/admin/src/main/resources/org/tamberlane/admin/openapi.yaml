@@ -715,7 +715,7 @@ components:
       additionalProperties: false
       required: [period, budget, heading_for, cause, detail]
       properties:
-        period: {enum: [day, flight], description: A campaign with flight pacing is judged by its total budget}
+        period: {enum: [day, flight], description: "A campaign with flight pacing is judged by its total budget, and so is one whose days can't take that"}
         budget: {$ref: "#/components/schemas/Dollars"}
         heading_for: {$ref: "#/components/schemas/Dollars"}
         cause: {enum: [few_wins, held_bids, daily_budget]}

@@ -3,6 +3,7 @@ package org.tamberlane.admin.delivery;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.Optional;
 import org.tamberlane.books.command.PlanMark;
@@ -15,7 +16,7 @@ import org.tamberlane.campaign.json.Json;
 
 /**
  * Says that a campaign will not spend its budget, and what it is heading for. A {@code flight} is judged by its total
- * budget, and any other campaign by today's.
+ * budget. Any other campaign is judged by today's, and then by whether its days can take its total budget.
  *
  * @param isCapped its daily budget would keep it short too, whatever the cause
  */
@@ -38,7 +39,56 @@ record Shortfall(boolean ofTotal, long budgetNanoUsd, long headingForNanoUsd, Ca
     /** Its pace is judged after this long, or after a fifth of a shorter plan. */
     private static final double EVIDENCE_MILLIS = 300_000;
 
+    /** After an edit, it is judged as soon as its plan has let out so many bids, and this long has passed. */
+    private static final double TELLING_BIDS = 30;
+
+    private static final double AFTER_EDIT_MILLIS = 10_000;
+
+    /** It has stopped if of late it has bid less than this share of its usual. */
+    private static final double STOPPED_SHARE = 0.25;
+
+    /** What "of late" means: a tenth of the plan, within limits. */
+    static long recentMillis(DayMoney money, BiddingHours.Schedule allHours) {
+        return Math.clamp((allHours.lastMillis() - money.openedMillis()) / 10, 30_000, (long) EVIDENCE_MILLIS);
+    }
+
     static Optional<Shortfall> of(Situation situation, BiddingHours hours) {
+        return ofPlan(situation, hours).or(() -> ofCappedTotal(situation, hours.schedule()));
+    }
+
+    /** Whatever its pacing, a total budget that ends on a date is meant to be spent by then. */
+    private static Optional<Shortfall> ofCappedTotal(Situation situation, BiddingHours.Schedule today) {
+        Campaign campaign = situation.campaign();
+        DayMoney money = situation.money();
+        Money total = campaign.totalBudget();
+        Instant end = campaign.offer().endTime();
+        if (campaign.status() != Campaign.Status.ACTIVE || total == null || end == null || money.wallMillis() >= end.toEpochMilli()) {
+            return Optional.empty();
+        }
+        var hours = new BiddingHours(new BiddingHours.Schedule(
+                today.startMillis(), today.endMillis(), end.toEpochMilli(), today.zone(), today.hoursOfWeek()));
+        double most = (double) (total.nanoUsd() - money.total()) + byDays(money, hours);
+        return most >= enough(total.nanoUsd(), money)
+                ? Optional.empty()
+                : Optional.of(new Shortfall(true, total.nanoUsd(), wholeCents(most), Cause.DAILY_BUDGET, true));
+    }
+
+    /** Today's and later charges if each day spends its budget. */
+    private static double byDays(DayMoney money, BiddingHours hours) {
+        boolean bidsToday = hours.millisLeftAt(money.openedMillis()) > 0;
+        return (double) Math.max(money.charged(), bidsToday ? money.budget() : 0)
+                + (double) hours.laterDaysFrom(money.openedMillis()) * (double) money.budget();
+    }
+
+    private static double enough(long budget, DayMoney money) {
+        return Math.min(SPENT_SHARE * (double) budget, (double) (budget - money.bid()));
+    }
+
+    private static long wholeCents(double nanoUsd) {
+        return cents((long) nanoUsd).movePointRight(9).longValue();
+    }
+
+    private static Optional<Shortfall> ofPlan(Situation situation, BiddingHours hours) {
         Campaign campaign = situation.campaign();
         DayMoney money = situation.money();
         Money total = campaign.pacing() == Campaign.Pacing.FLIGHT ? campaign.totalBudget() : null;
@@ -48,8 +98,7 @@ record Shortfall(boolean ofTotal, long budgetNanoUsd, long headingForNanoUsd, Ca
             return Optional.empty();
         }
         long laterDays = hours.laterDaysFrom(money.openedMillis());
-        double today = (double) Math.max(money.charged(), bidsToday ? money.budget() : 0);
-        double byDays = total == null ? Double.MAX_VALUE : today + (double) laterDays * (double) money.budget();
+        double byDays = total == null ? Double.MAX_VALUE : byDays(money, hours);
         double byHold = laterDays > 0
                 ? Double.MAX_VALUE
                 : (double) Plan.fromNow(money, hours, situation.planMark()).plannedNanoUsd(Long.MAX_VALUE);
@@ -58,13 +107,13 @@ record Shortfall(boolean ofTotal, long budgetNanoUsd, long headingForNanoUsd, Ca
 
         long budget = total == null ? Math.min(money.budget(), money.total()) : total.nanoUsd();
         long before = total == null ? 0 : total.nanoUsd() - money.total();
-        double enough = Math.min(SPENT_SHARE * (double) budget, (double) (budget - money.bid())) - (double) before;
+        double enough = enough(budget, money) - (double) before;
         if (least >= enough) {
             return Optional.empty();
         }
         Cause cause =
                 least >= SPENT_SHARE * byDays ? Cause.DAILY_BUDGET : least == byHold ? Cause.HELD_BIDS : Cause.FEW_WINS;
-        long headingFor = cents(before + (long) least).movePointRight(9).longValue();
+        long headingFor = wholeCents((double) before + least);
         return Optional.of(new Shortfall(total != null, budget, headingFor, cause, byDays < enough));
     }
 
@@ -92,14 +141,33 @@ record Shortfall(boolean ofTotal, long budgetNanoUsd, long headingForNanoUsd, Ca
         PlanMark mark = situation.planMark();
         double openMillis = hours.millisLeftAt(money.openedMillis());
         double millisLeft = hours.millisLeftAt(money.wallMillis());
-        boolean isHeldBackByPacing = mark != null && (double) money.charged() > mark.plannedAt(money.wallMillis());
-        if (isHeldBackByPacing || openMillis - millisLeft <= Math.min(EVIDENCE_MILLIS, openMillis / 5)) {
+        boolean isHeldBackByPacing = mark != null && money.expected() > mark.plannedAt(money.wallMillis());
+        double evidenceMillis = Math.min(EVIDENCE_MILLIS, openMillis / 5);
+        if (money.chargedWhenOpened() > 0) {
+            double left = (double) (Math.min(money.budget(), money.total()) - money.chargedWhenOpened());
+            double bidsMillis = TELLING_BIDS * (double) money.bid() / Math.max(1, left) * (openMillis + hours.laterTraffic());
+            evidenceMillis = Math.min(evidenceMillis, Math.max(AFTER_EDIT_MILLIS, bidsMillis));
+        }
+        if (isHeldBackByPacing || openMillis - millisLeft <= evidenceMillis) {
             return Double.MAX_VALUE;
         }
         double trafficLeft = hours.trafficInLast(millisLeft);
-        double perTraffic = (double) (money.charged() - money.chargedWhenOpened())
-                / (hours.trafficInLast(openMillis) - trafficLeft);
-        return (double) money.charged() + Math.max(0, perTraffic) * (trafficLeft + hours.laterTraffic());
+        double spent = Math.max(0, money.expected() - (double) money.chargedWhenOpened());
+        double perTraffic = spent / (hours.trafficInLast(openMillis) - trafficLeft);
+        perTraffic *= recentShare(situation, hours, perTraffic);
+        return money.expected() + perTraffic * (trafficLeft + hours.laterTraffic());
+    }
+
+    /** The share of its usual pace that it has kept up of late, if it has clearly stopped, and otherwise one. */
+    private static double recentShare(Situation situation, BiddingHours hours, double perTraffic) {
+        DayMoney money = situation.money();
+        double millis = (double) recentMillis(money, situation.allHours());
+        double millisLeft = hours.millisLeftAt(money.wallMillis());
+        double usual = perTraffic * (hours.trafficInLast(millisLeft + millis) - hours.trafficInLast(millisLeft));
+        boolean mayHaveBid = hours.millisLeftAt(money.wallMillis() - (long) millis) - millisLeft > millis - 1
+                && situation.standing().freeNanoUsd() + situation.leasedNanoUsd() > usual;
+        double share = situation.recentCostPerMilli().orElse(Double.MAX_VALUE) * millis / usual;
+        return mayHaveBid && usual >= TELLING_BIDS * (double) money.bid() && share < STOPPED_SHARE ? share : 1;
     }
 
     private static BigDecimal cents(long nanoUsd) {

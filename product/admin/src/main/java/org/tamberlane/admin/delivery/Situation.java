@@ -3,6 +3,7 @@ package org.tamberlane.admin.delivery;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.PlanMark;
@@ -22,6 +23,7 @@ record Situation(
         long settingsKey,
         BiddingHours.Schedule allHours,
         DayMoney money,
+        OptionalDouble recentCostPerMilli,
         @Nullable PlanMark planMark,
         String zoneEdition,
         Stops stops,
@@ -34,13 +36,16 @@ record Situation(
         if (book == null) {
             return Optional.empty();
         }
+        DayMoney money = DayMoney.of(book, books.state().timeline(), books.estimator());
+        BiddingHours.Schedule allHours = BiddingHours.Schedule.ofAllHours(book);
         return Optional.of(new Situation(
                 book.packed(),
                 books.reports().standing(id).orElseThrow(),
                 books.reports().today(id).orElseThrow().totals().writtenOffNanoUsd(),
                 Funnels.settingsKey(book),
-                BiddingHours.Schedule.ofAllHours(book),
-                DayMoney.of(book, books.state().timeline(), books.estimator()),
+                allHours,
+                money,
+                books.estimator().recentCostPerMilli(book, Shortfall.recentMillis(money, allHours)),
                 book.today().planMark(),
                 book.zone().edition(),
                 books.reports().stops(),

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 import org.tamberlane.books.state.BidObserver;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.Timeline;
@@ -92,7 +93,15 @@ public final class WinEstimator implements BidObserver {
         return awaited.plus(0, Math.min(0, openToday - awaited.unheardNanoUsd()));
     }
 
-    /** What a campaign has bid in the last so long, up to a hold. */
+    /** What a campaign's bids of the last so long should cost for each millisecond. Empty if those were not all seen. */
+    public OptionalDouble recentCostPerMilli(CampaignBook book, long wantedMillis) {
+        double millis = (double) Math.min(wantedMillis, hold.millis());
+        return (double) (timeline.ledgerMillis() - fromStampMillis) < millis
+                ? OptionalDouble.empty()
+                : OptionalDouble.of(awaited(book).chargedShare() * 2 * bidInLast(book.number(), millis) / millis);
+    }
+
+    /** What a campaign has bid in the last so long, up to a hold, as {@link Cohorts#recentBids} counts it. */
     double bidInLast(int campaign, double millis) {
         CampaignResults results = campaigns.get(campaign);
         return results == null ? 0 : results.bidInLast(millis, timeline.ledgerMillis());
