@@ -55,8 +55,7 @@ class ShortfallTest extends ApiTest {
     @ValueSource(strings = {"even", "asap"})
     void soDoesACampaignWithAnotherPacing(String pacing) {
         api.patch("a", """
-                {"pacing": "%s", "daily_budget": 50, "total_budget": 3000, "end_time": "2020-01-09T00:00:00Z"}""".formatted(pacing))
-                .expect(200);
+                {"pacing": "%s", "daily_budget": 50, "total_budget": 3000, "end_time": "2020-01-09T00:00:00Z"}""".formatted(pacing)).expect(200);
         assertThat(shortfall().get("heading_for").asText()).isEqualTo("250.00");
         assertThat(shortfall().get("period").asText()).isEqualTo("flight");
         assertThat(shortfall().get("cause").asText()).isEqualTo("daily_budget");
@@ -67,7 +66,8 @@ class ShortfallTest extends ApiTest {
     /** A ten-minute flight of $5 has spent $2.05 in its first four minutes, and has made no bid in the last one. */
     @Test
     void theForecastFollowsAStopAndIsSoonBackAfterAnEdit() {
-        api.patch("a", "{\"daily_budget\": 5, \"end_time\": \"%s\"}".formatted(START.plusSeconds(600))).expect(200);
+        api.patch("a", "{\"daily_budget\": 5, \"end_time\": \"%s\"}".formatted(START.plusSeconds(600)))
+                .expect(200);
         var wins = new TestWins(api);
         for (int i = 0; i < 820; i++) {
             wins.add("a", "one", 2_500_000);
@@ -75,7 +75,8 @@ class ShortfallTest extends ApiTest {
         MemoryShard shard = api.shardOf("a");
         for (int second = 0; second < 61; second++) {
             shard.catchUp();
-            shard.commit(new TimeCommand.Step(shard.read(books -> books.state().timeline().ledgerMillis()), 1_000, false));
+            shard.commit(new TimeCommand.Step(
+                    shard.read(books -> books.state().timeline().ledgerMillis()), 1_000, false));
         }
         api.setWallTime(START.plusSeconds(300));
         assertThat(shortfall().get("heading_for").asText()).isEqualTo("2.05");

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.tamberlane.campaign.TimeZones;
+import org.tamberlane.exchange.play.Target;
 import org.tamberlane.exchange.workload.Request;
 
 /**
@@ -35,6 +36,7 @@ public record Terms(
         Set<String> properties,
         Set<String> blockedProperties,
         Set<String> segments,
+        Set<String> exchanges,
         Map<String, Creative> creativesById) {
 
     public record Creative(String domain, Set<String> sizes, Set<String> categories) {
@@ -72,6 +74,7 @@ public record Terms(
                 texts(targeting.path("properties"), Terms::spelling),
                 texts(targeting.path("blocked_properties"), Terms::spelling),
                 texts(targeting.path("segments"), UnaryOperator.identity()),
+                texts(targeting.path("exchanges"), UnaryOperator.identity()),
                 Map.copyOf(creatives));
     }
 
@@ -85,6 +88,8 @@ public record Terms(
     public boolean wants(Request request, Request.Imp imp) {
         String property = spelling(request.property());
         return bidCost >= imp.floorNanoUsd()
+                && (exchanges.isEmpty()
+                        || exchanges.contains(request.finalLosses() ? Target.FINAL_LOSSES : Target.DEFAULT))
                 && (countries.isEmpty() || countries.contains(request.country()))
                 && (properties.isEmpty() || properties.contains(property))
                 && !blockedProperties.contains(property)

@@ -2,6 +2,7 @@ package org.tamberlane.audit.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.List;
@@ -42,6 +43,22 @@ class CandidatesTest {
         assertThat(matched).isGreaterThan(500);
     }
 
+    @Test
+    void aCampaignWantsOnlyTheExchangesThatItTargets() throws Exception {
+        Terms terms = Terms.from(new ObjectMapper().readTree("""
+                {"id": "a", "daily_budget": "1", "bid_cpm": "1000", "targeting": {"exchanges": ["final-losses"]}}"""));
+        var workload = new Workload(WorkloadSpec.standard(3).with("campaigns", 20));
+        List<Request> requests = IntStream.range(0, 200)
+                .mapToObj(number -> workload.request(0, number))
+                .toList();
+
+        assertThat(requests.stream()
+                        .filter(request -> terms.wants(request, request.imps().getFirst())))
+                .isNotEmpty()
+                .hasSizeLessThan(requests.size())
+                .allMatch(Request::finalLosses);
+    }
+
     private static Terms terms(Campaign campaign) {
         return new Terms(
                 campaign.id(),
@@ -57,6 +74,7 @@ class CandidatesTest {
                 Set.copyOf(campaign.properties()),
                 Set.copyOf(campaign.blockedProperties()),
                 Set.copyOf(campaign.segments()),
+                Set.of(),
                 Map.of(
                         "c",
                         new Terms.Creative(

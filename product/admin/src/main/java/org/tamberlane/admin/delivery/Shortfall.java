@@ -62,7 +62,10 @@ record Shortfall(boolean ofTotal, long budgetNanoUsd, long headingForNanoUsd, Ca
         DayMoney money = situation.money();
         Money total = campaign.totalBudget();
         Instant end = campaign.offer().endTime();
-        if (campaign.status() != Campaign.Status.ACTIVE || total == null || end == null || money.wallMillis() >= end.toEpochMilli()) {
+        if (campaign.status() != Campaign.Status.ACTIVE
+                || total == null
+                || end == null
+                || money.wallMillis() >= end.toEpochMilli()) {
             return Optional.empty();
         }
         var hours = new BiddingHours(new BiddingHours.Schedule(
@@ -145,7 +148,8 @@ record Shortfall(boolean ofTotal, long budgetNanoUsd, long headingForNanoUsd, Ca
         double evidenceMillis = Math.min(EVIDENCE_MILLIS, openMillis / 5);
         if (money.chargedWhenOpened() > 0) {
             double left = (double) (Math.min(money.budget(), money.total()) - money.chargedWhenOpened());
-            double bidsMillis = TELLING_BIDS * (double) money.bid() / Math.max(1, left) * (openMillis + hours.laterTraffic());
+            double bidsMillis =
+                    TELLING_BIDS * (double) money.bid() / Math.max(1, left) * (openMillis + hours.laterTraffic());
             evidenceMillis = Math.min(evidenceMillis, Math.max(AFTER_EDIT_MILLIS, bidsMillis));
         }
         if (isHeldBackByPacing || openMillis - millisLeft <= evidenceMillis) {
