@@ -40,7 +40,7 @@ In the state machine the rule is also deterministic, a confirmation is one logge
 | The time that a report has seen is capped at the books' | A report that was on its way would restore a false date just after it was taken back. |
 | The node that confirms needs its own clock to agree | Just after a start the books hold the reports from before the outage, and `cluster up` would confirm those. |
 | `ledger init` stores its clocks, and the first reports count on from them | Clocks that went wrong before the first start would found the ledger. |
-| A restore takes the clocks | Every restore of an old backup would need another step. A restore is an operator's act, and stops the bidding itself. |
+| A restore takes the clocks, as they were at `ledger restore` | Every restore of an old backup would need another step. A restore is an operator's act, and stops the bidding itself. |
 
 `ledger init` does not prompt, since scripts run it under a terminal too. It prints the time, and `--date` makes it check.
 
@@ -54,6 +54,7 @@ It now resumes a day by that day's own hours. By the campaign's present zone it 
   Two more of 1,500 came from stale reports that agreed with each other, after which the fresh replicas were told that stale time. Setting the clock now tells nobody.
 - **A machine that booted with a clock 8 s ahead counted from there,** and as the only survivor put the time ahead, in 1 of 2,000 seeds. A majority's wall clocks may now hold the time back by up to 10 s.
 - **Reports in the old format that were on their way at an upgrade or a restore** set the clock, and the next ones then looked like a boot of every machine. `ReleasedDataTest` hung on it. They are now passed over.
+- **A restore took the clocks of the first start,** and not those that its command had printed. A tester, which was a model, opened a date three days ahead that way. It now stores them as `ledger init` does.
 - I expected to delete all of `RealDay`. One of its rules was about restores, and not clocks: a lost move east. It stays, as five lines of `Budget`.
 
 ## Before the upgrade

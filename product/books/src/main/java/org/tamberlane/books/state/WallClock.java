@@ -58,6 +58,11 @@ public final class WallClock {
         return reachedMillis;
     }
 
+    /** False until the first clocks agree, which are believed whatever they show. */
+    public boolean isSet() {
+        return isSet;
+    }
+
     /** Whether an unknown time has passed, so that no day's money may be bid. */
     public boolean awaitsTime() {
         return isSet && countOf(State.LOST) >= majority();

@@ -30,6 +30,7 @@ import org.tamberlane.ledger.blocks.Block;
 import org.tamberlane.ledger.blocks.Segments;
 import org.tamberlane.ledger.folder.DataDir;
 import org.tamberlane.ledger.shard.HostedShard;
+import org.tamberlane.ledger.shard.MachineClock;
 import org.tamberlane.ledger.shard.ShardBooks;
 
 /**
@@ -138,6 +139,7 @@ public final class Backup {
                     "shards: the backup has " + manifest.shards().size() + ", and the fleet file " + shards);
         }
         dataDir.claim(shards);
+        dataDir.saveInitClocks(new MachineClock().read());
         Replica.prepare(dataDir.log(), node, "the backup of " + manifest.takenAt() + " (SHA-256 " + digest(file) + ")");
         try (ZipInputStream zip = open(file)) {
             for (ZipEntry entry = zip.getNextEntry(); !entry.getName().equals(MANIFEST); entry = zip.getNextEntry()) {

@@ -28,7 +28,7 @@ public record DataDir(Path root) {
         return root.resolve("history-" + shard);
     }
 
-    /** Keeps the clocks that the operator was shown at {@code ledger init}. */
+    /** Keeps the clocks that the operator was shown at {@code ledger init} or {@code ledger restore}. */
     public void saveInitClocks(ClockReading clocks) throws IOException {
         var out = new WireWriter();
         clocks.write(out);
@@ -37,7 +37,7 @@ public record DataDir(Path root) {
         Durable.sync(root);
     }
 
-    /** Null unless {@code ledger init} prepared this folder. */
+    /** Null unless one of those commands prepared this folder. */
     @Nullable
     public ClockReading initClocks() throws IOException {
         return Files.exists(initClocksFile())

@@ -29,7 +29,7 @@ public final class ClockReporter {
 
     /** Is asked only until the ledger is founded. */
     public interface InitClocks {
-        /** The clocks at {@code ledger init}, if that prepared this node. */
+        /** The clocks at {@code ledger init} or {@code ledger restore}, if either prepared this node. */
         @Nullable
         ClockReading read() throws IOException;
     }
@@ -53,11 +53,12 @@ public final class ClockReporter {
     /** Returns the milliseconds until the next report. */
     private long report(String self, BooksSettings settings, HostedShard shard) {
         try {
+            boolean isFirst = shard.books().awaitsFirstClocks();
             long seenMillis = shard.books().wallMillis();
             ClockReading now = clock.read();
             shard.report(new TimeCommand.WallTime(
                     self,
-                    seenMillis == 0 ? founding(now) : now,
+                    isFirst ? founding(now) : now,
                     seenMillis,
                     shard.log().status().members(),
                     settings));
@@ -69,7 +70,7 @@ public final class ClockReporter {
         }
     }
 
-    /** A ledger is founded on the time that its operator saw at {@code ledger init}, whatever the clocks have done since. */
+    /** A ledger is founded on the time that its operator saw when preparing it, whatever the clocks have done since. */
     private ClockReading founding(ClockReading now) throws IOException {
         ClockReading atInit = initClocks.read();
         if (atInit == null) {

@@ -57,6 +57,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     private volatile long upgradeMark;
     private volatile long wallMillis;
     private volatile boolean awaitsTime;
+    private volatile boolean isClockSet;
     private volatile boolean isMigrated;
     private volatile FeedPosition feedPosition = FeedPosition.START;
     private volatile @Nullable EditPosition editPosition;
@@ -226,6 +227,11 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         return wallMillis;
     }
 
+    /** Whether the next clocks that agree will set the time, as after a founding or a restore. */
+    boolean awaitsFirstClocks() {
+        return !isClockSet || awaitsRestore;
+    }
+
     public boolean awaitsTime() {
         return awaitsTime;
     }
@@ -276,6 +282,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
 
     private void noteTime() {
         wallMillis = books.reports().wallMillis();
+        isClockSet = books.state().timeline().wallClock().isSet();
         awaitsTime = books.state().timeline().wallClock().awaitsTime();
     }
 
