@@ -19,11 +19,12 @@ SAVED = {
     "an unknown transfer coding": lambda bid: notice_request(bid, "Transfer-Encoding: identity\r\n"),
     "a body of 2 MB": lambda bid: notice_request(bid, "Content-Length: 2000000\r\n") + b"x" * 2_000_000,
     "a space in the URL": lambda bid: notice_request(bid).replace(b" HTTP/1.1", b"&cur=US D HTTP/1.1"),
+    "another version": lambda bid: notice_request(bid).replace(b"HTTP/1.1", b"http/2 "),
+    "a tab after the method": lambda bid: notice_request(bid).replace(b"GET ", b"GET\t"),
     "a bad Tamberlane-Received": lambda bid: notice_request(bid, "Tamberlane-Received: now\r\n"),
 }
 COUNTED = {
     "the method HEAD": lambda bid: notice_request(bid).replace(b"GET", b"HEAD"),
-    "another version": lambda bid: notice_request(bid).replace(b"HTTP/1.1", b"HTTP/2"),
     "a URL of 100 KB": lambda bid: notice_request(bid).replace(b" HTTP/1.1", b"&" + b"x" * 100_000 + b" HTTP/1.1"),
 }
 

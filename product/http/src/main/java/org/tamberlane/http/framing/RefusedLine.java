@@ -10,30 +10,34 @@ import org.jspecify.annotations.Nullable;
  * @param whole whether it is a GET or POST, and has all of its target
  */
 public record RefusedLine(String target, boolean whole) {
-    private static final int VERSION_CHARS = " HTTP/1.1".length();
+    private static final String VERSION = " HTTP/";
 
     /** Reads as much as there is of the line that starts at {@code from}. */
     static RefusedLine at(byte[] bytes, int from, int to) {
         int feed = Ascii.indexOf(bytes, from, to, '\n');
-        RefusedLine whole = feed < 0 ? null : endingAt(bytes, from, feed);
-        if (whole != null) {
-            return whole;
+        String line = text(bytes, from, feed < 0 ? to : feed);
+        String rest = line.substring(line.indexOf(' ') + 1).strip();
+        if (feed >= 0 && (line.startsWith("GET ") || line.startsWith("POST "))) {
+            int version = versionAt(rest);
+            return new RefusedLine(version < 0 ? rest : rest.substring(0, version).strip(), true);
         }
-        int end = feed < 0 ? to : feed;
-        int start = Math.max(from, Ascii.indexOf(bytes, from, end, ' ') + 1);
-        return new RefusedLine(
-                new String(bytes, start, Ascii.indexBelow('!', bytes, start, end) - start, ISO_8859_1), false);
+        return new RefusedLine(rest.split(" ", 2)[0], false);
     }
 
-    /** The whole line that ends at this line feed, if there is one. The end of a body may come before it. */
+    /** The request's line that ends at this line feed, if there is one. The end of a body may come before it. */
     static @Nullable RefusedLine endingAt(byte[] bytes, int from, int feed) {
-        int end = feed > from && bytes[feed - 1] == '\r' ? feed - 1 : feed;
-        int space = end - VERSION_CHARS;
-        if (space < from || !Ascii.equals(bytes, space, end - 1, " HTTP/1.")) {
-            return null;
-        }
-        var line = new String(bytes, from, space - from, ISO_8859_1);
+        String line = text(bytes, from, feed);
         int method = Math.max(line.lastIndexOf("GET "), line.lastIndexOf("POST "));
-        return method < 0 ? null : new RefusedLine(line.substring(line.indexOf(' ', method) + 1), true);
+        return method < 0 || versionAt(line.strip()) < 0 ? null : at(bytes, from + method, feed + 1);
+    }
+
+    private static String text(byte[] bytes, int from, int to) {
+        return new String(bytes, from, to - from, ISO_8859_1).replace('\t', ' ');
+    }
+
+    /** Where a last word such as {@code HTTP/1.1} starts, with its space, or -1. */
+    private static int versionAt(String line) {
+        int space = line.lastIndexOf(' ');
+        return line.regionMatches(true, space, VERSION, 0, VERSION.length()) ? space : -1;
     }
 }

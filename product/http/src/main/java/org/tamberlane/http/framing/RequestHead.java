@@ -14,9 +14,9 @@ final class RequestHead {
     static final long LARGEST_NUMBER = 1L << 50;
     private static final Pattern ZERO_QUALITY = Pattern.compile("(?i);\\s*q=0(\\.0*)?\\s*");
 
-    /** What clients put in {@code Content-Encoding} to say that there is none. */
+    /** What clients put in {@code Content-Encoding} though it names no coding. */
     private static final Pattern NO_CODING =
-            Pattern.compile("(?i)|identity|none|charset=.*|utf-?8|(us-)?ascii|iso-8859-1");
+            Pattern.compile("(?i)|identity|none|(charset|q)=.*|.*/.*|utf-?8|(us-)?ascii|iso-8859-1");
 
     Request.Method method = Request.Method.OTHER;
     int targetStart;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestReader {
     public static final int MAX_HEAD_BYTES = 64 * 1024;
 
+    private static final int SHORTEST_LINE_BYTES = "GET / HTTP/1.1".length();
     private static final int LARGE_BODY_BYTES = 16 * 1024;
 
     /** Readable bytes after every request, for readers that take many at a time. Arrays that are fed must have them too. */
@@ -105,7 +106,7 @@ public final class RequestReader {
 
     private void refuseNextLine() throws RefusedException {
         for (int feed; (feed = Ascii.indexOf(bytes, start + cursor, end, '\n')) >= 0; ) {
-            RefusedLine line = RefusedLine.endingAt(bytes, start, feed);
+            RefusedLine line = feed - start < SHORTEST_LINE_BYTES ? null : RefusedLine.endingAt(bytes, start, feed);
             start = feed + 1;
             cursor = 0;
             if (line != null) {
@@ -118,7 +119,7 @@ public final class RequestReader {
 
     /** The line of the request that is being read, unless that has been told of. */
     public @Nullable RefusedLine unfinishedLine() {
-        return lost || skipping || start == end ? null : RefusedLine.at(bytes, start, end);
+        return lost || skipping || start == end ? null : RefusedLine.at(bytes, start, Math.min(end, start + MAX_HEAD_BYTES));
     }
 
     /** The unfinished request without its body, if its head is whole. */

@@ -168,7 +168,10 @@ class RequestReaderTest {
                     .containsExactly(
                             new RefusedLine("/a", true), new RefusedLine("/1?a b", true), new RefusedLine("/2", true));
         }
-        for (String line : List.of("GET /a HTTP/2.0", "GET /a", "HEAD /a HTTP/1.1\n", "GET /a " + "x".repeat(70_000))) {
+        for (String line : List.of("GET /a HTTP/2.0", "GET /a", "GET\t/a  http/1.1 ")) {
+            assertThat(refusedLines(bytes(line + "\r\n\r\n"), pieceBytes)).containsExactly(new RefusedLine("/a", true));
+        }
+        for (String line : List.of("HEAD /a HTTP/1.1\n", "GET /a " + "x".repeat(70_000))) {
             assertThat(refusedLines(bytes(line + "\r\n\r\n"), pieceBytes))
                     .containsExactly(new RefusedLine("/a", false));
         }
