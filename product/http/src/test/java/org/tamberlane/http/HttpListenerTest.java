@@ -617,7 +617,15 @@ class HttpListenerTest extends ListenerRig {
     @Test
     void takesUntidyCodingsAndGzipThatNoHeaderNames() throws Exception {
         RawClient client = connect();
-        for (String coding : List.of("identity, gzip", "GZIP ,", "gzip; charset=UTF-8", "utf-8,x-gzip", "gzip;q=1", "application/json", "UTF-8", "")) {
+        for (String coding : List.of(
+                "identity, gzip",
+                "GZIP ,",
+                "gzip; charset=UTF-8",
+                "utf-8,x-gzip",
+                "gzip;q=1",
+                "application/json",
+                "UTF-8",
+                "")) {
             String header = coding.isEmpty() ? "" : "Content-Encoding: " + coding + "\r\n";
             assertThat(client.send(post("/echo/60000", header, gzip("a")))
                             .read()

@@ -16,7 +16,7 @@ final class RecentWins {
 
     private static final class Page {
         final long number;
-        final long firstNanos;
+        long firstNanos;
         /** When the last of its wins left the intake. */
         long lastNanos;
 
@@ -24,9 +24,8 @@ final class RecentWins {
         /** Those of its wins that got no receipt are pending up to here. */
         long position = AWAITED;
 
-        Page(long number, long firstNanos) {
+        Page(long number) {
             this.number = number;
-            this.firstNanos = firstNanos;
         }
     }
 
@@ -34,7 +33,9 @@ final class RecentWins {
     private final AwaitedNotices awaited;
     private final PendingWins pending;
     private final ArrayDeque<Page> pages = new ArrayDeque<>();
-    private long lastPage;
+    /** Made ahead, so that the threads that bid leave no garbage. Between two ticks they start one page at most. */
+    private Page next = new Page(1);
+
     private long tickNanos;
     private boolean diskFailing;
 
@@ -52,7 +53,8 @@ final class RecentWins {
         }
         Page page = pages.peekLast();
         if (page == null || !takesMore(page)) {
-            page = new Page(++lastPage, tickNanos);
+            page = next;
+            page.firstNanos = tickNanos;
             pages.add(page);
         }
         page.inIntake = true;
@@ -68,6 +70,7 @@ final class RecentWins {
         tickNanos = nowNanos;
         Page page = pages.peekLast();
         if (taken && page != null && page.inIntake) {
+            next = page.number == next.number ? new Page(page.number + 1) : next;
             page.inIntake = false;
             page.lastNanos = nowNanos;
         }

@@ -19,7 +19,8 @@ public record RefusedLine(String target, boolean whole) {
         String rest = line.substring(line.indexOf(' ') + 1).strip();
         if (feed >= 0 && (line.startsWith("GET ") || line.startsWith("POST "))) {
             int version = versionAt(rest);
-            return new RefusedLine(version < 0 ? rest : rest.substring(0, version).strip(), true);
+            return new RefusedLine(
+                    version < 0 ? rest : rest.substring(0, version).strip(), true);
         }
         return new RefusedLine(rest.split(" ", 2)[0], false);
     }

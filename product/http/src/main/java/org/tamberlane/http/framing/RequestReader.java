@@ -119,7 +119,9 @@ public final class RequestReader {
 
     /** The line of the request that is being read, unless that has been told of. */
     public @Nullable RefusedLine unfinishedLine() {
-        return lost || skipping || start == end ? null : RefusedLine.at(bytes, start, Math.min(end, start + MAX_HEAD_BYTES));
+        return lost || skipping || start == end
+                ? null
+                : RefusedLine.at(bytes, start, Math.min(end, start + MAX_HEAD_BYTES));
     }
 
     /** The unfinished request without its body, if its head is whole. */
