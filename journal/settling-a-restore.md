@@ -24,6 +24,11 @@ so a repeat, or a line that the caller has wrong, charges nothing. The win log i
 
 Only the chosen options were built.
 
+## What a tester found
+
+A model that tried the command on real processes found the money exact, and the report wrong. An old day became final as it closed, and so dropped out of the answer, which said that nothing was still written off.
+An operator who had forgotten the total budget was told that all was charged, and could not state it again. The answer is now read before the days close and names the budget that binds, and a total that nobody stated closes no day.
+
 ## What it costs
 
 - A wrong statement overcharges an advertiser. `/v1/changes` has each one, with the token's name.

@@ -92,6 +92,7 @@ public final class Reports {
                             unsettled.stated() == null
                                     ? day.budgetNanoUsd()
                                     : unsettled.stated().dailyNanoUsd(),
+                            unsettled.isLimitedByTotal(book, day),
                             unsettled.fromRow(),
                             unsettled.stage() == Unsettled.Stage.CLOSED));
                 }

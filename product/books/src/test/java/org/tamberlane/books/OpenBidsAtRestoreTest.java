@@ -292,8 +292,13 @@ class OpenBidsAtRestoreTest {
         writeOffFive();
         settle(20, null);
         assertThat(story.charged()).isEqualTo(12);
+        story.wall("2027-01-05T00:00:01Z");
+        story.pass(2 * HOUR);
+        assertThat(story.spend(DAY).isFinal()).isFalse();
+
         settle(20, 14 * DOLLAR);
-        assertThat(story.charged()).isEqualTo(14);
+        assertThat(story.spend(DAY).totals()).isEqualTo(totals(14, 1, 15));
+        assertThat(story.spend(DAY).isFinal()).isTrue();
     }
 
     @Test

@@ -1,5 +1,8 @@
 package org.tamberlane.ledger;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -41,30 +44,37 @@ record SettleRoute(Shards shards) {
     private static final Set<String> FIELDS = Set.of("campaign", "day", "budget", "total_budget");
     private static final int MOST_IN_A_COMMAND = 1_000;
 
-    private record CampaignDay(String campaign, long epochDay) {}
+    private record CampaignDay(String campaign, long epochDay) {
+        static CampaignDay of(UnsettledDay day) {
+            return new CampaignDay(day.spend().campaign(), day.spend().day().toEpochDay());
+        }
+    }
 
     void handle(Call call) throws IOException {
         ObjectNode body = call.json();
         shards.all().forEach(Shard::catchUp);
         Map<CampaignDay, Statement> statements = statementsIn(body);
         List<UnsettledDay> before = unsettledDays();
-        int stated = 0;
-        for (Shard shard : shards.all()) {
-            List<UnsettledDay> days = before.stream()
-                    .filter(day -> shards.of(day.spend().campaign()).equals(shard))
-                    .toList();
-            List<Statement> ofShard = days.stream()
-                    .map(day -> statements.get(new CampaignDay(
-                            day.spend().campaign(), day.spend().day().toEpochDay())))
+        Map<Shard, List<Statement>> statedByShard = new HashMap<>();
+        for (var ofShard : before.stream()
+                .collect(groupingBy(day -> shards.of(day.spend().campaign())))
+                .entrySet()) {
+            List<Statement> stated = ofShard.getValue().stream()
+                    .map(day -> statements.get(CampaignDay.of(day)))
                     .filter(Objects::nonNull)
                     .toList();
-            state(shard, call.actor(), ofShard, false);
-            charge(shard, days);
-            state(shard, call.actor(), ofShard, true);
-            stated += ofShard.size();
+            statedByShard.put(ofShard.getKey(), stated);
+            state(ofShard.getKey(), call.actor(), stated, false);
+            charge(ofShard.getKey(), ofShard.getValue());
         }
-        shards.all().forEach(Shard::catchUp);
+        // Before they close, as a day may then be final at once.
         List<UnsettledDay> after = unsettledDays();
+        statedByShard.forEach((shard, ofShard) -> state(shard, call.actor(), ofShard, true));
+        Set<CampaignDay> open = unsettledDays().stream()
+                .filter(day -> !day.isClosed())
+                .map(CampaignDay::of)
+                .collect(toSet());
+        int stated = statedByShard.values().stream().mapToInt(List::size).sum();
         LOG.info("{} settled the write-offs of a restore, and stated the budgets of {} days", call.actor(), stated);
 
         ObjectNode answer = JsonNodeFactory.instance
@@ -83,12 +93,14 @@ record SettleRoute(Shards shards) {
                     .put(
                             "written_off_restore",
                             Money.format(day.spend().totals().restoreNanoUsd()))
-                    .put("settled", day.isClosed());
+                    .put("limited_by", day.isLimitedByTotal() ? "total_budget" : "budget")
+                    .put("settled", !open.contains(CampaignDay.of(day)));
         }
         call.reply().json(200, answer);
     }
 
     private List<UnsettledDay> unsettledDays() {
+        shards.all().forEach(Shard::catchUp);
         return shards.scan("", Reports::unsettledDays).flatMap(List::stream).toList();
     }
 
@@ -107,9 +119,6 @@ record SettleRoute(Shards shards) {
     }
 
     private static void charge(Shard shard, List<UnsettledDay> days) throws IOException {
-        if (days.isEmpty()) {
-            return;
-        }
         List<Notice> wins = new ArrayList<>();
         shard.scanWins(days.stream().mapToLong(UnsettledDay::fromRow).min().orElseThrow(), (_, row) -> {
             if (row.recorded().isWrittenOffByRestore()) {

@@ -200,7 +200,7 @@ final class LeaseMutants {
                 new Mutant(
                                 "a settlement goes by the stated budget",
                                 new Edit(
-                                        "books/state/RestoreWriteOffs",
+                                        "books/state/Unsettled",
                                         "stated == null ? day.budgetNanoUsd()",
                                         "true ? day.budgetNanoUsd()"))
                         .in(Scenario.RESTORES),

@@ -4,7 +4,9 @@ package org.tamberlane.books.report;
  * A day that is not final, and has write-offs of a restore.
  *
  * @param budgetNanoUsd the one that was last stated for it, or else the one in force
+ * @param isLimitedByTotal whether the total budget leaves less than that
  * @param fromRow none of those wins lies before this in the win log
  * @param isClosed whether its budget has been stated since the last of them, so that it can become final
  */
-public record UnsettledDay(DaySpend spend, long budgetNanoUsd, long fromRow, boolean isClosed) {}
+public record UnsettledDay(
+        DaySpend spend, long budgetNanoUsd, boolean isLimitedByTotal, long fromRow, boolean isClosed) {}

@@ -43,7 +43,7 @@ final class RestoreWriteOffs {
             if (!command.closes()) {
                 day.unsettled = new Unsettled(Stage.STATED, before.fromRow(), statement.budgets());
                 record(command.actor(), statement, book);
-            } else if (before.stage() == Stage.STATED) {
+            } else if (before.mayClose(book, day)) {
                 day.unsettled = before.at(Stage.CLOSED);
             }
         }
@@ -67,13 +67,9 @@ final class RestoreWriteOffs {
         }
     }
 
-    /** Held money counts, since its bids may yet win. A budget that is not stated is the one in force. */
     private static long roomNanoUsd(CampaignBook book, Day day) {
-        Budgets stated = day.unsettled == null ? null : day.unsettled.stated();
-        long daily = stated == null ? day.budgetNanoUsd() : stated.dailyNanoUsd();
-        long total =
-                stated == null || stated.totalNanoUsd() == null ? book.terms.totalNanoUsd() : stated.totalNanoUsd();
-        return Math.min(daily - day.committedNanoUsd(), total - book.budget.lifetimeCommittedNanoUsd());
+        Unsettled unsettled = day.unsettled;
+        return unsettled == null ? 0 : Math.min(unsettled.dailyRoomNanoUsd(day), unsettled.totalRoomNanoUsd(book));
     }
 
     /** The bid's win, if this day shows it as written off for want of money, and it is surely on record only once. */

@@ -22,6 +22,27 @@ public record Unsettled(Stage stage, long fromRow, @Nullable Budgets stated) {
         CLOSED
     }
 
+    /** What the day's budget leaves. Held money counts, since its bids may yet win. With no statement, the one in force holds. */
+    long dailyRoomNanoUsd(Day day) {
+        return (stated == null ? day.budgetNanoUsd() : stated.dailyNanoUsd()) - day.committedNanoUsd();
+    }
+
+    long totalRoomNanoUsd(CampaignBook book) {
+        Long total = stated == null ? null : stated.totalNanoUsd();
+        return (total == null ? book.terms.totalNanoUsd() : total) - book.budget.lifetimeCommittedNanoUsd();
+    }
+
+    public boolean isLimitedByTotal(CampaignBook book, Day day) {
+        return totalRoomNanoUsd(book) < dailyRoomNanoUsd(day);
+    }
+
+    /** A total budget that nobody has stated must not make a write-off final, as the restore may have lost its raise. */
+    boolean mayClose(CampaignBook book, Day day) {
+        return stage == Stage.STATED
+                && stated != null
+                && (stated.totalNanoUsd() != null || !isLimitedByTotal(book, day));
+    }
+
     Unsettled at(Stage next) {
         return new Unsettled(next, fromRow, stated);
     }

@@ -32,7 +32,7 @@ import picocli.CommandLine.Parameters;
 public final class SettleCommand extends AdminCommand {
     private static final Duration LIMIT = Duration.ofHours(2);
     private static final List<String> STATED = List.of("campaign", "day", "budget");
-    private static final List<String> ONLY_SHOWN = List.of("charged", "written_off_restore", "settled");
+    private static final List<String> ONLY_SHOWN = List.of("charged", "written_off_restore", "limited_by", "settled");
     private static final CsvMapper CSV = CsvMapper.builder()
             .enable(CsvParser.Feature.TRIM_SPACES, CsvParser.Feature.SKIP_EMPTY_LINES)
             .build();
@@ -93,7 +93,7 @@ public final class SettleCommand extends AdminCommand {
                 budgets.add(row.remove(ONLY_SHOWN));
             }
         } catch (IOException e) {
-            throw new UserError("cannot read " + file + ": " + e.getMessage(), e);
+            throw new UserError("cannot read " + file + " as CSV headed campaign,day,budget: " + e.getMessage(), e);
         }
         return body;
     }
