@@ -12,7 +12,7 @@ import org.tamberlane.escrow.message.QuorumMessage;
  * share it by their weights. The order is part of the format.
  */
 public enum Lane {
-    /** Votes, holds, renewals and answers. */
+    /** Votes, embargoes, renewals and answers. */
     CONTROL(0),
     /** Those of them that would delay the rest on a slow link, and calls for bulk, which comes back the same way. */
     LARGE_CONTROL(32),
