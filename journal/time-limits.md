@@ -1,0 +1,62 @@
+# Making the time limits add up, and which delays are limits
+
+## A cut could take 2.34 s
+
+A permit lasts 1.5 s. A majority had 0.34 s to note a cut's embargo, plus up to 0.5 s for which the node itself had stood still. A test on virtual time confirmed a cut whose last permit ran until 2.16 s.
+
+The allowance came from [bug 80](bug-80-slow-ledger-refuses-edits.md). It mixed two cases. If the node pauses before the embargo leaves, the replicas really are late. If it pauses afterwards, only its knowledge is.
+
+| Option | Paused before sending | Paused after sending |
+|---|---|---|
+| As it was | Confirmed, and late | Confirmed in time |
+| Delete the allowance | Refused | Refused, though it was in time |
+| **Each note gives the embargo's age at its replica** | Refused | Confirmed one round trip after waking |
+
+A note that is heard at time *h* with age *a* shows that the replica had the embargo by *h − a*, with no clock in common. A replica of the last release sends no age, which reads as zero and is only stricter.
+`Terms.requireWithin` now checks nine sums beside their constants, as the classes load.
+
+## Followers refused cuts in an election
+
+At full size, 12 of 41 cuts were refused by nodes that had a majority. The guess was that embargoes waited behind forwarded notices. `ledger_cuts_in_election` confirms that such a queue does it: it loses the leader's region, slows the ledger's links to 100 KB a second, and makes the brokers forward.
+
+| Of 60 cuts, refused | Each run |
+|---|---|
+| 3ed93135 | 26, 40 |
+| With a connection for control | 0, 0, 0 |
+
+An earlier form of the script gave 25 and 0. The run on separate machines has not been repeated.
+
+## From when the 0.5 s of a refusal run
+
+Two scripts timed a 503 from its request, although they take the majority away later. No system can promise that. An edit must outlast an election, so at 0.5 s it may be sound and still waiting, and lose its majority afterwards.
+So the 0.5 s run from the arrival or the loss, whichever is later. An edit whose majority is lost later did get to a majority: its embargo stands for 6 s, so its 2 s hold and the caller has time to try elsewhere.
+
+| Seconds to the 503, with regions 150 ms apart | From the request | From the loss |
+|---|---|---|
+| One cut, whose majority freezes after 0.2 s | 0.57–0.65 | 0.38–0.42 |
+| The slowest of a stream of patches | 1.01–1.11 | 0.43–0.44 |
+| A bulk edit | | 0.40–0.47, and about 1.2 before |
+
+Could the scripts' own moments be met, if not the general case? The first could, by taking 0.2 s of silence for a loss. Embargoes are repeated every 0.1 s, so one hiccup of 0.1 s at one of three survivors would then refuse a cut in an election.
+The second could not. A patch at a follower takes three round trips and waits for an entry, so the oldest in doubt is already over 0.5 s old when the majority's last answers arrive. That would need the embargo and the commit side by side, which [broke promise 5](quorum-permits.md#what-went-wrong-on-the-way).
+
+A bulk edit used to ask for a majority only once it had lost the leader, and then twice. It now asks from its first command, by the rule for any edit, and `RollCall` is gone. The price is that 0.35 s of silence from a majority ends an import, which the command then repeats at the next node.
+An import that only creates campaigns stops no bid, so it still goes on while a leader is heard. Silence was counted in whole ticks, which left a refusal as late as 0.49 s, and is now counted in time.
+
+## What stays, and why
+
+| Delay | Why it is a limit |
+|---|---|
+| A hung disk counts as lost only after 5 s | Within 0.5 s it can't be told from a slow one, and disks that sync in 0.5 s do commit edits. The embargo needs no disk, so the cut holds meanwhile. A leader's own log and a candidate's own vote are now watched too, which were the cases of 10 s. |
+| Raft's ports alone are cut, and edits are refused only after about 2 s | The first 1.5 s look like an election, which an edit must outlast. The embargo is at a majority meanwhile. |
+| A whole ledger that is silent for 0.35 s refuses edits, and a cut needs notes in 0.34 s | Silence can't be told from loss, and the ruling allows 0.5 s. A later embargo would miss the 2 s. |
+| A broker that lacks a committed bulk edit loses its permit in an election of over 1.5 s | The edit was acknowledged, and may have cut any campaign. Promise 5 demands those no-bids. Naming the campaigns in the embargo would save the others, at up to 500,000 numbers in each vote. |
+| A frozen leader is replaced after 2 s if its followers were starved just before | Without that slack a starved ledger [changed its leader every 10 s](bug-81-starved-ledger-changes-leader.md). Permits and cuts need no leader, and brokers' money lasts about 4 s. |
+| A leader whose thread spins is replaced after up to 10 s | It looks like the work of taking office, which a successor would have to repeat. Cuts hold meanwhile, and bidding may stop. |
+| No leader is elected if most disks take 0.7 s to sync | A vote needs two syncs and lapses after 1.5 s, on which the [gate](start-up-gate.md) rests. See below. |
+| A crowd at the caller's own address keeps it out of a port | Until the handshake ends, the caller looks like the crowd. That is for a firewall. |
+
+**Slow disks.** Votes could be gathered twice: once so that they are saved, and once more within 1.5 s, when they need no sync. Ratis counts a vote as it arrives, so we would have to hold them all back until a majority was fresh.
+The shortest time-out would have to stretch as well, which Ratis's two separate reads of its bounds [make unsafe](bug-81-starved-ledger-changes-leader.md). We did not build it. Such a ledger takes over a second for each commit, and the manual now asks for syncs within 0.5 s.
+
+**The election of 6.4 s** in `ledger_slow_election` did not recur. Thirty elections took 1.2 to 2.4 s. Its cause is unknown.
