@@ -1,6 +1,6 @@
 # A node that joined by `ledger replace` exited while it refilled a lost disk
 
-**Found by** an independent tester, which was a model. b6e10370 has it too. It is open.
+**Found by** an independent tester, which was a model. b6e10370 has it too. It stayed open until [a pause that goes by the list of members](ratis-faults.md#a-replica-that-meets-a-list-of-members-without-itself).
 
 **How it showed.** One of five ledger nodes, with 8 shards, had joined by `ledger replace`. It was started on an empty disk while another node was frozen for 8 s. In 2 of 9 refills it exited with status 70, blaming an error that was not in the log. No data was lost. The script is `ledger_refilled_replacement_exits.py`, and it is a race.
 

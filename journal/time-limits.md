@@ -40,7 +40,7 @@ So the 0.5 s run from the arrival or the loss, whichever is later. An edit whose
 Could the scripts' own moments be met, if not the general case? The first could, by taking 0.2 s of silence for a loss. Embargoes are repeated every 0.1 s, so one hiccup of 0.1 s at one of three survivors would then refuse a cut in an election.
 The second could not. A patch at a follower takes three round trips and waits for an entry, so the oldest in doubt is already over 0.5 s old when the majority's last answers arrive. That would need the embargo and the commit side by side, which [broke promise 5](quorum-permits.md#what-went-wrong-on-the-way).
 
-A bulk edit used to ask for a majority only once it had lost the leader, and then twice. It now asks from its first command, by the rule for any edit, and `RollCall` is gone. The price is that 0.35 s of silence from a majority ends an import, which the command then repeats at the next node.
+A bulk edit used to ask for a majority only once it had lost the leader, and then twice. It now asks from its first command, by the rule for any edit, and `RollCall` is gone. The price is that 0.35 s of silence from a majority ends an import, which is safe to repeat.
 An import that only creates campaigns stops no bid, so it still goes on while a leader is heard. Silence was counted in whole ticks, which left a refusal as late as 0.49 s, and is now counted in time.
 
 ## What stays, and why

@@ -56,9 +56,9 @@ class LeaderProgressTest {
                 .isBetween(115, 120);
     }
 
-    /** Expected to fail, as a fix would take under 4 s. */
+    /** That looks like the work of taking office, which a successor would have to repeat. */
     @Test
-    void knownIssueOneThatSpinsAsItTakesOfficeHasTenSeconds() {
+    void oneThatSpinsAsItTakesOfficeHasTenSeconds() {
         assertThat(firstAt(STUCK, n -> new Sample(5, 5, 5, 5, 5, 0, 1, n * LeaderProgress.INTERVAL.toNanos())))
                 .isEqualTo(67);
     }

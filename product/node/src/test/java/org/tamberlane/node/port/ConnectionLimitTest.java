@@ -84,10 +84,10 @@ class ConnectionLimitTest {
         assertThat(closed).contains("health check").doesNotContain("before", "during");
     }
 
-    /** Expected to fail, as a fix would keep the cut. Until it shows its key, nothing tells it from the crowd. */
+    /** Until a caller shows its key, nothing tells it from the crowd. */
     @ParameterizedTest
     @ValueSource(ints = {1, 200})
-    void knownIssueARushFromTheCallersAddressOrFromHundredsTakesItsPlace(int addresses) {
+    void aRushFromTheCallersAddressOrFromHundredsTakesItsPlace(int addresses) {
         most = 100;
         for (int i = 0; i < 1_000; i++) {
             admit(i == 600 ? "cut" : "crowd", "198.51.100." + i % addresses);
