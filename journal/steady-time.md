@@ -55,6 +55,8 @@ It now resumes a day by that day's own hours. By the campaign's present zone it 
 - **A machine that booted with a clock 8 s ahead counted from there,** and as the only survivor put the time ahead, in 1 of 2,000 seeds. A majority's wall clocks may now hold the time back by up to 10 s.
 - **Reports in the old format that were on their way at an upgrade or a restore** set the clock, and the next ones then looked like a boot of every machine. `ReleasedDataTest` hung on it. They are now passed over.
 - **A restore took the clocks of the first start,** and not those that its command had printed. A tester, which was a model, opened a date three days ahead that way. It now stores them as `ledger init` does.
+- **Monotonic clocks were trusted without limit.** A script that speeds a node up with libfaketime also moves its monotonic clock by decades, and the date followed. A container with a time namespace can do the same under one boot id.
+  A gap of over 15 minutes now counts only if the wall clock bears it out, so either clock alone opens no distant day.
 - I expected to delete all of `RealDay`. One of its rules was about restores, and not clocks: a lost move east. It stays, as five lines of `Budget`.
 
 ## Before the upgrade

@@ -81,14 +81,33 @@ class WrongClockTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, YEAR, -DAY})
-    void processesThatRestartAfterDaysNeedNoOperatorWhateverTheirClocksSay(long error) {
+    @ValueSource(longs = {0, YEAR, -10 * MINUTE})
+    void processesThatRestartAfterDaysNeedNoOperator(long error) {
         setErrors(error, "abcde");
         story.restart();
         outageUntil("2027-01-09T08:00:00Z");
 
         assertThat(lead()).isZero();
         assertThat(story.holder().want(10).granted).isEqualTo(10);
+    }
+
+    @Test
+    void aLeapOfTheMonotonicClocksAloneMovesNothing() {
+        run(1);
+        machines.forEach(machine -> machine.bootMillis -= YEAR * 1_000);
+        run(2);
+
+        assertThat(lead()).isZero();
+        assertThat(awaitsTime()).isFalse();
+    }
+
+    @Test
+    void soAnOutageOfDaysThatTheWallClocksDoNotBearOutAwaitsTheOperator() {
+        setErrors(-DAY, "abcde");
+        outageUntil("2027-01-09T08:00:00Z");
+        run(10);
+
+        assertThat(awaitsTime()).isTrue();
     }
 
     @Test

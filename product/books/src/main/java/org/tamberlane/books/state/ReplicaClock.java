@@ -12,6 +12,8 @@ final class ReplicaClock {
     /** Replicas report every second. */
     static final long SILENT_MILLIS = 3_000;
 
+    private static final long LONG_GAP_MILLIS = 900_000;
+
     /** The order is part of the format. */
     enum State {
         COUNTING,
@@ -37,8 +39,12 @@ final class ReplicaClock {
     /** @param seenMillis a time that the books had reached before the reading was taken */
     void hear(ClockReading reading, long seenMillis) {
         // After a silence, the books may no longer be up to date.
-        boolean wasSilent = reading.monotonicMillis() - last.monotonicMillis() > SILENT_MILLIS;
-        if (!reading.follows(last) || (state == State.TOLD && wasSilent)) {
+        long elapsedMillis = reading.monotonicMillis() - last.monotonicMillis();
+        boolean isOutdated = state == State.TOLD && elapsedMillis > SILENT_MILLIS;
+        // A container's monotonic clock can be offset, so a long gap counts only if the wall clock bears it out.
+        boolean isDoubtful = elapsedMillis > LONG_GAP_MILLIS
+                && countedMillis + elapsedMillis - reading.wallMillis() > LONG_GAP_MILLIS;
+        if (!reading.follows(last) || isOutdated || isDoubtful) {
             state = State.LOST;
         } else if (state == State.COUNTING) {
             countedMillis = Math.max(count(reading, seenMillis), seenMillis);
