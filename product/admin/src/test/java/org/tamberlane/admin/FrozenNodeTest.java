@@ -52,6 +52,19 @@ class FrozenNodeTest {
     }
 
     @Test
+    void aTinyImportEmbargoesItsCutsWhileItWaitsForALeader() throws IOException {
+        nodes.second.awake = awake;
+        nodes.first.reachable = List.of("second");
+        MemoryShard shard = nodes.first.shardOf("a");
+        List<List<String>> embargoed = new CopyOnWriteArrayList<>();
+        shard.beforeCatchUp = () -> embargoed.add(List.copyOf(shard.held));
+
+        assertThat(importAt(nodes.first)).isZero();
+
+        assertThat(embargoed).isNotEmpty().containsOnly(List.of("a"));
+    }
+
+    @Test
     void aLargeImportEndsIfItsNodeFreezesInMidAnswer() throws IOException {
         nodes.second.awake = awake;
         nodes.first.shardOf("a").beforeSubmit = _ -> freezeFirst();

@@ -70,11 +70,11 @@ class OtherNodesTest {
 
     @Test
     @Timeout(30)
-    void anImportIsNotSentToAHungNode(@TempDir Path dir) throws IOException {
+    void aLargeImportIsNotSentToAHungNode(@TempDir Path dir) throws IOException {
         var awake = new CompletableFuture<Boolean>();
         nodes.first.awake = awake;
         nodes.first.shards.forEach(shard -> shard.beforeSubmit = _ -> {});
-        Path file = Files.writeString(dir.resolve("cut.jsonl"), campaign("a").toString());
+        Path file = Files.writeString(dir.resolve("cut.jsonl"), campaign("a") + "\n".repeat(100_000));
 
         String urls = nodes.first.uri("/") + "," + nodes.second.uri("/");
         assertThat(new CommandLine(new CampaignsCommand())

@@ -2,6 +2,7 @@ package org.tamberlane.admin.campaigns;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.EditKeys;
 import org.tamberlane.admin.http.Fence;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
@@ -69,11 +71,20 @@ public final class BulkRoutes {
                 new Writer(call, new Fence(call, stalls), gates, call.query().flag("refuse_steep_raises"));
         LongPredicate allowsVersion = conditions(call);
         InputStream body = call.body(CampaignFile.MAX_MIB);
-        // Before the file is read, so that a refusal is quick.
-        shards.catchUpOrRefuse(call.seen());
         long fileBytes = call.declaredBytes().orElse((long) CampaignFile.MAX_MIB << 20);
-        call.ticket().moveTo(Lane.BULK, 2 * fileBytes + Math.min(fileBytes / 2, CampaignFile.MAX_ROWS) * ROW_BYTES);
-        write(call, body, new BulkPlan(shards, writer, mode, allowsVersion, call.ticket()::take), writer);
+        try (var urgent = new UrgentRows()) {
+            if (fileBytes <= UrgentRows.MOST_BYTES
+                    && EditKeys.given(call).isPresent()
+                    && !call.query().flag("dry_run")) {
+                byte[] file = body.readAllBytes();
+                urgent.embargo(shards, fileType(call), file);
+                body = new ByteArrayInputStream(file);
+            }
+            // Before a larger file is read, so that a refusal is quick.
+            shards.catchUpOrRefuse(call.seen());
+            call.ticket().moveTo(Lane.BULK, 2 * fileBytes + Math.min(fileBytes / 2, CampaignFile.MAX_ROWS) * ROW_BYTES);
+            write(call, body, new BulkPlan(shards, writer, mode, allowsVersion, call.ticket()::take), writer);
+        }
     }
 
     /** A file has no version of its own, so the only condition is that each row creates. */

@@ -154,6 +154,18 @@ public final class AdminClient implements AutoCloseable {
         return answer.headers.firstValue(Position.HEADER);
     }
 
+    /** As {@link #position}, but it waits for no election. It may lag by a commit, which can only make a fence stricter. */
+    Optional<String> recentPosition() throws InterruptedException {
+        Answer answer = sendToAny("/v1/nodes", _ -> {}, true);
+        learnNodes(urls.getFirst(), answer.headers);
+        Optional<String> recent = answer.headers.firstValue(Position.HEADER);
+        try (InputStream body = answer.body) {
+            return Json.MAPPER.readTree(body).path("cut_off").asBoolean() || recent.isEmpty() ? position() : recent;
+        } catch (IOException e) {
+            throw brokeOff(e);
+        }
+    }
+
     /**
      * For a call that only one node at a time may have. Returns the body of a successful answer, from a node that has just
      * been seen to be awake. A refusal becomes a {@link UserError}.

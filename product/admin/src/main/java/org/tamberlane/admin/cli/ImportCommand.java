@@ -20,6 +20,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.campaigns.UrgentRows;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.shard.Position;
 import org.tamberlane.campaign.file.CampaignFile;
@@ -102,7 +103,7 @@ final class ImportCommand extends AdminCommand {
             }
         };
         Future<?> warning = dryRun ? CompletableFuture.completedFuture(null) : warnUnlessConfirmed("The import");
-        try (InputStream answer = open(client, path, complete, isSmall)) {
+        try (InputStream answer = open(client, path, complete, bytes.length)) {
             report(outcome(new BufferedReader(new InputStreamReader(answer, UTF_8))));
         } catch (IOException e) {
             throw new UserError("the import broke off midway; it is safe to run it again", e);
@@ -111,12 +112,15 @@ final class ImportCommand extends AdminCommand {
         }
     }
 
-    private InputStream open(AdminClient client, String path, Consumer<HttpRequest.Builder> complete, boolean isSmall)
+    private InputStream open(AdminClient client, String path, Consumer<HttpRequest.Builder> complete, int bytes)
             throws InterruptedException {
+        boolean urgent = bytes <= UrgentRows.MOST_BYTES && !dryRun;
         if (fence == null && !dryRun) {
-            fence = client.position().orElse(null);
+            fence = (urgent ? client.recentPosition() : client.position()).orElse(null);
         }
-        return isSmall ? client.sendToAny(path, complete, false).body() : client.send(path, complete);
+        return bytes <= Lane.SMALL_BYTES
+                ? client.sendToAny(path, complete, urgent).body()
+                : client.send(path, complete);
     }
 
     private byte[] read() {
