@@ -70,7 +70,8 @@ record SpoolFaults(
                 Targets.outside(slow.region(), cluster.nodes("bidder")).subList(0, 1),
                 () -> targets.cuts().singly(targets.ledgers())));
         while (History.now() < until) {
-            disrupt.freeze(List.of(slow), 900, () -> {});
+            // Longer than a window of notices allows, or the spool would drain.
+            disrupt.freeze(List.of(slow), 1500, () -> {});
             Thread.sleep(40);
         }
         notices.swamp("");
