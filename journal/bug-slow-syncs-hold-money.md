@@ -16,7 +16,9 @@ The plan was a second clock: each step would log the real time that had passed, 
 The argument above had a gap. What must never be made up is time from *before an earlier entry*, whose permits have their stamps. Steps that follow each other into the log, each covering the time up to its own entry, make nothing up.
 So `LedgerClock` lets steps be in flight together, and gives an entry several if it must. Each is still a second at most, so no rule of the books changes, and it works at any format.
 
-The danger is that an outage looks like one slow commit, and would count against the wins' grace. So steps wait for each other as before, unless two commits in the last minute took between 0.5 and 5 s. Only then does an outage count for up to 5 s, of a grace of 15.
+The danger is that an outage looks like one slow commit, and would count against the wins' grace. So steps wait for each other as before, unless two commits in the last minute took between 0.5 and 5 s.
+At first an outage then counted for up to 5 s. The simulator refused that in 1 of 400 seeds: repeated outages aged a win past the horizon 5 s early.
+Slow commits still follow each other closely, so time now counts only within 2 s of the last one, which is what an outage could count for before.
 
 | How slowness is judged | Lost in 300 s, when one entry in ten takes up to 3 s |
 |---|---|
@@ -25,9 +27,9 @@ The danger is that an outage looks like one slow commit, and would count against
 | The same of 64 | 6.0 s |
 | The same of the last minute, which was kept | Under 5 s |
 
-Counting commits forgot too soon, as quick ones come ten a second. With steady commits of up to 4.5 s nothing is lost after the first two.
+Counting commits forgot too soon, as quick ones come ten a second. These figures are from before the rule of 2 s, under which a stall of 3 s loses a second. With steady commits of up to 3.5 s nothing is lost after the first two.
 
 **Tests.** `LedgerClockTest` checks after every entry that ledger time has not gained more than a step on any earlier one. The simulator's `SLOW_COMMITS` judges both ends in true time.
 Without the fix its first seed holds money too long, and a mutant that makes up an outage frees money early in the fifth.
 
-**Left.** A commit of over 5 s outlasts every permit, and counts as an outage. So does a lone slow commit, beyond its first second.
+**Left.** Time is still lost when nothing commits for over 2 s, which steady commits of about 4 s bring about, since only 24 entries are in flight. So is a lone slow commit's, beyond its first second.

@@ -36,7 +36,7 @@ In the state machine the rule is also deterministic, a confirmation is one logge
 | A count falls at once to a wall clock that is not behind the books, and rises to a time that its replica had seen in the books | Replicas would drift apart. One that ran fast for a month would keep its lead after its correction, and set the time when it is the only survivor. |
 | A machine that has booted takes the time from the books only after a counting replica has brought them up to date | With three of five back from a long outage, the books are stale and the two survivors are a minority. A clock that stood still during the outage would also look right. |
 | It waits 5 s for such a replica, unless all have booted | A survivor that reports a moment later could have refuted the clocks. |
-| The 15 minutes are for all outages until a day passes without one | Repeated boots would creep. |
+| The 15 minutes are for all outages until an hour passes without one | Repeated boots would creep. A day was tried first, and stopped a script that restarts a sped-up ledger every 100 of its minutes. |
 | The time that a report has seen is capped at the books' | A report that was on its way would restore a false date just after it was taken back. |
 | The node that confirms needs its own clock to agree | Just after a start the books hold the reports from before the outage, and `cluster up` would confirm those. |
 | `ledger init` stores its clocks, and the first reports count on from them | Clocks that went wrong before the first start would found the ledger. |

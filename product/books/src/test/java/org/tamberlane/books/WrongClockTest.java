@@ -190,7 +190,7 @@ class WrongClockTest {
     }
 
     @Test
-    void repeatedBootsCreepNoFurtherThanOneAndADayRenewsTheTrust() {
+    void repeatedBootsCreepNoFurtherThanOneAndAnHourRenewsTheTrust() {
         for (int time = 1; time <= 3; time++) {
             boot("abcde");
             setErrors(time * 7L * MINUTE, "abcde");
@@ -200,7 +200,7 @@ class WrongClockTest {
         assertThat(awaitsTime()).isTrue();
         assertThat(lead()).isLessThan(Duration.ofMinutes(15));
 
-        story.pass(DAY * 1_000);
+        story.pass(HOUR * 1_000);
         run(1);
         assertThat(awaitsTime()).isFalse();
     }

@@ -26,8 +26,8 @@ import org.tamberlane.simulator.world.ShardLog;
 final class SlowCommitsScript extends Script implements Observer {
     private static final String ID = "slow";
 
-    /** What a gap between commits counts for at most: the slowest commit, and one step. */
-    private static final long LONGEST_GAP_MILLIS = 6_000;
+    /** What a gap between commits counts for at most: two steps, as in the other scenarios. */
+    private static final long LONGEST_GAP_MILLIS = 2_000;
 
     /** By which ledger time may gain on a permit. */
     private static final long STEP_MILLIS = 1_000;

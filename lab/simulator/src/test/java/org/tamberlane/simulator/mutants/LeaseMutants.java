@@ -100,7 +100,8 @@ final class LeaseMutants {
                                 new Edit(
                                         "books/leader/LedgerClock",
                                         "!isOverdue && !hasFallenBehind && elapsedMillis <= patienceMillis",
-                                        "!isOverdue"))
+                                        "!isOverdue"),
+                                new Edit("books/leader/LedgerClock", "if (silentNanos > 0)", "if (false)"))
                         .in(Scenario.SLOW_COMMITS),
                 new Mutant(
                         "wins and losses have separate bitmaps",

@@ -26,6 +26,7 @@ final class LedgerClock {
     /** No permit outlasts a slower commit, so that is an outage. */
     private static final long SLOWEST_MILLIS = Terms.BROKER_PERMIT_MILLIS;
 
+    private static final long SILENCE_MILLIS = 2 * Step.LONGEST_MILLIS;
     private static final long SLOW_SPELL_MILLIS = 60_000;
 
     private record Proposal(long fromMillis, long nanos) {}
@@ -42,7 +43,12 @@ final class LedgerClock {
     private long proposedMillis;
 
     private long countedNanos;
-    private boolean hasProposed;
+    private long proposedNanos;
+
+    /** Time up to here may count, as a commit came shortly before. */
+    private long aliveUntilNanos;
+
+    private boolean hasDropped = true;
 
     /** Whether an entry may have gone out with over a step's time uncovered. */
     private boolean hasFallenBehind;
@@ -55,14 +61,17 @@ final class LedgerClock {
 
     /** The next entry's steps. It has none if less than {@code leastMillis} has passed, or they must wait for earlier ones. */
     List<Step> steps(long ledgerMillis, long leastMillis, long nowNanos) {
-        noteCommits(ledgerMillis, nowNanos);
-        long elapsedMillis = millisBetween(countedNanos, nowNanos);
         long patienceMillis = millisBetween(slowBeforeNanos, nowNanos) < SLOW_SPELL_MILLIS ? SLOWEST_MILLIS : 0;
+        if (patienceMillis > 0) {
+            dropSilence(nowNanos);
+        }
+        noteCommits(ledgerMillis, nowNanos);
         Proposal oldest = uncommitted.peek();
         boolean isOverdue = oldest != null && millisBetween(oldest.nanos, nowNanos) >= patienceMillis;
+        long elapsedMillis = millisBetween(isOverdue ? proposedNanos : countedNanos, nowNanos);
         long dueMillis = oldest == null ? leastMillis : isOverdue ? RETRY_MILLIS : SLOW_MILLIS;
         if (elapsedMillis < dueMillis) {
-            hasFallenBehind |= elapsedMillis > Step.LONGEST_MILLIS;
+            hasFallenBehind |= millisBetween(countedNanos, nowNanos) > Step.LONGEST_MILLIS;
             return List.of();
         }
         if (isOverdue) {
@@ -73,20 +82,32 @@ final class LedgerClock {
         }
         boolean isCovered = !isOverdue && !hasFallenBehind && elapsedMillis <= patienceMillis;
         long coveredMillis = isCovered ? elapsedMillis : Math.min(elapsedMillis, Step.LONGEST_MILLIS);
-        boolean afterGap = !hasProposed || coveredMillis < elapsedMillis;
+        boolean afterGap = hasDropped || coveredMillis < elapsedMillis;
         List<Step> steps = new ArrayList<>(1);
         for (long left = coveredMillis; left > 0; left -= Step.LONGEST_MILLIS) {
             steps.add(new Step(proposedMillis, Math.min(left, Step.LONGEST_MILLIS), afterGap));
             proposedMillis += steps.getLast().byMillis();
         }
-        countedNanos += elapsedMillis * Terms.NANOS_PER_MILLI;
-        hasProposed = true;
+        countedNanos = (isOverdue ? proposedNanos : countedNanos) + elapsedMillis * Terms.NANOS_PER_MILLI;
+        proposedNanos = countedNanos;
+        hasDropped = false;
         hasFallenBehind = false;
         return steps;
     }
 
+    /** Slow commits still follow each other closely. A longer silence is an outage. */
+    private void dropSilence(long nowNanos) {
+        long silentNanos = Math.min(nowNanos - aliveUntilNanos, nowNanos - countedNanos);
+        if (silentNanos > 0) {
+            countedNanos += silentNanos;
+            aliveUntilNanos = nowNanos;
+            hasDropped = true;
+        }
+    }
+
     private void noteCommits(long ledgerMillis, long nowNanos) {
         while (!uncommitted.isEmpty() && uncommitted.element().fromMillis < ledgerMillis) {
+            aliveUntilNanos = nowNanos + SILENCE_MILLIS * Terms.NANOS_PER_MILLI;
             long millis = millisBetween(uncommitted.remove().nanos, nowNanos);
             if (millis > SLOW_MILLIS && millis <= SLOWEST_MILLIS) {
                 slowBeforeNanos = slowNanos;

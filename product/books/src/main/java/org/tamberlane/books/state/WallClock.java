@@ -21,10 +21,10 @@ import org.tamberlane.escrow.wire.WireWriter;
  * {@link #MOST_BELIEVED_MILLIS}. Beyond that the time stands still, and the shard {@link #awaitsTime waits}.
  */
 public final class WallClock {
-    /** For all the outages of a day together, so that repeated boots can't creep. */
+    /** For all outages together until it has run for an hour without one, so that repeated boots can't creep. */
     private static final long MOST_BELIEVED_MILLIS = Duration.ofMinutes(15).toMillis();
 
-    private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+    private static final long RENEWAL_MILLIS = Duration.ofHours(1).toMillis();
     private static final long AGREEING_MILLIS = Duration.ofMinutes(1).toMillis();
 
     /** For a replica that still counts to be heard, and for dead ones to fall silent. */
@@ -41,7 +41,7 @@ public final class WallClock {
     /** The ledger time for which it has awaited the time. */
     private long waitedMillis;
 
-    /** What it has taken on trust since it last went a day without, and when that last was, by {@link #reachedMillis}. */
+    /** What it has taken on trust since it last went an hour without, and when that last was, by {@link #reachedMillis}. */
     private long believedMillis;
 
     private long believedAtMillis;
@@ -163,7 +163,7 @@ public final class WallClock {
     }
 
     private void believeIfBrief(long clocksMillis) {
-        long earlierMillis = reachedMillis - believedAtMillis < DAY_MILLIS ? believedMillis : 0;
+        long earlierMillis = reachedMillis - believedAtMillis < RENEWAL_MILLIS ? believedMillis : 0;
         long totalMillis = earlierMillis + Math.max(0, clocksMillis - millis);
         if (!isPast(clocksMillis) && totalMillis <= MOST_BELIEVED_MILLIS) {
             believedMillis = totalMillis;

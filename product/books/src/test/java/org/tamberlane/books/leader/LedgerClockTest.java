@@ -29,7 +29,7 @@ class LedgerClockTest {
     private long lagMillis;
 
     @ParameterizedTest
-    @ValueSource(longs = {100, 1_000, 1_400, 2_500, 4_500})
+    @ValueSource(longs = {100, 1_000, 1_400, 2_500, 3_500})
     void ledgerTimeKeepsUpOnceCommitsAreKnownToBeSlow(long commitMillis) {
         run(15_000, () -> commitMillis);
         long lagBefore = lagMillis;
@@ -39,16 +39,16 @@ class LedgerClockTest {
     }
 
     @Test
-    void itNearlyKeepsUpWithCommitsOfAnyLength() {
+    void itNearlyKeepsUpWithCommitsThatAreSlowNowAndThen() {
         var random = new SplittableRandom(1);
-        run(300_000, () -> random.nextInt(10) == 0 ? random.nextLong(3_000) : 100);
+        run(300_000, () -> random.nextInt(10) == 0 ? random.nextLong(1_500) : 100);
 
         assertThat(lagMillis).isLessThan(5_000);
     }
 
     @ParameterizedTest
-    @CsvSource({"100, 1500", "1400, 6000"})
-    void anOutageCountsForAStepOrTheSlowestCommit(long commitMillis, long mostMillis) {
+    @CsvSource({"100, 1500", "1400, 3500"})
+    void anOutageCountsForAtMostTwoStepsAfterTheLastCommit(long commitMillis, long mostMillis) {
         run(15_000, () -> commitMillis);
         long lagBefore = lagMillis;
         long endMillis = nowMillis + 60_000;
