@@ -2,7 +2,8 @@
 """A bidder that loses power must keep all but the newest of its unanswered wins, even while the ledger takes none.
 
 It gets 2,000 wins and 2,000 bid requests a second, and nothing is sent twice. Each crash's figures are the wins that
-were lost, and the age of the oldest. With --kill it is only killed, and its broker is well. ROUNDS and RATE vary it.
+were lost, the age of the oldest, and the wins that were sent after the kill but before the kernel had closed its
+sockets. With --kill it is only killed, and its broker is well. ROUNDS and RATE vary it.
 """
 
 import os
@@ -36,7 +37,7 @@ def kill_at(pid: int, moment: float) -> int:
     return killer
 
 
-def crash(cluster: Cluster, name: str) -> tuple[int, float]:
+def crash(cluster: Cluster, name: str) -> tuple[int, float, int]:
     cluster.create([campaign(name)])
     (bidder,), (broker,) = cluster.bidders, [node for node in cluster.nodes if node.role == "broker"]
     wins, request = get_bids(bidder, name, int(RATE * LOAD_S)), bid_request(bidder, "unknown", tmax=80)
@@ -64,7 +65,7 @@ def crash(cluster: Cluster, name: str) -> tuple[int, float]:
     require(eventually(lambda: not spooled(), 60), "its spool was not forwarded")
     kept = {line["bid_id"] for line in cluster.wins(name)}
     ages = [crashed - at for win, at in sent.items() if at < crashed and win not in kept]
-    return len(ages), max(ages, default=0)
+    return len(ages), max(ages, default=0), sum(at >= crashed for at in sent.values())
 
 
 def check() -> str:
@@ -77,8 +78,8 @@ def check() -> str:
                 cluster.kill(*cluster.bidders)
                 cluster.start(*cluster.bidders)
             losses = [crash(cluster, f"c{number}") for number in range(ROUNDS)]
-    figure = "wins lost, and the age of the oldest: " + ", ".join(f"{n} ({1000 * s:.1f} ms)" for n, s in losses)
-    require(all(age < OLDEST_LOST_S for _, age in losses), figure)
+    figure = "; ".join(f"{count} lost, up to {1000 * age:.1f} ms old, and {late} after" for count, age, late in losses)
+    require(all(age < OLDEST_LOST_S for _, age, _ in losses), figure)
     return figure
 
 
