@@ -1,5 +1,7 @@
 # A killed bidder lost the wins of its last seconds
 
+The 100 ms and the missing sync were later [closed](first-write.md).
+
 **Found by** an independent tester, which was a model.
 
 **How it showed.** With the broker down, 20 of 20 wins were lost when the bidder was killed 1.5 s after they came.

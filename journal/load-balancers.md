@@ -1,5 +1,7 @@
 # Readiness behind a load balancer
 
+**Replaced** by [kernel-balancer](kernel-balancer.md). The last versions of these files are in [proxies/](proxies).
+
 ## The problem
 
 `/readyz/notices` meant "can commit", and `/readyz/bids` "holds a permit". Without a ledger majority every bidder failed both at
