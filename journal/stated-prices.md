@@ -23,11 +23,14 @@ plays the workload `without_discounts`.
 
 ## The URL
 
-`Target` now undoes all escapes once, before it splits anything, and ends a term at `&`, `;`, `?` or `#`. That replaced a list of four spellings of `;qty=`. A key is still compared as it was sent, since it may hold any of those signs.
+`Target` now undoes escapes once, before it splits anything, and ends a value at `&`, `;`, `?` or `#`. That replaced a list of four spellings of `;qty=`. A key is still compared as it was sent, since it may hold any of those signs.
 
 Ending the price at those signs is not the whole fix: `${TAMBERLANE_BILLING_URL}[CACHEBUSTING]` turns 0.5 into 0.512345678, and a price of 2 into 212345678, which no reader can tell from a real one.
 Refusing such a creative would leave the stored ones wrong, so the template puts a semicolon between the URL and any text that would run into it. A comma ends nothing, since `1,25` must not be read as 1.
 A script that appends digits to the URL as it runs is beyond both.
+
+My first version also *started* a term at any of those signs, and undid `%26`. A tester, which was a model, then appended an encoded URL that held `?qty=5`, and was charged for five impressions; another supplied the price.
+Now only a real ampersand starts a parameter, and the multiplier and the scanner's mark count only directly after the price.
 
 ## Scanners
 

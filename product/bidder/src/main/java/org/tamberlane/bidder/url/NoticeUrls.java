@@ -95,15 +95,16 @@ public final class NoticeUrls {
 
     private @Nullable NoticeOutcome readWin(Token token, Target target, int priceFrom, int priceTo, long wallMillis) {
         byte[] terms = target.bytes();
-        int quantityFrom = target.valueFrom("qty");
-        long stated = NoticeMultiplier.millionths(terms, quantityFrom, target.valueTo(quantityFrom));
+        int quantityFrom = target.attachedValueFrom("qty", priceTo);
+        int quantityTo = target.valueTo(quantityFrom);
+        long stated = NoticeMultiplier.millionths(terms, quantityFrom, quantityTo);
         long millionths = stated > 0 ? stated : token.quantityMillionths();
         // An exchange that has left the fleet file takes its price unit with it.
         Exchange exchange = settings.exchangesByName().get(token.exchange());
         long cpmNanoUsd = PriceFormat.UNREADABLE;
         if (exchange != null) {
             PriceFormat price = exchange.auction().price();
-            int scanFrom = target.valueFrom("scan");
+            int scanFrom = target.attachedValueFrom("scan", quantityTo);
             cpmNanoUsd = price.read(terms, priceFrom, priceTo);
             if (cpmNanoUsd == PriceFormat.AUDIT || price.marksScan(terms, scanFrom, target.valueTo(scanFrom))) {
                 return NoticeOutcome.NOT_BILLABLE;

@@ -69,21 +69,35 @@ public final class Target {
         return new String(bytes, nameFrom, nameTo - nameFrom, ISO_8859_1);
     }
 
-    /** Where the first value of one of a notice's terms starts. If there is none, its value is empty. */
+    /** Where the first value of a query parameter starts. If there is none, its value is empty. */
     public int valueFrom(String key) {
-        for (int start = nameTo + 1; start < to; start = valueTo(start) + 1) {
-            if (has(start, key) && start + key.length() < to && bytes[start + key.length()] == '=') {
-                return start + key.length() + 1;
+        int at = nameTo;
+        while (at < to && bytes[at] != '?' && bytes[at] != '&') {
+            at++;
+        }
+        // Only an ampersand starts another, since a parameter may hold a URL of its own.
+        for (int first = at; at < to; at++) {
+            if ((at == first || bytes[at] == '&') && names(at + 1, key)) {
+                return at + key.length() + 2;
             }
         }
         return to;
     }
 
-    /** A term ends at any sign with which another can be appended to a URL. */
+    /** Where a value starts that directly follows another as {@code ;KEY=}. If none does, that other's end, at which it is empty. */
+    public int attachedValueFrom(String key, int previousTo) {
+        int at = previousTo;
+        return at < to && bytes[at] == ';' && names(at + 1, key) ? at + key.length() + 2 : at;
+    }
+
+    /** A value ends at any sign with which more can be appended to a URL, and has no slash at its end. */
     public int valueTo(int valueFrom) {
         int end = valueFrom;
-        while (end < to && !isSeparator(bytes[end])) {
+        while (end < to && !isSeparator(bytes[end]) && !isEscapedAmpersand(bytes, end, to)) {
             end++;
+        }
+        while (end > valueFrom && bytes[end - 1] == '/') {
+            end--;
         }
         return end;
     }
@@ -99,7 +113,7 @@ public final class Target {
         return null;
     }
 
-    /** A percent sign without two digits stays, as in an unexpanded {@code %%WINNING_PRICE%%}. Returns the length. */
+    /** A percent sign without two digits stays, as in an unexpanded {@code %%WINNING_PRICE%%}, and so does an escaped ampersand, which starts no parameter. Returns the length. */
     private int unescape(byte[] text, int from, int to) {
         if (unescaped.length < to - from) {
             unescaped = new byte[2 * (to - from)];
@@ -109,7 +123,8 @@ public final class Target {
             if (text[at] == '%'
                     && at + 2 < to
                     && HexFormat.isHexDigit(text[at + 1])
-                    && HexFormat.isHexDigit(text[at + 2])) {
+                    && HexFormat.isHexDigit(text[at + 2])
+                    && !isEscapedAmpersand(text, at, to)) {
                 unescaped[length++] =
                         (byte) (HexFormat.fromHexDigit(text[at + 1]) << 4 | HexFormat.fromHexDigit(text[at + 2]));
                 at += 2;
@@ -154,6 +169,14 @@ public final class Target {
             }
         }
         return "";
+    }
+
+    private boolean names(int at, String key) {
+        return at + key.length() < to && bytes[at + key.length()] == '=' && has(at, key);
+    }
+
+    private static boolean isEscapedAmpersand(byte[] text, int at, int to) {
+        return text[at] == '%' && at + 2 < to && text[at + 1] == '2' && text[at + 2] == '6';
     }
 
     private static boolean isSeparator(byte character) {

@@ -31,6 +31,11 @@ class NoticeUrlsTest {
         "1.25;ord=[timestamp], WIN, 1250000",
         "1.25%3Fcb%3D123, WIN, 1250000",
         "1.25&amp;price=9, WIN, 1250000",
+        "1.25/, WIN, 1250000",
+        "1.25%26cb=1, WIN, 1250000",
+        "1.25&r=https%3A%2F%2Fx%2F%3Fqty%3D5, WIN, 1250000",
+        "1.25&r=https://x/?a;qty=5, WIN, 1250000",
+        "1.25&qty=5, WIN, 1250000",
         "1.25#top, WIN, 1250000",
         "1.25;scan=1, WIN, 1250000",
         "'1,25', UNPRICED_WIN, 2500000",
@@ -108,6 +113,8 @@ class NoticeUrlsTest {
     @ParameterizedTest
     @CsvSource({
         "?, /?",
+        "?, ?r=x%3Fprice%3D0.1%26price%3D0.2&",
+        "?, ?r=x?price=0.1&",
         "?, /pixel.gif?",
         "/win/, /bid/win/",
         "?, //?",
