@@ -1,0 +1,27 @@
+# What a broker's death cost its bidders
+
+**The problem.** With 75 bidders on a broker that died, 9.3% of the next 15 s had no permit in `bench-fleet`, where the goal is 0.5%. [Bug 84](bug-84-starved-bidders-keep-moving.md) had blamed the opening of a lease, which takes one turn of 12 to 35 ms.
+
+**How we looked.** We ran `bench-fleet --regions 1 --bidders 150` on four processors, with a profile, each thread's processor time, and a line for each move. There were four causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The benchmark's own heap | Its threads spent 5.2 s in the kernel and 3.6 s at work in the 5 s after the kill. ZGC's heap is shared memory, which gets no huge pages here. | It uses G1 with huge pages, as a bidder does. The kernel's part fell to 0.5 s. |
+| A lease that closed at the dead broker walked all its accounts twice in each renewal, for 10 s | A fifth of the samples | It keeps its place in the walk, and each slice reports its own use. |
+| The leader counted the dead broker's bidders beside their new leases | The profile showed bidders resizing their standing money. In a test the count goes from 150 to 225. | A count stands only once every broker has repeated it. |
+| A lease opened all its accounts in one turn | On virtual time, a starved bidder lacked a permit for 0.25 to 1.2 s. | It opens the busy campaigns first, and the rest 4,000 a tick. |
+
+| No permit in the 15 s, % | Each run |
+|---|---|
+| Before, with ZGC | 4.1, under the profiler |
+| The three changes to the product, with ZGC | 15.2 and 1.8; 5.9 and 6.7 at a quarter of the load |
+| Before, with G1 | 4.87, 3.23, 5.52 |
+| The three changes, with G1 | **0.49, 0.53, 0.13** |
+
+The last two rows were run alternately. So neither the harness nor the product would have done alone. We did not time the three changes apart.
+
+**A wrong guess.** After the first result with ZGC we took the machine for simply too small, and lowered the load. That changed nothing, which sent us to the kernel's time.
+
+**The start is no quicker.** All 150 were ready after 17.5 to 18.9 s, against 14.8 to 17.8 s before, and other runs of the new code took 15.0 to 16.9 s. The four processors are full throughout.
+The played bidders take about 0.14 s of a processor each, mostly to inflate and decode 35 MB of definitions and to list the campaigns. The two brokers' threads take 65 ms for each bidder, or 5 s for 75.
+That is within the goal of 10 s if each process has a processor. The 53 s were measured with eight cold bidders and their generator on each machine, and that run has not been traced or repeated.
