@@ -142,7 +142,7 @@ public final class Format {
     /** A report may want money for large bids, which is granted whole or not at all. */
     public static final int LARGE_WANTS = 6;
 
-    /** A lease keeps the latest wall clock of its broker and bidders, which tells a leap of the ledger's from an outage. */
+    /** A logged renewal has the latest wall clock of its broker and bidders. */
     public static final int WITNESSED_DATES = 6;
 
     // Format 7: time
