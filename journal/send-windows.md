@@ -1,6 +1,8 @@
 # Windows sized by time alone
 
-## What holds today
+[Lanes](lanes.md) have since replaced the rules for brokers and bidders. Those for the log still hold.
+
+## What held then
 
 `SendWindow` sizes all that is under way to the log: notices at each of their three steps, a broker's reports, and claims. It has no least or greatest
 count. Receipts carry two things down from the leader: how long the next step takes with no queue, and whether new wins are queuing for the log.
