@@ -16,7 +16,7 @@ final class BulkWindow {
     private static final long ALLOWED_QUEUEING_NANOS = Duration.ofMillis(250).toNanos();
 
     /** Shards that share a link could each take the others' queue for the ledger's own pace. None grows past this. */
-    private static final long SLOWEST_BASE_NANOS = Duration.ofMillis(1_250).toNanos();
+    private static final long SLOWEST_BASE_NANOS = Duration.ofMillis(1_400).toNanos();
 
     /** @param flightBytes its own, and all that were uncommitted when it was appended */
     record Sent(int bytes, long flightBytes, long sentNanos) {}

@@ -41,7 +41,7 @@ class BulkWindowTest {
     void aLedgerThatSlowsForAnotherReasonDoesNotStarveTheEdit() {
         secondsFor(List.of(only), 1e6, 1e8, 0.01);
 
-        assertThat(secondsFor(List.of(only), 40e6, 1e8, 1.2)).isLessThan(30);
+        assertThat(secondsFor(List.of(only), 40e6, 1e8, 1.5)).isLessThan(30);
     }
 
     @Test
