@@ -44,6 +44,7 @@ On seeds 102 to 104, `RANDOM_EXCHANGES` led by 3.0, 2.9 and **5.5%**, where it l
 `USUAL_DELAYS` pauses for 10 s where it paused for 310, and spends 94% of the counter's where it spent 49%.
 
 On real processes, none of twelve campaigns stopped at a mean of 7 s, where eight had. The scripts for batches, spread delays, early losses, slow losses, a dead bidder and a healed region pass, in one run each.
+`money_new_slow_wins_rush` still fails, as it did before: $14 of $100 where it allows $6. Its campaign wins 2% and then everything, slowly, and ten missing wins are 500 of its 10,000 bids. Twenty such campaigns on virtual time spent $8 to $14, and $9 to $16 before.
 
 ## What got worse
 
@@ -70,11 +71,11 @@ On real processes, none of twelve campaigns stopped at a mean of 7 s, where eigh
 For one hold after an exchange's first win, nothing shows whether more wins come later. Take two new exchanges, on each of which a tenth of the bids has a prompt win. On the first the rest have lost, and on the second they are told after two minutes.
 The ledger sees the same for two minutes, and must bid the same. An hour's plan on the first needs ten times its plan in bids, and on the second that is about 50% ahead.
 
-We tried counting every bid as won for that hold. Then no lead passed 5%, but an hour's plan on a prompt exchange fell up to 12% behind and delivered up to 3.7 points less. Prompt exchanges are the usual ones, so we do that only where the first wins were slow.
+We tried counting every bid as won for that hold. Then no lead passed 5%, but an hour's plan on a prompt exchange fell 9 to 26% behind and delivered up to 3.7 points less. Prompt exchanges are the usual ones, so we do that only where the first wins were slow.
 `slowWinsThatAlwaysComeInClumpsAreNotTakenForOneBurst` expects the other case to fail.
 
 The same holds before a campaign's first win on a new exchange, where `RARE_WINS` and `SMALL_SLOW_WINNERS` pull against each other. On a known exchange the smallest campaigns now bid on 97 to 99% of their matches, where they bid on 62 to 70%.
-It also holds for a campaign whose prompt wins go on while its lost bids turn into slow wins.
+It also holds for a campaign whose prompt wins go on while its lost bids turn into slow wins, and for the bids that it takes to see that rare wins have stopped.
 
 ## The first minutes, and the forecast
 
