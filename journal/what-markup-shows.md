@@ -15,6 +15,8 @@ an overlay, an MP4 beside an HLS stream for a streaming MP4 player, an AVIF imag
 - **A banner's images are not compared with `mimes`.** A tracking GIF can't be told from the ad.
 - **Other names of a type are folded when a key is made,** on both sides, for one more table look-up a type.
 
+On `3ed93135`, 29 of `MarkupTest`'s 52 cases fail, as do 5 of `PodTest`'s 7 and 10 of `NewerGppTest`'s 30. The others are controls.
+
 ## Pods
 
 We had [left](bug-small-wrong-answers.md) `poddedupe` as the seller's business. But the seller then keeps one of our three equal bids, and we hold money for all three while other campaigns go without. So an advertiser's domain takes one slot of a pod.
@@ -22,10 +24,11 @@ Slots are filled in order, which may not give the dearest set of bids. Deduplica
 
 ## What a script loads can't be known
 
-The known issues listed an ad that bids on `secure: 1` although its script builds an `http:` address. No bidder can prevent that. Whether a program ever requests a given address is undecidable, by Rice's theorem, and here the program is not even in hand:
+The known issues listed an ad that bids on `secure: 1` although its script builds an `http:` address. No bidder can know that it will. Whether a program ever requests a given address is undecidable, by Rice's theorem, and here the program is not even in hand:
 most tags fetch their script from another server, which may answer differently for each impression. A scanner that renders the ad sees one run, and proves nothing about the next.
 
 The only sound rule is to call every ad with a script or a wrapper insecure. Nearly all inventory says `secure: 1`, and nearly all tags have a script, so that would end bidding. Each of three rounds of a stricter search [refused real tags](bug-47-insecure-markup.md).
+A second reader, which was a model, pointed out that a bidder could put a policy of `upgrade-insecure-requests` before a banner's markup. We did not try it: it alters the user's markup, works only in the head of a document of its own, and does nothing for VAST.
 OpenRTB leaves this to the buyer's declaration, and so do we: a creative with `secure: false` never bids there. It is a limit, and `CreativeTest` checks the remedy.
 
 ## Consent
