@@ -17,8 +17,10 @@ Where the last column names a later entry, read that one first.
 | [large-fleet](large-fleet.md) | What hundreds of bidders cost, and the bidder's one beat | In part, by [flat-leases](flat-leases.md) |
 | [top-ups](top-ups.md) | Why a dry bidder does not ask for money within the deadline | |
 | [quorum-permits](quorum-permits.md) | Permits from a majority of the replicas, with no leader | |
-| [holds-on-arrival](holds-on-arrival.md) | How a cut takes hold within 2 s of reaching any node | |
+| [holds-on-arrival](holds-on-arrival.md) | How a cut takes hold within 2 s of reaching any node | In part, by [time-limits](time-limits.md) |
 | [overflow](overflow.md) | Sums that outgrow a `long` | |
+| [time-limits](time-limits.md) | The sum of a cut's time limits, and which delays are limits | |
+| [changing-brokers](changing-brokers.md) | What a broker's death cost its bidders | |
 
 ## Pacing
 
@@ -27,6 +29,7 @@ Where the last column names a later entry, read that one first.
 | [even-pacing](even-pacing.md) | The plan, with its tail for lost bids | In part, by [plan-marks](plan-marks.md) |
 | [plan-marks](plan-marks.md) | Pacing from only the books and the time | |
 | [showing-delay](showing-delay.md) | Planning to the last moment at which a bid is allowed | |
+| [win-estimator](win-estimator.md) | Telling lost bids from slow wins, by each exchange's delays | |
 
 ## Notices and bills
 
@@ -37,13 +40,19 @@ Where the last column names a later entry, read that one first.
 | [packed-notices](packed-notices.md) | Packing a notice once, and passing on its bytes | |
 | [win-overload](win-overload.md) | The first answers to a ledger that falls behind | In part, by [claims](claims.md) and [notice-flow](notice-flow.md) |
 | [notice-flow](notice-flow.md) | Windows at each step, and bidding less | In part, by [send-windows](send-windows.md) |
-| [send-windows](send-windows.md) | Windows sized by time alone, for a starved ledger | |
+| [send-windows](send-windows.md) | Windows sized by time alone, for a starved ledger | In part, by [lanes](lanes.md) |
 | [claims](claims.md) | Keeping only the money that waiting wins could claim | |
 | [wins-past-the-horizon](wins-past-the-horizon.md) | Recording a spooled win once, however late | In part, by [correctable-wins](correctable-wins.md) |
 | [billed-amounts](billed-amounts.md) | Multipliers, zeros and ads that are shown later | |
 | [late-bills](late-bills.md) | Counting late write-offs against budgets | In part, by [correctable-wins](correctable-wins.md) |
 | [correctable-wins](correctable-wins.md) | Keeping a bid's money while its price can change | |
 | [silent-exchanges](silent-exchanges.md) | Limiting an exchange whose notices stop | |
+| [lanes](lanes.md) | Why control never waits behind bulk, and why credit lost | |
+| [first-write](first-write.md) | How soon a win is on disk | |
+| [refused-requests](refused-requests.md) | Why a notice's first line is enough | |
+| [stated-prices](stated-prices.md) | Believing a discounted price, and reading rewritten notice URLs | |
+| [unverified-wins](unverified-wins.md) | A line at no cost in place of a search of the win log | |
+| [wins-that-nobody-told](wins-that-nobody-told.md) | Two kinds of write-off that no system can prevent | |
 
 ## The books
 
@@ -54,12 +63,15 @@ Where the last column names a later entry, read that one first.
 | [flat-books](flat-books.md) | Accounts as rows, and notices applied from their bytes | |
 | [own-windows](own-windows.md) | Closing each period by its own win window | |
 | [midnight](midnight.md) | Crossing midnight without a recall | |
-| [wrong-clocks](wrong-clocks.md) | Surviving a majority of wrong clocks | |
+| [wrong-clocks](wrong-clocks.md) | Surviving a majority of wrong clocks | By [steady-time](steady-time.md) |
 | [time-zone-rules](time-zone-rules.md) | Where the rules of time zones come from | |
 | [win-log](win-log.md) | A row for every win, the same on every replica | |
 | [history-on-disk](history-on-disk.md) | Moving final days and changes out of the heap | |
-| [epochs](epochs.md) | Telling restored books apart | |
+| [epochs](epochs.md) | Telling restored books apart | In part, by [random-epochs](random-epochs.md) |
 | [agreed-settings](agreed-settings.md) | Settings that a majority decides | |
+| [steady-time](steady-time.md) | Why the books count time by monotonic clocks | |
+| [settling-a-restore](settling-a-restore.md) | A restore's write-offs, and `ledger settle` | |
+| [random-epochs](random-epochs.md) | Random tags in bid ids, marks for old ledgers, and vouching | |
 
 ## Replication and nodes
 
@@ -75,9 +87,12 @@ Where the last column names a later entry, read that one first.
 | [open-files](open-files.md) | Keeping every port below the limit on files | |
 | [roles](roles.md) | What each role's certificate may do | |
 | [fleet-file](fleet-file.md) | One fleet file, reloaded by polling | |
-| [overwritten-signing-keys](overwritten-signing-keys.md) | Noticing a signing key that was overwritten | |
+| [overwritten-signing-keys](overwritten-signing-keys.md) | Noticing a signing key that was overwritten | By [pinned-signing-keys](pinned-signing-keys.md) |
 | [evolving-formats](evolving-formats.md) | Formats that can gain a field | |
 | [rolling-upgrades](rolling-upgrades.md) | Who may raise the format, and what an old node does | |
+| [ratis-faults](ratis-faults.md) | Five faults of Ratis, and how each is worked around | |
+| [pinned-signing-keys](pinned-signing-keys.md) | A file of fingerprints in place of an exchange between bidders | |
+| [making-room](making-room.md) | Splitting the files that every change met in, and the places that format 7 keeps free | |
 
 ## Serving requests
 
@@ -96,12 +111,14 @@ Where the last column names a later entry, read that one first.
 | [https-and-gzip](https-and-gzip.md) | The move to BoringSSL and libdeflate | In part, by [tls-records](tls-records.md) and [gzip](gzip.md) |
 | [tls-records](tls-records.md) | Calling BoringSSL directly, and crowds of handshakes | |
 | [gzip](gzip.md) | Bounding gunzip's work, and compressing answers | |
-| [load-balancers](load-balancers.md) | Readiness, late bids and lost wins behind HAProxy and nginx | |
+| [load-balancers](load-balancers.md) | Readiness, late bids and lost wins behind HAProxy and nginx | By [kernel-balancer](kernel-balancer.md) |
 | [bidder-cpu](bidder-cpu.md) | Where a bidder's CPU went in the first releases | |
 | [request-bounds](request-bounds.md) | Each stage of a request against the hardware's bound | |
 | [bidder-collector](bidder-collector.md) | G1 against ZGC | |
 | [bidder-start-up](bidder-start-up.md) | A bidder's memory and warm-up | |
 | [miss-allowance](miss-allowance.md) | Why a fresh bidder was slow | |
+| [kernel-balancer](kernel-balancer.md) | nftables in place of HAProxy and nginx | |
+| [limits-of-a-deadline](limits-of-a-deadline.md) | What is left of late answers, and why | |
 
 ## The auction
 
@@ -117,6 +134,8 @@ Where the last column names a later entry, read that one first.
 | [unjudged-rules](unjudged-rules.md) | No bid under a rule that can't be judged | In part, by [category-tables](category-tables.md) |
 | [category-tables](category-tables.md) | Categories in every taxonomy, and blocks that failed open | |
 | [privacy-signals](privacy-signals.md) | Reading TCF and GPP strings | |
+| [auction-steps](auction-steps.md) | The request as plain data, and the auction's five steps | |
+| [what-markup-shows](what-markup-shows.md) | Holding a slot's rules against the markup | |
 
 ## Edits and the admin API
 
@@ -130,6 +149,9 @@ Where the last column names a later entry, read that one first.
 | [admin-limits](admin-limits.md) | Bounding each kind of call | |
 | [spreadsheets](spreadsheets.md) | Reading what spreadsheets save | |
 | [status-and-console](status-and-console.md) | The funnel, the fleet's status and the console | |
+| [fences](fences.md) | Fencing a late edit by what its sender read | |
+| [clients-ask-every-node](clients-ask-every-node.md) | Why commands and the console race all nodes under one key | |
+| [imports-share-one-window](imports-share-one-window.md) | One window for imports, at the leader | |
 
 ## Checking the promises
 
@@ -142,6 +164,9 @@ Where the last column names a later entry, read that one first.
 | [finding-gaps](finding-gaps.md) | Finding gaps in the bidding on a busy machine | |
 | [independent-check](independent-check.md) | A second check, written from the docs alone | |
 | [disagreements](disagreements.md) | How the places where two documents disagreed were settled | |
+| [falls-in-bidding](falls-in-bidding.md) | Auditing a fall in bids, and not only a gap | |
+| [what-stands](what-stands.md) | An attempt to refute each claim that a fault is impossible to prevent, or harmless | |
+| [scheduling-tests](scheduling-tests.md) | Running the tests side by side, each on its own processors | |
 
 ## Measuring
 
