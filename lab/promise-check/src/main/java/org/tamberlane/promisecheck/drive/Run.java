@@ -30,6 +30,7 @@ public final class Run {
                 "up",
                 "--win-window=" + History.WIN_WINDOW / SECOND + "s",
                 "--horizon=" + History.HORIZON / SECOND + "s",
+                "--bidder-threads=2",
                 "--shards=" + shards);
         var admin = new Admin(cluster.adminToken());
         List<Node> ledgers = cluster.nodes("ledger");
