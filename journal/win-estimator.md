@@ -40,7 +40,7 @@ We tuned on seeds 7 to 9. These are seed 101, with 12 bidders, and each is the w
 The exchange's delays alone do as well where campaigns are like their exchange, and fail where one is slower, as video beside banners would be. The campaign's alone fail on mixed delays. The pauses are ended by the throttle, whichever estimator it has.
 The standard errors gain little here. They were added before the marks, when they took a lead of 8% to about 6%.
 
-On seeds 102 to 104, `RANDOM_EXCHANGES` led by 3.0, 2.9 and **5.5%**, where it led by 47, 40 and 30%, and paused for at most 21 s. On seed 8 one campaign paused for **39 s**, which we did not trace.
+On seeds 102 to 104, `RANDOM_EXCHANGES` led by 3.0, 2.9 and **5.5%**, where it led by 47, 40 and 30%, and paused for at most 21 s. On seed 8 one campaign paused for **39 s**, with its whole budget held. Its plan was all tail, and such a plan runs a fifth faster so as to lose no time, which leaves it without money for up to a sixth of a hold. Ten-minute flights pause for the same reason. Without that hurry they delivered 1.5 points less, so it stays.
 `USUAL_DELAYS` pauses for 10 s where it paused for 310, and spends 94% of the counter's where it spent 49%.
 
 On real processes, none of twelve campaigns stopped at a mean of 7 s, where eight had. The scripts for batches, spread delays, early losses, slow losses, a dead bidder and a healed region pass, in one run each.
