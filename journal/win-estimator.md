@@ -74,7 +74,9 @@ The ledger sees the same for two minutes, and must bid the same. An hour's plan 
 We tried counting every bid as won for that hold. Then no lead passed 5%, but an hour's plan on a prompt exchange fell 9 to 26% behind and delivered up to 3.7 points less. Prompt exchanges are the usual ones, so we do that only where the first wins were slow.
 `slowWinsThatAlwaysComeInClumpsAreNotTakenForOneBurst` expects the other case to fail.
 
-The same holds before a campaign's first win on a new exchange, where `RARE_WINS` and `SMALL_SLOW_WINNERS` pull against each other. On a known exchange the smallest campaigns now bid on 97 to 99% of their matches, where they bid on 62 to 70%.
+That argument does not cover a leader that has just restarted, since the fleet has seen those delays and only this node has not. A local file or a peer could tell it. That is not built, so a campaign that starts within a hold of the restart runs the same risk.
+
+Nor can any pacer tell before a campaign's first win on a new exchange, where `RARE_WINS` and `SMALL_SLOW_WINNERS` pull against each other. On a known exchange the smallest campaigns now bid on 97 to 99% of their matches, where they bid on 62 to 70%.
 It also holds for a campaign whose prompt wins go on while its lost bids turn into slow wins, and for the bids that it takes to see that rare wins have stopped.
 
 ## The first minutes, and the forecast

@@ -192,7 +192,8 @@ class LargeBidsTest {
         Line line = saveUpAtABidder(600);
         long spent = rushNanoUsd(line, 2);
         // Savings are what the plan has let out and the campaign has left, so even that rush only catches up.
-        assertThat(line.spendNanoUsd).isLessThan(market.plan(line).plannedNanoUsd(market.world.wallMillis()) + 2 * DOLLAR);
+        assertThat(line.spendNanoUsd)
+                .isLessThan(market.plan(line).plannedNanoUsd(market.world.wallMillis()) + 2 * DOLLAR);
         assertThat(spent).isLessThan((6 + 15) * DOLLAR);
         assertThatThrownBy(() -> assertThat(spent).isLessThan(6 * DOLLAR), "expected to fail")
                 .isInstanceOf(AssertionError.class);
