@@ -45,7 +45,9 @@ An import that only creates campaigns stops no bid, so it still goes on while a 
 
 ## What stays, and why
 
-| Delay | Why it is a limit |
+The first two rows still fall short of the ruling, as an independent reader, a model, pointed out: 0.5 s is out of reach, but their present times are not the least possible.
+
+| Delay | Why it stays |
 |---|---|
 | A hung disk counts as lost only after 5 s | Within 0.5 s it can't be told from a slow one, and disks that sync in 0.5 s do commit edits. The embargo needs no disk, so the cut holds meanwhile. A leader's own log and a candidate's own vote are now watched too, which were the cases of 10 s. |
 | Raft's ports alone are cut, and edits are refused only after about 2 s | The first 1.5 s look like an election, which an edit must outlast. The embargo is at a majority meanwhile. |

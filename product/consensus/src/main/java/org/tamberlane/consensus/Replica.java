@@ -316,7 +316,7 @@ public final class Replica<R> implements Closeable {
                 }
                 Thread.sleep(WATCH_INTERVAL);
             }
-            fail(new IOException("Raft stopped, because of the error logged above"));
+            fail(new IOException(ShardMachine.RAFT_STOPPED));
         } catch (IOException e) {
             fail(e);
         } catch (InterruptedException _) {

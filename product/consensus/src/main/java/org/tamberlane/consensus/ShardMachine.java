@@ -58,6 +58,10 @@ final class ShardMachine<R> extends BaseStateMachine {
     /** An entry costs about as much to replay as this many bytes in it do. So an idle log is trimmed too. */
     private static final int ENTRY_OVERHEAD_BYTES = 4096;
 
+    /** Ratis closes a shard first and says why afterwards, if at all. */
+    static final String RAFT_STOPPED =
+            "Raft stopped, because of an error logged above, or as this node is not a member";
+
     private static final long MARK_NANOS = Duration.ofSeconds(2).toNanos();
 
     private final ReplicatedState<R> state;
@@ -258,7 +262,7 @@ final class ShardMachine<R> extends BaseStateMachine {
 
     @Override
     public void notifyServerShutdown(RoleInfoProto role, boolean allServer) {
-        onFailure.accept(new IOException("Raft stopped, because of an error or because this node is not a member"));
+        onFailure.accept(new IOException(RAFT_STOPPED));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.tamberlane.consensus.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +19,12 @@ class DiskWaitsTest {
 
         disk.end(106 * SECOND);
         assertThat(disk.hangs(106 * SECOND)).isFalse();
+    }
+
+    @Test
+    void knownIssueAHungDiskStillCountsAfterTwoSeconds() {
+        disk.begin(0);
+        expectToFail(() -> assertThat(disk.hangs(2 * SECOND)).isTrue());
     }
 
     @Test
