@@ -1,0 +1,38 @@
+# Running the tests side by side, each on its own processors
+
+## The problem
+
+`.ci/run` took 33 to 35 minutes on 32 cores, and two of four submissions had failed on timed tests. We timed the old `bin/check`, without the proxies' tests, and sampled the machine every 10 s.
+
+- Maven runs a module's tests before it compiles the modules above it. The system tests began after 7.7 minutes, behind `consensus` (2 minutes), `simulator` (3) and `delivery` (1.5). The machine was 15 to 40% busy for the first half of that.
+- Eight clusters then shared all processors, so one cluster's start, which is thirteen JVMs compiling, fell on another's timed steps.
+- The bug scripts and the promise check each waited for the stage before them to end wholly.
+
+## Options
+
+| Option | Estimated minutes | Why not |
+|---|---|---|
+| The same stages, with the modules' tests at once | 25 | Each stage still ends with one long test on an idle machine |
+| Two fixed halves of the machine | No better | The work is the same, and each half has its own idle end |
+| One queue of jobs, each pinned, with the promise check after it | 22.5 | The same idle end, twice |
+| **One queue for everything** | 20 to 22 | Chosen. It took 21.5 |
+
+The jobs could be started by JUnit's console launcher, in about a second, or by Maven, in two to three. We kept Maven, so that the JVM's options and the reports have one source. It resolves a sibling module's classes only if that module's compile phase ran in the same build, hence the skipped phase in `lab/run-tests`.
+
+## The result
+
+The first whole run took 21.5 minutes for 95 jobs, of which 1.3 were lint and build. The goal was 20. Part of the gain is not the schedule's, since the proxies' tests and scripts were deleted at the same time.
+The machine is only 35 to 65% busy. What bounds the time is reserved processors, and not work: the promise check's five scenarios hold 30 for four to eight minutes. With six each they left 0.2 to 0.4% of bids undecided, of the 1% allowed, so we did not try fewer.
+
+That run had one failure, a real race between two reasons for a replica's stop.
+
+## What we got wrong
+
+We expected pinning to change only who disturbs whom. But a JVM counts the processors that it may use, and the local cluster sizes itself by that count. An independent reader, which was a model, saw what follows.
+
+- Bidders get two request threads only above eight processors, so the promise check had silently gone to one. It now asks for two.
+- On four processors, nodes run without the optimising compiler and with smaller heaps. The bug scripts that name no options now run so, with one request thread. The promise check keeps the production settings.
+
+An open bug's script used to get a second try if its set-up failed beside the others. That is gone. `PlainAdminUpgradeTest` mixed in nodes of 8187283, which no longer have to run beside this build, so only its check of the flag remains.
+
+`GarbageTest` failed once in `--quick` on processors that were shared with other load, and not in 72 further runs. [The auction's entry](auction-steps.md) has the likely cause.
