@@ -30,5 +30,5 @@ Below it, [the bids that remain](overload-rule.md#the-bound) are at most (1 − 
 
 Two parts of that row are **not** impossible, and stay open as matters of speed.
 
-- The bidder is below the bound. It hardly bids at 1.6 times its capacity, where a refusal that costs 0.375 of a full answer would leave 64%. A throwaway rule that sheds earlier came much nearer.
+- The bidder is below the bound. It hardly bids at 1.6 times its capacity, where a refusal that costs 0.375 of a full answer would leave 64%. A throwaway rule that sheds earlier came much nearer, and [a first version of it](shorter-queues.md) awaits a quiet measurement.
 - Cold fleets have answered 15 to 73% late in their first seconds. That was never reproduced or traced.
