@@ -172,7 +172,8 @@ paths:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
         - $ref: "#/components/parameters/advertiser"
-        - {name: group_by, in: query, schema: {enum: [advertiser, exchange, day]}}
+        - {name: group_by, in: query, description: "advertiser or exchange, day or month, or one of each with a comma between", schema: {type: string}}
+        - {name: time_zone, in: query, description: "Sums the win log by the dates of its bids in this zone. It gets 410 if wins since `from` may have expired", schema: {type: string}}
         - $ref: "#/components/parameters/format"
       responses:
         "200":
@@ -629,14 +630,16 @@ components:
         rows: {$ref: "#/components/schemas/Count"}
     Spend:
       type: object
-      description: A group has its own key in place of campaign and advertiser; an exchange has no budget, limit, held or refused amounts
+      description: A group has its own key in place of campaign and advertiser; an exchange has no budget, limit, held or refused amounts. With time_zone no line has those or final, and each has cost
       additionalProperties: false
-      required: [day, charged, written_off, wins, late_wins, final]
+      required: [charged, written_off, wins, late_wins]
       properties:
         campaign: {$ref: "#/components/schemas/Id"}
         advertiser: {type: string}
         exchange: {type: string}
         day: {$ref: "#/components/schemas/Day"}
+        month: {type: string, pattern: "^[0-9]{4}-[0-9]{2}$", description: In place of day}
+        cost: {$ref: "#/components/schemas/Dollars", description: What the exchanges bill}
         budget: {$ref: "#/components/schemas/Dollars", description: What was asked for}
         limit: {$ref: "#/components/schemas/Dollars", description: What is in force}
         held: {$ref: "#/components/schemas/Dollars", description: "Leased out, or awaiting an outcome"}

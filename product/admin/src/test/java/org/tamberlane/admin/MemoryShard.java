@@ -45,6 +45,7 @@ final class MemoryShard implements Shard {
     private final Books replica = new Books();
     private final Queue<byte[]> unapplied = new ArrayDeque<>();
     private final List<WinRow> wins = new ArrayList<>();
+    private volatile long firstKeptRow;
 
     MemoryShard(int format) {
         this.format = format;
@@ -164,8 +165,13 @@ final class MemoryShard implements Shard {
                 .join();
     }
 
+    void expireWinsBefore(long row) {
+        firstKeptRow = row;
+    }
+
     @Override
-    public void scanWins(long fromRow, WinVisitor visitor) throws IOException {
+    public void scanWins(long askedRow, WinVisitor visitor) throws IOException {
+        long fromRow = Math.max(askedRow, firstKeptRow);
         List<WinRow> rows;
         synchronized (this) {
             rows = List.copyOf(wins);

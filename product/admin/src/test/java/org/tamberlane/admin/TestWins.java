@@ -2,6 +2,7 @@ package org.tamberlane.admin;
 
 import static org.tamberlane.admin.TestApi.START;
 
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -22,12 +23,16 @@ final class TestWins {
     }
 
     void add(String id, String exchange, long costNanoUsd) {
+        add(id, exchange, costNanoUsd, START.plusSeconds(bids));
+    }
+
+    void add(String id, String exchange, long costNanoUsd, Instant bidTime) {
         MemoryShard shard = api.shardOf(id);
         shard.catchUp();
         int number =
                 shard.read(books -> books.reports().standing(id).orElseThrow().number());
         int index = api.shards.indexOf(shard);
-        long millis = START.plusSeconds(bids).toEpochMilli();
+        long millis = bidTime.toEpochMilli();
         var bid = new Bid(
                 index,
                 number,

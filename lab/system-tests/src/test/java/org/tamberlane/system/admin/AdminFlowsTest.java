@@ -95,6 +95,22 @@ class AdminFlowsTest {
                 .containsExactly(wins.getLast());
         assertThat(cluster.succeed("spend", "--from", "2020-01-01", "--group-by", "exchange"))
                 .containsPattern("TOTAL +0.0045 +0.0005 +2\n");
+        assertThat(cluster.succeed(
+                        "spend", "--from", "2020-01-01", "--time-zone", "UTC", "--group-by", "exchange,month"))
+                .containsPattern("TOTAL +0.005 +0.0045 +0.0005 +2\n");
+        anExchangesBillIsCompared(
+                first.get("id").asText(), wins.getLast().get("bid_id").asText());
+    }
+
+    private void anExchangesBillIsCompared(String first, String second) throws Exception {
+        String rows = "bid_id,cost\n" + first + ",0.002\n" + second + ",0.003\n";
+        Path bill = Files.writeString(cluster.nodes().dir().resolve("bill.csv"), rows);
+        cluster.succeed("spend", "reconcile", bill.toString(), "--exchange", "default");
+
+        Files.writeString(bill, rows + "untold,0.001\n");
+        TestCluster.Output differs = cluster.tamberlane("spend", "reconcile", bill.toString(), "--exchange", "default");
+        assertThat(differs.exitCode()).isOne();
+        assertThat(differs.text()).contains("untold,not_logged,0.001,").doesNotContain(first, second);
     }
 
     private void theFunnelAndTheFleetShowWhatHappened() throws Exception {
@@ -154,7 +170,14 @@ class AdminFlowsTest {
 
     private void everyReportSumsToTheWinLog() throws Exception {
         List<JsonNode> wins = read("/v1/wins");
-        for (String grouping : List.of("", "&group_by=day", "&group_by=advertiser", "&group_by=exchange")) {
+        for (String grouping : List.of(
+                "",
+                "&group_by=day",
+                "&group_by=advertiser",
+                "&group_by=exchange",
+                "&group_by=month",
+                "&time_zone=Asia/Tokyo",
+                "&time_zone=UTC&group_by=exchange,month")) {
             List<JsonNode> report = read("/v1/spend?from=2020-01-01" + grouping);
             for (String column : List.of("charged", "written_off")) {
                 assertThat(sum(report, column)).isPositive().isEqualByComparingTo(sum(wins, column));

@@ -14,13 +14,18 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code tamberlane spend}. */
-@Command(name = "spend", description = "Shows spend by campaign, advertiser, exchange or day.")
+@Command(
+        name = "spend",
+        description = "Shows spend by campaign, advertiser, exchange, day or month.",
+        subcommands = ReconcileCommand.class)
 public final class SpendCommand extends AdminCommand implements Subcommand {
     private static final List<String> SHOWN = List.of(
             "campaign",
             "advertiser",
             "exchange",
             "day",
+            "month",
+            "cost",
             "budget",
             "limit",
             "charged",
@@ -31,17 +36,26 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
             "wins",
             "final");
     private static final Set<String> MONEY =
-            Set.of("budget", "limit", "charged", "held", "written_off", "refused", "refused_earlier");
+            Set.of("cost", "budget", "limit", "charged", "held", "written_off", "refused", "refused_earlier");
     private static final Set<String> RARE = Set.of("refused", "refused_earlier");
 
-    @Option(names = "--from", paramLabel = "DATE", description = "The first day. Default: each campaign's current day.")
+    @Option(names = "--from", paramLabel = "DATE", description = "The first day. Default: the current day or month.")
     private @Nullable String from;
 
     @Option(names = "--to", paramLabel = "DATE", description = "The last day, included.")
     private @Nullable String to;
 
-    @Option(names = "--group-by", paramLabel = "GROUP", description = "advertiser, exchange or day.")
+    @Option(
+            names = "--group-by",
+            paramLabel = "GROUP",
+            description = "advertiser or exchange, day or month, or one of each, as in exchange,month.")
     private @Nullable String groupBy;
+
+    @Option(
+            names = "--time-zone",
+            paramLabel = "ZONE",
+            description = "Dates wins by their bids' times in this zone, as exchanges invoice, and not by budget day.")
+    private @Nullable String timeZone;
 
     @Option(names = "--advertiser", paramLabel = "NAME", description = "Only this advertiser's campaigns.")
     private @Nullable String advertiser;
@@ -67,6 +81,8 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
                 to,
                 "group_by",
                 groupBy,
+                "time_zone",
+                timeZone,
                 "advertiser",
                 advertiser,
                 "format",

@@ -23,6 +23,10 @@ record DayRange(LocalDate first, LocalDate last) {
         return Optional.of(range);
     }
 
+    static DayRange from(LocalDate first) {
+        return new DayRange(first, ALL.last);
+    }
+
     boolean contains(LocalDate day) {
         return !day.isBefore(first) && !day.isAfter(last);
     }

@@ -16,8 +16,10 @@ import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Table;
+import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.Reports;
+import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.history.CampaignHistory;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.Refusals;
@@ -31,7 +33,7 @@ public record SpendRoutes(Shards shards) {
     public List<Route> routes() {
         return List.of(
                 Route.get("/v1/campaigns/{id}/spend", this::one, "day"),
-                Route.get("/v1/spend", this::all, "from", "to", "advertiser", "group_by", "format"),
+                Route.get("/v1/spend", this::all, "from", "to", "advertiser", "group_by", "time_zone", "format"),
                 Route.get("/v1/refused-notices", this::refusedNotices, "from", "to", "format"));
     }
 
@@ -52,26 +54,46 @@ public record SpendRoutes(Shards shards) {
     }
 
     private void all(Call call) throws IOException {
-        Optional<DayRange> range = DayRange.of(call.query());
+        Optional<DayRange> asked = DayRange.of(call.query());
         Optional<String> advertiser = call.query().line("advertiser");
-        Optional<SpendGroups.By> by = call.query().choice("group_by", SpendGroups.By.values());
+        Predicate<String> isAsked = name -> advertiser.map(name::equals).orElse(true);
+        Grouping grouping = Grouping.of(call.query());
+        Optional<Zone> zone = call.query()
+                .parsed(
+                        "time_zone",
+                        "a zone such as America/New_York",
+                        // A plus sign arrives as a space unless it was escaped.
+                        name -> Zone.onThisNode(name.replace(' ', '+')).orElseThrow(IllegalArgumentException::new));
         shards.catchUp(call.seen());
         call.ticket().moveTo(Lane.DOWNLOAD, 0);
-        Predicate<DaySpend> isAsked =
-                day -> advertiser.map(day.advertiser()::equals).orElse(true);
+        Instant now = Instant.ofEpochMilli(shards.all().stream()
+                .mapToLong(shard -> shard.read(books -> books.reports().wallMillis()))
+                .min()
+                .orElseThrow());
+        if (zone.isPresent()) {
+            DayRange range =
+                    asked.orElse(DayRange.from(grouping.firstDay(zone.get().dateAt(now.toEpochMilli()))));
+            var spend = new ZonedSpend(grouping, zone.get(), range, isAsked);
+            for (Shard shard : shards.all()) {
+                spend.add(shard);
+            }
+            spend.send(call);
+            return;
+        }
+        Optional<DayRange> range = asked.isEmpty() && grouping.isMonthly()
+                ? Optional.of(DayRange.from(grouping.firstDay(SpendGroups.earliestDateOnEarth(now))))
+                : asked;
         Stream<DaySpend> days = range.isEmpty()
-                ? shards.scan("", Reports::today).map(Optional::orElseThrow).filter(isAsked)
+                ? shards.scan("", Reports::today)
+                        .map(Optional::orElseThrow)
+                        .filter(day -> isAsked.test(day.advertiser()))
                 : shards.scan("", Reports::history)
                         .map(Optional::orElseThrow)
-                        .filter(history -> isAsked.test(history.today()))
+                        .filter(history -> isAsked.test(history.today().advertiser()))
                         .flatMap(history ->
                                 history.spend(range.get().first(), range.get().last()).stream());
-        if (by.isPresent()) {
-            long wallMillis = shards.all().stream()
-                    .mapToLong(shard -> shard.read(books -> books.reports().wallMillis()))
-                    .min()
-                    .orElseThrow();
-            var groups = new SpendGroups(by.get(), Instant.ofEpochMilli(wallMillis));
+        if (grouping.by() != Grouping.By.CAMPAIGN) {
+            var groups = new SpendGroups(grouping, range.orElse(DayRange.ALL).last(), now);
             days.forEach(groups::add);
             groups.send(call);
             return;

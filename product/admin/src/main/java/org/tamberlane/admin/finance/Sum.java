@@ -45,6 +45,11 @@ record Sum(
             .flatMap(List::stream)
             .toList();
 
+    /** Wins that are grouped by their bids' times have no day of the books, and so are never final. */
+    static final List<String> INVOICE_COLUMNS = Stream.concat(
+                    Stream.of("cost"), WIN_COLUMNS.stream().filter(name -> !name.equals("final")))
+            .toList();
+
     static Sum of(DaySpend spend) {
         return of(spend.budgetNanoUsd(), spend.limitNanoUsd(), spend.heldNanoUsd(), spend.totals(), spend.refused());
     }
@@ -88,24 +93,32 @@ record Sum(
     /** Writes {@link #COLUMNS}. */
     void write(Table table, boolean isFinal) throws IOException {
         table.money(budget).money(limit).money(held);
-        writeShared(table, isFinal);
+        writeShared(table).flag(isFinal);
         table.money(refused).money(refusedEarlier).money(restore);
     }
 
     /** Writes {@link #WIN_COLUMNS}. */
     void writeWins(Table table, boolean isFinal) throws IOException {
-        writeShared(table, isFinal);
+        writeShared(table).flag(isFinal);
         table.money(restore);
     }
 
-    private void writeShared(Table table, boolean isFinal) throws IOException {
-        table.money(charged)
-                .money(aboveBid.add(afterLoss).add(afterWindow).add(restore))
+    /** Writes {@link #INVOICE_COLUMNS}. */
+    void writeInvoice(Table table) throws IOException {
+        writeShared(table.money(charged.add(writtenOff()))).money(restore);
+    }
+
+    private BigInteger writtenOff() {
+        return aboveBid.add(afterLoss).add(afterWindow).add(restore);
+    }
+
+    private Table writeShared(Table table) throws IOException {
+        return table.money(charged)
+                .money(writtenOff())
                 .money(aboveBid)
                 .money(afterLoss)
                 .money(afterWindow)
                 .number(wins)
-                .number(lateWins)
-                .flag(isFinal);
+                .number(lateWins);
     }
 }

@@ -132,8 +132,12 @@ final class WinCursor {
     }
 
     private OptionalLong firstRowFrom(int shard, long fromRow) throws IOException {
+        return firstRowFrom(shards.get(shard), fromRow);
+    }
+
+    static OptionalLong firstRowFrom(Shard shard, long fromRow) throws IOException {
         try {
-            shards.get(shard).scanWins(fromRow, (row, _) -> {
+            shard.scanWins(fromRow, (row, _) -> {
                 throw new Found(row);
             });
             return OptionalLong.empty();

@@ -1,0 +1,102 @@
+package org.tamberlane.admin.finance;
+
+import java.io.IOException;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.Problem;
+import org.tamberlane.admin.http.Table;
+import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.books.command.Zone;
+import org.tamberlane.books.wins.WinRow;
+
+/** Sums the win log by the dates of its bids in one time zone, as an exchange's invoice does. */
+final class ZonedSpend {
+    /** They are all in memory until the scan ends. */
+    private static final int MOST_LINES = 200_000;
+
+    private final Grouping grouping;
+    private final Zone zone;
+    private final long fromMillis;
+    private final long untilMillis;
+    private final Predicate<String> isAskedAdvertiser;
+    private final Map<String, String> advertiserByCampaign = new HashMap<>();
+    private final Map<DayAndName, Sum> sums = new TreeMap<>();
+
+    ZonedSpend(Grouping grouping, Zone zone, DayRange range, Predicate<String> isAskedAdvertiser) {
+        this.grouping = grouping;
+        this.zone = zone;
+        this.fromMillis = zone.startMillis(range.first());
+        this.untilMillis = zone.startMillis(range.last().plusDays(1));
+        this.isAskedAdvertiser = isAskedAdvertiser;
+    }
+
+    /** Throws a {@link Problem} if wins that are asked for may have expired, as a total would then be short unnoticed. */
+    void add(Shard shard) throws IOException {
+        long keptFromMillis = shard.read(books -> books.reports().wallMillis()
+                - books.state().timeline().settings().winRetentionMillis());
+        if (fromMillis < keptFromMillis && WinCursor.firstRowFrom(shard, 0).orElse(0) > 0) {
+            LocalDate first = zone.dateAt(keptFromMillis).plusDays(1);
+            throw new Problem(
+                            Problem.Status.GONE,
+                            "from must be " + first
+                                    + " or later, as time_zone reads wins, and older ones have passed win_retention")
+                    .about("from");
+        }
+        shard.scanWins(0, (_, win) -> {
+            long bidMillis = win.bid().timeMillis();
+            if (bidMillis >= fromMillis && bidMillis < untilMillis && win.timing() != WinRow.Timing.UNVERIFIED) {
+                add(win, advertiserByCampaign.computeIfAbsent(win.campaign(), id -> advertiserOf(shard, id)));
+            }
+        });
+    }
+
+    private void add(WinRow win, String advertiser) {
+        if (!isAskedAdvertiser.test(advertiser)) {
+            return;
+        }
+        String name = switch (grouping.by()) {
+            case CAMPAIGN -> win.campaign();
+            case ADVERTISER -> advertiser;
+            case EXCHANGE -> win.bid().exchange();
+            case NOTHING -> "";
+        };
+        LocalDate period = grouping.firstDay(zone.dateAt(win.bid().timeMillis()));
+        sums.merge(new DayAndName(period, name), Sum.of(win.totals()), Sum::plus);
+        if (sums.size() > MOST_LINES) {
+            throw Problem.invalid(
+                    "time_zone",
+                    "gives at most " + MOST_LINES + " lines; ask for fewer days, one advertiser or a group");
+        }
+    }
+
+    private static String advertiserOf(Shard shard, String campaign) {
+        return shard.read(
+                books -> Objects.requireNonNull(books.state().campaignsById().get(campaign))
+                        .terms()
+                        .advertiser());
+    }
+
+    void send(Call call) throws IOException {
+        List<String> columns = new ArrayList<>(grouping.columns());
+        columns.addAll(Sum.INVOICE_COLUMNS);
+        Table table = call.tableOfNames(columns);
+        for (Map.Entry<DayAndName, Sum> line : sums.entrySet()) {
+            DayAndName key = line.getKey();
+            if (grouping.by() != Grouping.By.NOTHING) {
+                table.text(key.name());
+            }
+            if (grouping.by() == Grouping.By.CAMPAIGN) {
+                table.text(advertiserByCampaign.get(key.name()));
+            }
+            line.getValue().writeInvoice(table.text(grouping.periodName(key.day())));
+        }
+        table.finish();
+    }
+}
