@@ -67,9 +67,14 @@ The clocks in renewals stay for that, and can go when format 6 no longer has to 
 
 ## What no system can do
 
-After every machine has booted, an outage of ten minutes on right clocks and one of a second on clocks that are ten minutes ahead give the same readings. One must go on by itself, and the other must not open a day.
+After every machine has booted, brokers and bidders included, an outage of ten minutes on right clocks and one of a second on clocks that are ten minutes ahead give the same readings. One must go on by itself, and the other must not open a day.
 Opening every later day late by the length of the outage would book real bids to the wrong date, so we believe the clocks. Days then turn up to 15 minutes early until the operator takes the time back, and `LedgerClocksDisagree` fires as soon as the clocks are corrected.
 Likewise a new ledger has nothing but the clock at `ledger init`.
+
+The code trusts more than this argument allows, as a reader, which was a model, pointed out. It believes the clocks as soon as the *ledger's* machines have booted. Two designs would narrow that, and neither is built:
+
+- A broker or bidder that kept running has measured the outage on its own monotonic clock, and its renewals could carry that as the replicas' reports do.
+- The shard could grant nothing of a new day for as long as it has taken on trust, until an operator confirms the time. That opens no budget early even after every machine has booted, and costs up to 15 minutes of bids each day until then.
 
 ## Tests and cost
 

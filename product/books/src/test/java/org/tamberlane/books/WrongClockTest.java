@@ -2,6 +2,7 @@ package org.tamberlane.books;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.books.Story.campaign;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -205,7 +206,18 @@ class WrongClockTest {
         assertThat(awaitsTime()).isFalse();
     }
 
-    /** No system can tell this from an outage of that length, and the guarantees assume it away. */
+    @Test
+    void knownIssueABrokerThatKeptRunningDoesNotRefuteTheClocksOfALedgerThatBooted() {
+        outageUntil("2027-01-04T23:50:00Z");
+        Story.Holder broker = story.holder().want(10);
+        boot("abcde");
+        setErrors(14 * MINUTE, "abcde");
+        run(2);
+        broker.renew();
+
+        expectToFail(() -> assertThat(story.spend().day()).isEqualTo("2027-01-04"));
+    }
+
     @Test
     void clocksThatAreMinutesAheadAfterEveryMachineBootedAreBelievedUntilTheOperatorCorrectsThem() {
         boot("abcde");

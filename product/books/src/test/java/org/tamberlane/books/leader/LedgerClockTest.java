@@ -1,6 +1,7 @@
 package org.tamberlane.books.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -36,6 +37,13 @@ class LedgerClockTest {
         run(300_000, () -> commitMillis);
 
         assertThat(lagMillis - lagBefore).isLessThanOrEqualTo(Step.LONGEST_MILLIS);
+    }
+
+    @Test
+    void knownIssueItFallsBehindCommitsOfOverFourSeconds() {
+        run(300_000, () -> 4_500);
+
+        expectToFail(() -> assertThat(lagMillis).isLessThan(15_000));
     }
 
     @Test
