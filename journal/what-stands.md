@@ -3,7 +3,7 @@
 The known issues of `3ed93135` were fixed, or declared impossible for any system, or said to cost only bids or time. A model that wrote none of the code then tried to refute each declaration.
 It asked whether some design prevents the fault, and whether the fault can lose a win, pass a budget, bill wrongly, make a bid late or break one of the project's rulings on its promises.
 
-It read the arguments, the code for fences, clocks and signing keys, and the tests. It ran nothing, so each counter-example below is from reading. For the other claims it relied on the entries and the tests' assertions.
+It read the arguments, the code for fences, clocks and signing keys, and the tests. Only the counter-example on keys was run, once on each build, and the others are from reading. For the other claims it relied on the entries and the tests' assertions.
 
 A claim that *stands* belongs among the [assumptions](../docs/guarantees.md) or the limits. What *falls* can still be fixed, and is a known issue.
 
@@ -22,7 +22,7 @@ A claim that *stands* belongs among the [assumptions](../docs/guarantees.md) or 
 | Unmarked disks of two old ledgers serve as one | Stands | Nothing on them differs until `ledger upgrade` marks them. | [random-epochs](random-epochs.md) |
 | A restore needs the lost budgets stated, and forgets later pauses | Stands | Two pasts leave the same backup. | [settling-a-restore](settling-a-restore.md) |
 | A win of over 91 days can't be told from a repeat | Stands | Any bounded record has such an age, and the line costs nothing. | [unverified-wins](unverified-wins.md) |
-| No node can settle differing fingerprints of keys | **Falls** | `3ed93135` noticed them, by a note in each data folder and through the brokers. If a key is overwritten and its fingerprints are lost, `config keygen` pins the new value, a bidder ignores its own note, and real wins get 403. | [pinned-signing-keys](pinned-signing-keys.md) |
+| No node can settle differing fingerprints of keys | **Falls** | `3ed93135` noticed them, by a note in each data folder and through the brokers. If a key is overwritten and its fingerprints are lost, `config keygen` pins the new value, a bidder ignores its own note, and a real win got 403. The old bidder would not start. | [pinned-signing-keys](pinned-signing-keys.md) |
 | A bare write that the network held back looks new | Stands | It is the same bytes at the same moment. | [fences](fences.md) |
 | So does one that waited at its own node | **Falls in part** | The node dates its fence from when it reads the request, unless it saw a stall of 75 ms. A busy node sees none, though it can know that the sender has left, and often how long the request waited. `3ed93135` refused that write. | [fences](fences.md) |
 | A late cut undoes a raise | Stands | It looks like a new cut, which must be obeyed. | [fences](fences.md) |
