@@ -54,6 +54,7 @@ On real processes, none of twelve campaigns stopped at a mean of 7 s, where eigh
 - **Short flights lead by 1 to 5 points more**, up to 8%. One that hears of wins and final losses after minutes leads its reference by 30% and not 15, and delivers about 12 points more.
 - **Short pauses are longer**, at 12 to 25 s where they were 1 to 12, since a campaign that has had a burst waits for it to leave the 24 s over which its speed is measured. Ten-minute flights with slow notices may run out of free money for a minute.
 - **`FIELD` is the same**, at 99.1% with 12 bidders and 2,000 campaigns. Its paced campaigns deliver 98.6% and not 98.8, and those that meet crowds 91.7% and not 93.1. `SCARCE` gave 92.5% and not 93.0.
+- **Applying the log costs more.** `simulate scale` with 40,000 campaigns and 120,000 wins a second took 0.22 of a core and not 0.14, and about 45 MB more. That is one run of each on a busy machine, with the other changes since `3ed93135`. The leader's estimates were not timed.
 
 ## What we got wrong
 
