@@ -11,6 +11,10 @@ final class LeaderProgress {
     static final Duration INTERVAL = Duration.ofMillis(150);
 
     private static final int SLOW_WRITES_IN_A_ROW = 4;
+
+    /** Equally slow disks sync out of step, but the others then get ahead only twice before the leader's sync ends. */
+    private static final int OVERTAKES = 3;
+
     private static final int BLOCKED_IN_A_ROW = 10;
 
     /** A thread that computes is busy and not stuck, unless it goes on for 10 s. */
@@ -45,6 +49,7 @@ final class LeaderProgress {
     private Sample last;
     private long owedIndex;
     private int slowWrites;
+    private int overtakes;
     private int stalls;
     private int blocked;
     private long samples;
@@ -70,6 +75,8 @@ final class LeaderProgress {
         boolean takesOffice = ++samples <= STALLS_IN_A_ROW;
 
         slowWrites = writesTrail ? slowWrites + 1 : 0;
+        boolean isOvertaken = now.durableElsewhere > Math.max(last.durableElsewhere, now.durable);
+        overtakes = (writesTrail ? overtakes : 0) + (isOvertaken ? 1 : 0);
         stalls = stalled ? stalls + 1 : 0;
         blocked = stalled && cpuNanos < BUSY_NANOS ? blocked + 1 : 0;
         spunNanos = stalled && !takesOffice ? spunNanos + cpuNanos : 0;
@@ -78,6 +85,7 @@ final class LeaderProgress {
         if (blocked >= BLOCKED_IN_A_ROW || stalls >= STALLS_IN_A_ROW || spunNanos >= SPIN_NANOS) {
             return Verdict.STUCK;
         }
-        return mayHandOver && slowWrites >= SLOW_WRITES_IN_A_ROW ? Verdict.SLOW_DISK : Verdict.FINE;
+        boolean isSlower = slowWrites >= SLOW_WRITES_IN_A_ROW && overtakes >= OVERTAKES;
+        return mayHandOver && isSlower ? Verdict.SLOW_DISK : Verdict.FINE;
     }
 }

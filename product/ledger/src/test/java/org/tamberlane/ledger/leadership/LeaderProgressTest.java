@@ -84,6 +84,15 @@ class LeaderProgressTest {
         assertThat(firstAt(STUCK, _ -> new Sample(5, 6, 5, 5, 5, 0, 0, 0))).isEqualTo(10);
     }
 
+    /** An entry comes with each sample, and a sync takes six. The others' end one sample after the leader's. */
+    @Test
+    void aDiskThatIsNoSlowerThanTheOthersKeepsItsShard() {
+        assertThat(firstAt(SLOW_DISK, n -> new Sample(n / 6 * 6L, (n + 5) / 6 * 6L - 5, n, n, n, 0, 0, 0)))
+                .isEqualTo(NEVER);
+        assertThat(firstAt(SLOW_DISK, n -> new Sample(n / 6 * 6L, n, n, n, n, 0, 0, 0)))
+                .isEqualTo(5);
+    }
+
     /** A hand-over that is refused is not tried again for 10 s. */
     @Test
     void aSlowLogIsReportedOnlyOnceItsLeaderCanHandOver() {
