@@ -46,4 +46,4 @@ A reviewer, also a model, read that since the vote is saved on another thread, e
 ## Slower disks
 
 We had read that from about 0.6 s a sync two nodes stand, and the winner may not last. `ledger_slower_syncs_keep_no_leader` counts the winners for 20 s. Five runs at 0.5 to 0.7 s each had just one, after up to three terms, so that is neither shown nor ruled out.
-It does show the lapsing votes: at 1 s nobody wins, and it is expected to fail. With regions apart, one run at 0.7 s had no leader in 30 s, and two at 0.6 s had one in under 4 s. We tried no fix, as the gate relies on a vote's lifetime.
+It does show the lapsing votes: at 1 s nobody wins, and it is expected to fail. With regions apart, one run at 0.7 s had no leader in 30 s, and two at 0.6 s had one in under 4 s. We tried no fix then, as the gate relies on a vote's lifetime. Candidates now [ask twice](time-limits.md#elections-on-slow-disks).

@@ -55,10 +55,24 @@ The first two rows still fall short of the ruling, as an independent reader, a m
 | A broker that lacks a committed bulk edit loses its permit in an election of over 1.5 s | The edit was acknowledged, and may have cut any campaign. Promise 5 demands those no-bids. Naming the campaigns in the embargo would save the others, at up to 500,000 numbers in each vote. |
 | A frozen leader is replaced after 2 s if its followers were starved just before | Without that slack a starved ledger [changed its leader every 10 s](bug-81-starved-ledger-changes-leader.md). Permits and cuts need no leader, and brokers' money lasts about 4 s. |
 | A leader whose thread spins is replaced after up to 10 s | It looks like the work of taking office, which a successor would have to repeat. Cuts hold meanwhile, and bidding may stop. |
-| No leader is elected if most disks take 0.7 s to sync | A vote needs two syncs and lapses after 1.5 s, on which the [gate](start-up-gate.md) rests. See below. |
 | A crowd at the caller's own address keeps it out of a port | Until the handshake ends, the caller looks like the crowd. That is for a firewall. |
 
-**Slow disks.** Votes could be gathered twice: once so that they are saved, and once more within 1.5 s, when they need no sync. Ratis counts a vote as it arrives, so we would have to hold them all back until a majority was fresh.
-The shortest time-out would have to stretch as well, which Ratis's two separate reads of its bounds [make unsafe](bug-81-starved-ledger-changes-leader.md). We did not build it. Such a ledger takes over a second for each commit, and the manual now asks for syncs within 0.5 s.
+## Elections on slow disks
+
+With syncs of 0.7 s a ledger that lost its leader elected none. A vote needs two syncs, and lapses after 1.5 s, on which the [gate](start-up-gate.md) rests. We first meant to call that a limit.
+
+| Option | Verdict |
+|---|---|
+| Let votes last longer | Every restart with a peer down would wait longer, and the last release's polls would not. |
+| Save a vote in place, with one sync | It stakes the term of every node on a write that a power cut may tear. |
+| **Ask twice** | Chosen. The candidate gathers votes that it does not count. Once a majority has saved theirs it asks again, and only then do the 1.5 s start. |
+
+Every vote that counts still answers a request that left within its lifetime, so the gate's argument is as it was. A candidate asks twice only if both syncs of its own last vote took 0.5 s, so other elections cost nothing more.
+Rounds must be long enough too, and stretching only the longest left most of them too short. Ratis reads the two bounds apart, so each thread now gets for the longest the stretch that it read for the shortest.
+
+With four regions, three nodes left and syncs of 1, 0.7 and 1 s, there was one winner each time, after 6.5, 7.0 and 7.4 s, and a pause then took 1.4 to 2.4 s.
+The second answer may need one more sync, so by our reading the limit is now about 1.3 s. A candidate with a quick disk among slow voters does not ask twice, and we did not try that mix.
+
+Equally slow disks also made a leader give up its shard, since they sync out of step and its own trailed for four samples. The others must now also get ahead three times meanwhile, which equal disks can't.
 
 **The election of 6.4 s** in `ledger_slow_election` did not recur. Thirty elections took 1.2 to 2.4 s. Its cause is unknown.

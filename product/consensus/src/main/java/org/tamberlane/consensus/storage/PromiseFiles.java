@@ -3,6 +3,7 @@ package org.tamberlane.consensus.storage;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.channels.ClosedByInterruptException;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
@@ -10,6 +11,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.server.storage.RaftStorageMetadataFile;
+import org.apache.ratis.thirdparty.com.google.common.collect.Comparators;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.consensus.gate.Gate;
 
@@ -19,11 +21,15 @@ import org.tamberlane.consensus.gate.Gate;
  * repeated. So one failure stops the replica, and no answer leaves it meanwhile. Safe for any thread.
  */
 public final class PromiseFiles implements Gate.Disk, RaftStorageMetadataFile {
+    /** A vote takes two syncs and a round trip, and lapses after 1.5 s. */
+    private static final Duration SLOW_SYNC = Duration.ofMillis(500);
+
     private final ShardFolder folder;
     private final RaftStorageMetadataFile votes;
     private final DiskWaits waits;
     private final Consumer<Throwable> onFailure;
     private volatile @Nullable IOException failure;
+    private volatile Duration lastVote = Duration.ZERO;
 
     private interface Write {
         void run() throws IOException;
@@ -65,14 +71,23 @@ public final class PromiseFiles implements Gate.Disk, RaftStorageMetadataFile {
     public synchronized void persist(RaftStorageMetadata next) throws IOException {
         RaftStorageMetadata saved = votes.getMetadata();
         boolean hasVote = !next.getVotedFor().toByteString().isEmpty();
-        if (next.getTerm() > saved.getTerm() || (next.getTerm() == saved.getTerm() && hasVote)) {
-            waits.begin(System.nanoTime());
+        boolean isNewVote = next.getTerm() == saved.getTerm() && hasVote && !next.equals(saved);
+        if (next.getTerm() > saved.getTerm() || isNewVote) {
+            long startNanos = System.nanoTime();
+            waits.begin(startNanos);
             try {
                 write(() -> votes.persist(next));
+                lastVote = Duration.ofNanos(System.nanoTime() - startNanos);
             } finally {
                 waits.end(System.nanoTime());
             }
         }
+    }
+
+    /** How long a sync takes if both of the last vote's were so slow that votes may lapse, and otherwise zero. */
+    public Duration slowSync() {
+        Duration shorter = Comparators.min(lastVote, folder.lastSync());
+        return shorter.compareTo(SLOW_SYNC) >= 0 ? shorter : Duration.ZERO;
     }
 
     /** Makes new log segments and the last vote durable. */

@@ -120,13 +120,17 @@ public final class Leadership {
 
     private void count(Question question, RaftPeerId aye) {
         question.ayes.add(aye);
-        RaftConfiguration members = division.getRaftConf();
         if (!division.getInfo().isLeader() || division.getInfo().getCurrentTerm() != question.term) {
             question.confirmed.completeExceptionally(new IOException("this replica no longer leads"));
-        } else if (isMajority(question.ayes, members.getCurrentPeers())
-                && (members.getPreviousPeers().isEmpty() || isMajority(question.ayes, members.getPreviousPeers()))) {
+        } else if (isMajority(question.ayes, division.getRaftConf())) {
             question.confirmed.complete(null);
         }
+    }
+
+    /** During a change of members, of both the old and the new. */
+    static boolean isMajority(Set<RaftPeerId> ayes, RaftConfiguration members) {
+        return isMajority(ayes, members.getCurrentPeers())
+                && (members.getPreviousPeers().isEmpty() || isMajority(ayes, members.getPreviousPeers()));
     }
 
     private static boolean isMajority(Set<RaftPeerId> ayes, Collection<RaftPeer> voters) {

@@ -52,6 +52,7 @@ public final class ShardGuard {
     private final DiskWaits disk = new DiskWaits();
     private final PromiseFiles files;
     private final ElectionPause electionPause;
+    private final VoteRehearsal rehearsal;
     private final Poll poll;
     private final LogWrites writes;
     private final SnapshotIntake snapshots;
@@ -82,12 +83,14 @@ public final class ShardGuard {
         this.division = division;
         this.folder = folder;
         this.strain = strain;
-        new StretchedTimeouts(division.properties(), division.getInfo(), strain, isCutOff, folder::lastSync)
-                .installIn(division);
         this.stateIsWhole = stateIsWhole;
         this.poll = new Poll(members, System.nanoTime());
         this.files = new PromiseFiles(folder, division.getRaftStorage().getMetadataFile(), disk, onFailure);
         files.installIn(division);
+        new StretchedTimeouts(
+                        division.properties(), division.getInfo(), strain, isCutOff, folder::lastSync, files::slowSync)
+                .installIn(division);
+        this.rehearsal = new VoteRehearsal(division);
         this.electionPause = new ElectionPause(division);
         this.gate = new Gate(files);
         this.writes = new LogWrites(division);
@@ -334,16 +337,31 @@ public final class ShardGuard {
                     ? refusal
                     : voteRequests.await(voteRequests.ask(request, peer)).orElse(refusal);
         }
+        if (files.slowSync().isPositive()) {
+            RequestVoteReplyProto uncounted = askOnceSynced(request, peer).orElse(refusal);
+            if (!uncounted.getServerReply().getSuccess()) {
+                return uncounted;
+            }
+            RaftPeerId voter = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
+            if (!voteRequests.await(rehearsal.add(electionTerm, voter)).orElse(false)) {
+                return refusal;
+            }
+        }
         candidacy.ask(electionTerm, System.nanoTime());
+        RequestVoteReplyProto reply = askOnceSynced(request, peer).orElse(refusal);
+        return candidacy.mayCount(electionTerm, System.nanoTime()) ? reply : refusal;
+    }
+
+    private Optional<RequestVoteReplyProto> askOnceSynced(RequestVoteRequestProto request, Peer peer)
+            throws IOException {
         // A leader counts itself by the flush index, which is too high while a truncation waits.
         if (!writes.awaitAll(LAST_WRITE)) {
-            return refusal;
+            return Optional.empty();
         }
         Future<RequestVoteReplyProto> answer = voteRequests.ask(request, peer);
         // Its own vote must be durable before any other counts, but the voters can sync theirs meanwhile.
         files.syncLogNames();
-        RequestVoteReplyProto reply = voteRequests.await(answer).orElse(refusal);
-        return candidacy.mayCount(electionTerm, System.nanoTime()) ? reply : refusal;
+        return voteRequests.await(answer);
     }
 
     /** With no leader since it started, the others are probably replaying too, and the election need not wait. */

@@ -19,14 +19,23 @@ final class StretchedTimeouts implements DivisionProperties {
     /** A voter syncs twice, and may first have to finish another. This replica's disk stands in for the voter's. */
     private static final int SYNCS_FOR_A_VOTE = 3;
 
-    /** A slower vote would lapse anyway. */
+    /** Slower votes are rehearsed. */
     private static final long MOST_VOTE_MILLIS = 1_000;
+
+    /** The voter's two, one more as it is asked again, and one that it may first have to finish. */
+    private static final int SYNCS_FOR_A_REHEARSED_VOTE = 4;
+
+    private static final long MOST_REHEARSAL_MILLIS = 6_000;
 
     private final DivisionProperties fixed;
     private final DivisionInfo info;
     private final Strain strain;
     private final BooleanSupplier isCutOff;
     private final Supplier<Duration> lastSync;
+    private final Supplier<Duration> slowSync;
+
+    /** Ratis reads the shortest time-out and then the longest, and fails if they cross. So both get one stretch. */
+    private final ThreadLocal<Long> rehearsalMillisOfShortest = ThreadLocal.withInitial(() -> 0L);
 
     /** Ratis asks for the time-out in each round, and about once a second while there is a leader. */
     private final FailedTerms failedTerms;
@@ -36,12 +45,14 @@ final class StretchedTimeouts implements DivisionProperties {
             DivisionInfo info,
             Strain strain,
             BooleanSupplier isCutOff,
-            Supplier<Duration> lastSync) {
+            Supplier<Duration> lastSync,
+            Supplier<Duration> slowSync) {
         this.fixed = fixed;
         this.info = info;
         this.strain = strain;
         this.isCutOff = isCutOff;
         this.lastSync = lastSync;
+        this.slowSync = slowSync;
         this.failedTerms = new FailedTerms(info.getCurrentTerm());
     }
 
@@ -56,11 +67,12 @@ final class StretchedTimeouts implements DivisionProperties {
         }
     }
 
-    /** It never passes the unstretched longest, as Ratis reads the two apart and fails if they cross. */
     @Override
     public TimeDuration minRpcTimeout() {
         long millis = Math.min(fixed.minRpcTimeoutMs() + voteMillis(), fixed.maxRpcTimeoutMs());
-        return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+        long rehearsalMillis = rehearsalMillis();
+        rehearsalMillisOfShortest.set(rehearsalMillis);
+        return TimeDuration.valueOf(millis + rehearsalMillis, TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -70,7 +82,9 @@ final class StretchedTimeouts implements DivisionProperties {
                 ? failedTerms.clear(term)
                 : failedTerms.countUpTo(term);
         long slackMillis = Math.max(strain.electionSlack(failed).toMillis(), voteMillis());
-        return fixed.maxRpcTimeout().add(slackMillis, TimeUnit.MILLISECONDS);
+        long rehearsalMillis = Math.max(rehearsalMillis(), rehearsalMillisOfShortest.get());
+        rehearsalMillisOfShortest.remove();
+        return fixed.maxRpcTimeout().add(slackMillis + rehearsalMillis, TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -81,6 +95,12 @@ final class StretchedTimeouts implements DivisionProperties {
     @Override
     public TimeDuration rpcSlownessTimeout() {
         return fixed.rpcSlownessTimeout();
+    }
+
+    private long rehearsalMillis() {
+        return info.getLeaderId() == null
+                ? Math.min(SYNCS_FOR_A_REHEARSED_VOTE * slowSync.get().toMillis(), MOST_REHEARSAL_MILLIS)
+                : 0;
     }
 
     private long voteMillis() {

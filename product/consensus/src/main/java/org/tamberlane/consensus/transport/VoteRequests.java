@@ -41,7 +41,7 @@ final class VoteRequests {
      * Empty if the candidacy ends first. Ratis holds up the vote or the append that ends it until its election thread
      * wakes, which a silent peer would leave to the round's time-out.
      */
-    Optional<RequestVoteReplyProto> await(Future<RequestVoteReplyProto> answer) throws IOException {
+    <T> Optional<T> await(Future<T> answer) throws IOException {
         try {
             while (division.getInfo().isCandidate()) {
                 try {

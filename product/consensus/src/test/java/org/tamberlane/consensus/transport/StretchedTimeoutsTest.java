@@ -26,7 +26,8 @@ class StretchedTimeoutsTest {
             fake(DivisionInfo.class, method -> method.equals("getLeaderId") ? leader : term),
             new Strain(0),
             () -> isCutOff,
-            () -> sync);
+            () -> sync,
+            () -> sync.toMillis() >= 500 ? sync : Duration.ZERO);
 
     @Test
     void termsThatElectNobodyLengthenTheRounds() {
@@ -48,6 +49,14 @@ class StretchedTimeoutsTest {
 
         assertThat(timeouts.minRpcTimeoutMs()).isEqualTo(900);
         assertThat(timeouts.maxRpcTimeoutMs()).isEqualTo(1_800);
+    }
+
+    @Test
+    void evenTheShortestRoundOutlastsARehearsedVote() {
+        sync = Duration.ofSeconds(1);
+
+        assertThat(timeouts.minRpcTimeoutMs()).isEqualTo(4_900);
+        assertThat(timeouts.maxRpcTimeoutMs()).isEqualTo(5_900);
     }
 
     @Test
