@@ -24,4 +24,5 @@ The last two rows were run alternately. So neither the harness nor the product w
 
 **The start is no quicker.** All 150 were ready after 17.5 to 18.9 s, against 14.8 to 17.8 s before, and other runs of the new code took 15.0 to 16.9 s. The four processors are full throughout.
 The played bidders take about 0.14 s of a processor each, mostly to inflate and decode 35 MB of definitions and to list the campaigns. The two brokers' threads take 65 ms for each bidder, or 5 s for 75.
-That is within the goal of 10 s if each process has a processor. The 53 s were measured with eight cold bidders and their generator on each machine, and that run has not been traced or repeated.
+A profile of one broker puts 35% of that in walking 40,000 rows for each lease to grant its standing money, 17% in encoding grants and listings, 13% in its own renewals, and 2% in packing definitions. That run, on a busier machine, lost 0.95% after the kill.
+The 5 s are within the goal of 10 s if each process has a processor. The 53 s were measured with eight cold bidders and their generator on each machine, and that run has not been traced or repeated.
