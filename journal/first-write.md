@@ -46,7 +46,7 @@ The first win after a quiet spell is synced at once, and later ones at most ever
 
 ## What it costs
 
-`bench --one-bidder --bidder-threads 1 --campaigns 4000 --rate 15000 --duration 15s`, on 4 vCPUs for everything, without and with this change in turn. Four bidders shared 302 wins a second, so almost every win paid for a wake-up and a sync of its own.
+`bench --one-bidder --bidder-threads 1 --campaigns 4000 --rate 15000 --duration 15s`, on 4 vCPUs for everything, without and with this change in turn. On so few processors a local cluster runs without the optimising compiler. Four bidders shared 302 wins a second, so almost every win paid for a wake-up and a sync of its own.
 
 | | Without | With |
 |---|---|---|

@@ -20,7 +20,7 @@ A balancer that forwards packets owns nothing. The bidder's own kernel acknowled
 | Of 1,600 in 4 s, while one of two bidders is killed | 0, 0, 0 | **2, 4, 3** |
 | The same, while its machine vanishes for 3 s | 0, 0, 0 | **0, 11, 10** |
 
-At 8,000 bid requests a second, HAProxy's process took 93, 98, 97 and 96 µs for each, and the bidders 40 to 59 behind either. The kernel charges forwarding to whichever process runs, so we also read the processors' totals, but builds disturbed three of the four pairs. The fourth gave 124 µs with the rules and 151 with HAProxy, the client included.
+At 8,000 bid requests a second, HAProxy's process took 93, 98, 97 and 96 µs for each, and the bidders 40 to 59 behind either, without their optimising compiler. The kernel charges forwarding to whichever process runs, so we also read the processors' totals, but builds disturbed three of the four pairs. The fourth gave 124 µs with the rules and 151 with HAProxy, the client included.
 
 So it is a real trade-off. HAProxy repeats a win whose bidder dies, and the kernel can't. All that the kills lost came on new connections, by our reading [while the process was dying](first-write.md#what-is-left). A vanished machine takes one win from each pooled connection.
 But those losses need a crash, are bounded by the connections, and show the sender a reset or silence. HAProxy's came from ordinary senders and from reloads, without limit. It could also make a bid late.

@@ -23,7 +23,7 @@ The study's other half serves the newest first and parks the rest unread. That k
 
 ## The measurement
 
-One request thread with 40,000 campaigns met an open-loop client with 9,000 connections, which reset and redialled any that was silent for 80 ms. Another sent wins meanwhile. The rule was switched on and off in one process, in turn, for 1.8 s at a time, and capacity was measured before each pair.
+One request thread with 40,000 campaigns met an open-loop client with 9,000 connections, which reset and redialled any that was silent for 80 ms. Another sent wins meanwhile. The bidder ran without the optimising compiler, as a local cluster does on four processors. The rule was switched on and off in one process, in turn, for 1.8 s at a time, and capacity was measured before each pair.
 
 | Load | Bids, % of those at capacity: before | With the patch | Late %: before | With the patch |
 |---|---|---|---|---|
