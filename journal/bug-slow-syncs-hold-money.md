@@ -32,4 +32,7 @@ Counting commits forgot too soon, as quick ones come ten a second. These figures
 **Tests.** `LedgerClockTest` checks after every entry that ledger time has not gained more than a step on any earlier one. The simulator's `SLOW_COMMITS` judges both ends in true time.
 Without the fix its first seed holds money too long, and a mutant that makes up an outage frees money early in the fifth.
 
+**On real processes** the script first still failed, at 174 and 172 s of 160. Equally slow disks sync out of phase, so the leader took its own for the slow one and handed over about three times, for 8 s each.
+With that mended too, three runs took 137, 139 and 137 s, with no election.
+
 **Left.** Time is still lost when nothing commits for over 2 s, which steady commits of about 4 s bring about, since only 24 entries are in flight. So is a lone slow commit's, beyond its first second.
