@@ -42,14 +42,15 @@ The rest is claims, at 5 to 12%, the first round trips, and a tail in which one 
 
 With only the notices taken out of the link's window, permits survive, but a query takes 720 ms. So the scenario checks that time too. Our first mutant had passed for want of it.
 
-On real processes, one run each, on four processors:
+On real processes, on four processors of a busy machine. Where there are several figures, old and new ran alternately.
 
 | | 3ed93135 | Now |
 |---|---|---|
 | Claims due, one ledger node | 1 to 8% in the tester's seven runs | 88% with the tester's script, which also counts up to 3 s of waiting at each end |
 | No claims, three ledger nodes | 38%, 82 bytes a win, 50 turns | 86% in the same way, 31 bytes a win, no turn |
-| `stress_slow_uplink`: both at once, timed while there is a backlog | Not run | 98%, with no permit missing and no late win |
+| `stress_slow_uplink`: both at once, timed while there is a backlog | 2, 4 and 4%, with permits missing in each | 98, 99 and 100%, with no permit missing and no late win |
 | `stress_lost_leader_stops_bids`: `wins_behind` in the worst second | 12% | 0% |
+| The same with round trips of 100 to 280 ms | 24 and 6.5% | 0 and 0% |
 
 ## Credit from the receiver
 
@@ -79,7 +80,8 @@ Now the leader says so only once entries queue in its log, and a wait counts onl
 
 ## What it costs
 
-The product grew by about 700 lines, where the aim was fewer. The rules for notices and reports are about as long as before, and the links' lanes are new.
+The product grew by about 700 lines, where the aim was fewer. The rules for notices, reports and claims have 1,302 lines where they had 1,249, and the lanes are new.
+[lanes-fewer-rules.patch](lanes-fewer-rules.patch) drops three rules that lanes seem to have made needless: the claims' lull, a sender's memory of slow answers, and the leader's knowing a copy by its number. It saves 16 lines. On 16 seeds each, `STARVED` stays at 97.7% and `SLOW_LINK` at 90%. It is not applied, as the overload tests on real processes have not been run with it.
 
 A probe idles a link for one round trip in 5 s, which is 3% at 150 ms. A link that has been quiet for 4 s starts at 32 KB and doubles, much as TCP does. A bidder that stands still for over a second at a time forwards only a batch in each turn.
 One that stands still for 0.9 s now drains its spool, so the promise check had no backlog to judge, and freezes its bidder for 1.5 s.
@@ -91,4 +93,4 @@ One that stands still for 0.9 s now drains its spool, so the promise check had n
 - **Claims take a tenth of a very slow log.** The shortest claims of 37 bidders are 90 of 835 notices' worth a second. Fewer would risk timely wins, so that seed stays at 87%, with a log that is never idle.
 - **Claims keep money that no waiting win needs,** as [before](bug-77-claims-keep-other-money.md), and now also behind a slow link. An exact claim is as long as the backlog, so it would need the link and the log that the wins are waiting for.
   The choice is between keeping too much for as long as wins wait, and writing timely wins off. The excess is only in accounts that have a waiting win, up to 65,536 of them.
-- **The 33 s without money** showed on one machine only in a model of the window, which is now `ReportWindowTest`. On real processes 70 to 150 ms apart the old code kept its money. The run at full size has not been repeated.
+- **The 33 s without money** showed on one machine only in a model of the window, which is now `ReportWindowTest`. On real processes 70 to 150 ms apart, or 100 to 280, the old code kept its money. Our load is even over its campaigns, so their standing money may have covered for the reports. The run at full size has not been repeated.
