@@ -108,6 +108,15 @@ def replica_differs(record: Record) -> None:
     of(record, "end-wins")[0]["reply"].pop()
 
 
+def fence_ignored(record: Record) -> None:
+    for write in of(record, "fenced"):
+        write["fence"] = True
+
+
+def refused_write_made(record: Record) -> None:
+    next(write for write in of(record, "fenced") if write["status"] == 200)["status"] = 412
+
+
 FORGERIES: list[tuple[str, Callable[[Record], None]]] = [
     ("B3 an acknowledged win is on record", lambda r: rewrite_win(r, lambda line: [])),
     ("B3 one line for a win", lambda r: rewrite_win(r, lambda line: [line, line])),
@@ -132,6 +141,8 @@ FORGERIES: list[tuple[str, Callable[[Record], None]]] = [
     ("M4 410 only past the horizon", early_410),
     ("B4 nothing is held at the end", money_kept),
     ("L14 every replica reads the same", replica_differs),
+    ("F2 a fenced write loosens nothing that was set since", fence_ignored),
+    ("F4 200 is made, and 412 is not", refused_write_made),
 ]
 
 
