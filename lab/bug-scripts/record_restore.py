@@ -90,7 +90,7 @@ def check() -> str:
             for name in NAMES[:7]:
                 highest[name] += PRICE * rng.randint(50, 200)
                 set_budget(name, highest[name])
-            time.sleep(3)
+            eventually(lambda: sum(PRICE * len(won[name]) > first[name] for name in NAMES) >= 4, 60)
             fleet.kill(*fleet.nodes)
             return backup
 
