@@ -20,6 +20,6 @@ A note in the archive keeps a repeat from being listed again.
 A real first win that waited over 91 days is no longer counted as a write-off. With a `win_retention` above that, the search could tell the two apart, and now nothing does.
 
 Before format 7, an entry with such a win needs a finding, and no leader makes one now. The batch gets no answer and stays in its spool until `ledger upgrade`, which holds up the wins behind it.
-We preferred that to logging a finding of "not sure", which is the double count again. At format 6 it takes a spool that is 91 days old. At format 5 an hour will do, so such a fleet should upgrade its format with its own release first.
+We preferred that to logging a finding of "not sure", which is the double count again. At format 6 it takes a spool that is 91 days old. For a shard that has just been raised from an older format an hour will do, so its spools should be empty first.
 
 `Finding` and `RecentWins` stay, since old entries must replay.

@@ -133,6 +133,11 @@ final class Story {
 
     /** Every command and result goes through its bytes. */
     Result apply(Command command) {
+        if (format < Format.OLDEST_LIVE) {
+            // Nothing writes such entries now. ReleasedLogTest reads real ones.
+            return books.apply(new LogEntry(format, List.of(command)), wins::add)
+                    .getFirst();
+        }
         byte[] entry = CommandCodec.encode(new LogEntry(format, List.of(command)));
         return ResultCodec.decode(ResultCodec.encode(books.apply(entry, wins::add)))
                 .getFirst();

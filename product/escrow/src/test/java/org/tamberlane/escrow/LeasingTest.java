@@ -323,15 +323,6 @@ class LeasingTest {
     }
 
     @Test
-    void beforeFormat6OneThatIsTooLargeToSaveUpForHidesNoOther() {
-        assertThat(rig.wallet.permit().reserve(0, REVISION, 5_000 * BID)).isNegative();
-        rig.run(1_000);
-        assertThat(rig.wallet.permit().reserve(0, REVISION, 30 * BID)).isNegative();
-        rig.run(5_000);
-        assertThat(rig.wallet.permit().reserve(0, REVISION, 30 * BID)).isNotNegative();
-    }
-
-    @Test
     void aRecallWhoseFirstRepliesAreLostStillArrives() {
         rig.lost = hop -> hop.message() instanceof LeaseMessage.Reply;
         rig.list(2, false);

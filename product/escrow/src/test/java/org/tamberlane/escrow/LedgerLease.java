@@ -50,9 +50,10 @@ final class LedgerLease {
         }
         waiting.values().removeIf(account -> {
             Report report = account.report;
-            boolean isMet = report.wantedNanoUsd() - account.grantedNanoUsd <= 0;
+            long wantedNanoUsd = report.wantedNanoUsd() + report.large().mostNanoUsd();
+            boolean isMet = wantedNanoUsd - account.grantedNanoUsd <= 0;
             if (!isMet && grantable.test(report)) {
-                account.grantedNanoUsd = report.wantedNanoUsd();
+                account.grantedNanoUsd = wantedNanoUsd;
                 isMet = true;
             }
             grants.add(new Grant(report.campaign(), report.generation(), account.grantedNanoUsd));

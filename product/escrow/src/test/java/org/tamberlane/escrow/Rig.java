@@ -254,7 +254,7 @@ final class Rig implements Wallet.Listener {
                                             granted,
                                             page,
                                             more,
-                                            new LedgerTerms(Format.RECORDS, 0, 0, 0, epoch, 0, 0, List.of()))
+                                            new LedgerTerms(Format.OLDEST_LIVE, 0, 0, 0, epoch, 0, 0, List.of()))
                                     .inFleetOf(fleetBidders));
         }
     }

@@ -67,8 +67,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
         try (var editor = new Editor(shard, call.id(), writer)) {
             ObjectNode json = call.json(editor);
             var plan = planner(call, mode, json);
-            written = editor.write(
-                    EditKeys.of(call, json, shard), EditKeys.given(call).isPresent(), plan);
+            written = editor.write(EditKeys.of(call, json), EditKeys.given(call).isPresent(), plan);
         }
         call.ticket().whileWaiting(() -> {});
         if (call.ticket().lane() == Lane.LARGE_EDIT) {

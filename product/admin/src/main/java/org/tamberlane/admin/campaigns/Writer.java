@@ -14,7 +14,6 @@ import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
-import org.tamberlane.escrow.wire.Format;
 
 /** Takes one call's changes to the log, under its fence. */
 record Writer(Call call, Fence fence, Map<Shard, BulkGate> gates, boolean refusesSteep) {
@@ -40,10 +39,8 @@ record Writer(Call call, Fence fence, Map<Shard, BulkGate> gates, boolean refuse
             boolean overtaken,
             boolean inPieces) {
         boolean yields = !fence.isEnforced() && yieldsForWantOfFences(changes, overtaken);
-        boolean hasGuards = fence.isEnforced()
-                || shard.read(books -> books.state().timeline().format()) >= Format.ORDERED_EDITS;
         List<CampaignWrite> writes = changes.stream()
-                .map(change -> hasGuards ? change.guarded(refusesSteep, yields) : change.write())
+                .map(change -> change.guarded(refusesSteep, yields))
                 .map(write -> inPieces ? gate(shard).upload(write) : write)
                 .toList();
         return outcomes(

@@ -27,7 +27,6 @@ import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.Turn;
 import org.tamberlane.escrow.message.Stops;
-import org.tamberlane.escrow.wire.Format;
 
 /**
  * Keeps the shards' stop switches as one. A stop goes to all of them at once, so that none waits for another. A start is
@@ -54,7 +53,7 @@ public final class StopSwitches {
     /** Finishes any half-made turn first, so that the answer holds in every shard. */
     List<Stops> read(Seen seen) {
         shards.catchUp(seen);
-        return isOrdered() ? levelled(onEvery(shard -> turnsHere(shard, seen)), seen) : onThisNode();
+        return levelled(onEvery(shard -> turnsHere(shard, seen)), seen);
     }
 
     /** Returns the stops once every shard has the turn, or a later one. It needs no link to a leader. */
@@ -62,13 +61,13 @@ public final class StopSwitches {
         if (!turn.stopped() && !fence.isEnforced()) {
             fence.requireWaiting();
         }
-        List<Stops> made = !turn.stopped() && isOrdered() ? start(turn, fence, seen) : turnEach(turn, seen);
+        List<Stops> made = turn.stopped() ? stop(turn, seen) : start(turn, fence, seen);
         // The turn is made, and must not look refused for want of a read.
         return shards.all().stream().allMatch(Shard::hearsLeader) ? read(seen) : made;
     }
 
-    /** For a stop, which is held without waiting for the books, and for a start in a format that has no numbers. */
-    private List<Stops> turnEach(Switch turn, Seen seen) {
+    /** A stop takes hold without waiting for the books. */
+    private List<Stops> stop(Switch turn, Seen seen) {
         Map<Shard, List<Turn>> numbered = new HashMap<>();
         onEvery(shard -> shard.submit(turn)).forEach((shard, result) -> {
             if (result instanceof Result.Turned) {
@@ -133,7 +132,7 @@ public final class StopSwitches {
 
     /** Starts to finish the turns that have stayed half made since the last call. One thread at a time may call it. */
     public void mend() {
-        if (shards.all().size() == 1 || !isOrdered()) {
+        if (shards.all().size() == 1) {
             return;
         }
         Map<Shard, List<Turn>> turns =
@@ -205,11 +204,6 @@ public final class StopSwitches {
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
-    }
-
-    private boolean isOrdered() {
-        return shards.all().stream()
-                .allMatch(shard -> shard.read(books -> books.state().timeline().format()) >= Format.ORDERED_EDITS);
     }
 
     private static List<Turn> turnsOf(Shard shard, Result result, Seen seen) {

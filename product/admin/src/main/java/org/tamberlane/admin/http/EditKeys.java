@@ -11,9 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Pattern;
-import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.campaign.json.Json;
-import org.tamberlane.escrow.wire.Format;
 
 /** The keys by which the books tell a repeated edit from a new one. None is zero. */
 public final class EditKeys {
@@ -37,18 +35,12 @@ public final class EditKeys {
     }
 
     /** The same at every node, if the same caller sends the same request under the same {@link #HEADER}. */
-    public static long of(Call call, JsonNode body, Shard shard) throws JsonProcessingException {
+    public static long of(Call call, JsonNode body) throws JsonProcessingException {
         String header = given(call).orElse(null);
         if (header == null) {
             return fresh();
         }
-        // Nodes of earlier formats go by the fields' order, and the books remember their keys past the upgrade.
-        long asSent = of(call, header, body.toString());
-        long sorted = of(call, header, SORTED.writeValueAsString(body));
-        boolean goesByOrder = sorted == asSent
-                || shard.read(books -> books.state().timeline().format() < Format.ORDERED_EDITS
-                        || books.state().knowsKey(asSent));
-        return goesByOrder ? asSent : sorted;
+        return of(call, header, SORTED.writeValueAsString(body));
     }
 
     /** For rows of a bulk edit that has a {@link #HEADER}. */

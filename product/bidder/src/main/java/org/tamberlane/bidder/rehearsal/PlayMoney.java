@@ -32,7 +32,7 @@ import org.tamberlane.escrow.wire.Format;
 public final class PlayMoney {
     private static final String BROKER = "stand-in";
     private static final LedgerTerms TERMS =
-            new LedgerTerms(Format.RECORDS, 1, 300_000, 0, System.currentTimeMillis(), 0, 0, List.of());
+            new LedgerTerms(Format.OLDEST_LIVE, 1, 300_000, 0, System.currentTimeMillis(), 0, 0, List.of());
     private static final long SHORT_BUDGET_NANO_USD = 10_000_000;
 
     private final Feed<Listing> listings = new Feed<>();

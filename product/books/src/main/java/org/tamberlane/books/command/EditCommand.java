@@ -64,7 +64,7 @@ public sealed interface EditCommand extends Command {
             out.records(zones, Zone::write).number(key);
             if (out.has(Format.FENCED_EDITS)) {
                 out.optional(fence, EditPosition::write);
-            } else if (out.has(Format.ORDERED_EDITS)) {
+            } else {
                 out.record(lateAfterMillis, WireWriter::number);
             }
         }
@@ -84,9 +84,7 @@ public sealed interface EditCommand extends Command {
             out.bytes(CampaignCodec.encode(write.campaign()))
                     .number(write.basedOnVersion())
                     .optional(write.merge(), Merge::writeTo);
-            if (out.has(Format.ORDERED_EDITS)) {
-                out.optional(write.guard(), Guard::write);
-            }
+            out.optional(write.guard(), Guard::write);
             if (out.has(Format.FENCED_EDITS)) {
                 out.optional(write.upload(), Upload::write);
             }
@@ -229,9 +227,7 @@ public sealed interface EditCommand extends Command {
         @Override
         public void write(WireWriter out) {
             out.choice(scope).text(name).flag(stopped).number(key);
-            if (out.has(Format.ORDERED_EDITS)) {
-                out.number(after);
-            }
+            out.number(after);
             if (out.has(Format.FENCED_EDITS)) {
                 out.optional(fence, EditPosition::write);
             }

@@ -3,7 +3,6 @@ package org.tamberlane.books.command;
 import java.util.List;
 import org.tamberlane.books.history.CampaignChange.Statement;
 import org.tamberlane.escrow.message.Notice;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -34,7 +33,7 @@ public sealed interface EpochCommand extends Command {
         @Override
         public void write(WireWriter out) {
             out.number(wallMillis).number(winLogEnd);
-            if (out.has(Format.RESTORE_WAITS) && nonce != NO_NONCE) {
+            if (nonce != NO_NONCE) {
                 out.number(nonce);
             }
         }

@@ -44,27 +44,18 @@ public sealed interface LeaseCommand extends Command {
         }
 
         private static void writeAllotments(WireWriter out, List<Allotment> allotments) {
-            if (out.has(Format.PACKED_ROWS)) {
-                out.list(
-                        allotments,
-                        (item, each) -> item.number(each.campaign())
-                                .number(each.generation())
-                                .money(each.grantedNanoUsd())
-                                .money(each.ceilingNanoUsd()));
-            } else {
-                out.records(allotments, Renew::writeAllotment);
-            }
+            out.list(
+                    allotments,
+                    (item, each) -> item.number(each.campaign())
+                            .number(each.generation())
+                            .money(each.grantedNanoUsd())
+                            .money(each.ceilingNanoUsd()));
         }
 
         private static List<Allotment> readAllotments(WireReader in, int format) {
             return format >= Format.PACKED_ROWS
                     ? in.list(item -> new Allotment(item.index(), item.index(), item.money(), item.money()))
                     : in.records(Renew::readAllotment);
-        }
-
-        private static void writeAllotment(WireWriter out, Allotment allotment) {
-            out.number(allotment.campaign()).number(allotment.generation());
-            out.number(allotment.grantedNanoUsd()).number(allotment.ceilingNanoUsd());
         }
 
         private static Allotment readAllotment(WireReader in) {

@@ -1,6 +1,5 @@
 package org.tamberlane.books.command;
 
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -51,10 +50,8 @@ public record PlanMark(
     public static void write(WireWriter out, PlanMark mark) {
         out.number(mark.wallMillis).number(mark.plannedNanoUsd).number(mark.perSecondNanoUsd);
         out.number(mark.aheadNanoUsd).number(mark.firstBidMillis);
-        if (out.has(Format.SHOWING_DELAYS)) {
-            out.number(mark.delaySeconds);
-        }
-        if (out.has(Format.LARGE_WANTS) && mark.savedNanoUsd > 0) {
+        out.number(mark.delaySeconds);
+        if (mark.savedNanoUsd > 0) {
             out.number(mark.savedNanoUsd);
         }
     }

@@ -28,9 +28,7 @@ public sealed interface TimeCommand extends Command {
         @Override
         public void write(WireWriter out) {
             out.number(fromMillis).number(byMillis);
-            if (out.has(Format.LONG_CLAIMS)) {
-                out.flag(afterGap);
-            }
+            out.flag(afterGap);
         }
 
         static Step read(WireReader in) {

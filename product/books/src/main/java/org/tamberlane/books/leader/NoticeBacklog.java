@@ -92,8 +92,7 @@ final class NoticeBacklog {
         while (taken < (hasWins() ? room : lossRoom) && !isEmpty()) {
             boolean spoolsTurn = !forwarded.isEmpty() && (wins.isEmpty() || winsFirst == 0);
             NoticeQueue<NoticeCommand.Settle> queue = spoolsTurn ? forwarded : wins.isEmpty() ? losses : wins;
-            bytes += MessageLimits.bytesOf(
-                    queue.element().notices(), state.timeline().format());
+            bytes += MessageLimits.bytesOf(queue.element().notices());
             if (bytes > MessageLimits.BROKERS_NOTICES_BYTES) {
                 break;
             }

@@ -18,7 +18,6 @@ import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.table.RowSet;
-import org.tamberlane.escrow.wire.Format;
 
 /**
  * Meets a want at once when the campaign could do the same for every broker. Otherwise the campaign is short, and a few
@@ -246,8 +245,7 @@ public final class DemandPacer implements Pacer {
             standing += unmetNanoUsd(account, false);
         }
         long needed = urgent > 0 && room >= bid ? bid : large <= largeRoom ? large : 0;
-        if (needed > book.sharedDays().freeYesterdayNanoUsd()
-                && state.timeline().format() >= Format.FRESH_DAYS) {
+        if (needed > book.sharedDays().freeYesterdayNanoUsd()) {
             // Only yesterday's budget is in the way, and a new generation is free of it.
             marks.add(new PacerCommand.Recall(book.number(), book.listing().generation()));
             return Need.SOON;

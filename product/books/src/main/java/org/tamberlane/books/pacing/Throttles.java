@@ -13,7 +13,6 @@ import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.Timeline;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.escrow.lease.ShowingDelay;
-import org.tamberlane.escrow.wire.Format;
 
 /** Says how much each campaign may lease now, by its pacing, and has the books mark each plan. */
 final class Throttles {
@@ -88,10 +87,10 @@ final class Throttles {
             commands.add(new PacerCommand.RestartPlan(book.number()));
         }
         DayMoney money = money(book, timeline);
-        Throttle.Limit limit = throttle(book, money, timeline, forGrant)
+        Throttle.Limit limit = throttle(book, money, forGrant)
                 .limit(money, fleet.holders(), millis -> estimator.bidInLast(book.number(), millis));
         // Until the fleet is counted, every page would look like a surplus.
-        if (limit.recall() && fleet.bidders() > 0 && timeline.format() >= Format.PACER_RECALLS) {
+        if (limit.recall() && fleet.bidders() > 0) {
             commands.add(new PacerCommand.Recall(book.number(), book.listing().generation()));
         }
         return limit;
@@ -110,7 +109,7 @@ final class Throttles {
     }
 
     /** A plan needs a new mark only before money is granted by it, so idle campaigns add nothing to the log. */
-    private Throttle throttle(CampaignBook book, DayMoney money, Timeline timeline, boolean forGrant) {
+    private Throttle throttle(CampaignBook book, DayMoney money, boolean forGrant) {
         Latest latest = byCampaign.get(book.number());
         int epochDay = book.today().epochDay();
         boolean sameDay = latest != null && latest.epochDay == epochDay;
@@ -119,9 +118,7 @@ final class Throttles {
             return latest.throttle;
         }
         PlanMark last = sameDay ? latest.throttle.mark() : book.today().planMark();
-        int delaySeconds = timeline.format() < Format.SHOWING_DELAYS
-                ? 0
-                : delaySecondsByCampaign.getOrDefault(book.number(), last == null ? 0 : last.delaySeconds());
+        int delaySeconds = delaySecondsByCampaign.getOrDefault(book.number(), last == null ? 0 : last.delaySeconds());
         BiddingHours.Schedule undelayed = sameTerms ? latest.undelayed : BiddingHours.Schedule.of(book);
         BiddingHours.Schedule delayed =
                 undelayed.delayedBy(delaySeconds, book.terms().endMillis());
@@ -140,7 +137,7 @@ final class Throttles {
                         epochDay,
                         book.today().endMillis(),
                         book.terms().version()));
-        if (timeline.format() >= Format.PLAN_MARKS && (forGrant || money.used() > 0)) {
+        if (forGrant || money.used() > 0) {
             commands.add(new PacerCommand.MarkPlan(book.number(), epochDay, throttle.mark()));
         }
         return throttle;

@@ -12,7 +12,6 @@ import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.message.Winless;
 import org.tamberlane.escrow.wallet.Wallet;
-import org.tamberlane.escrow.wire.Format;
 
 /**
  * Finds the exchanges whose notices have stopped, which could bill without limit. It tells each shard how many bids
@@ -107,7 +106,7 @@ public final class SourceWatch {
         for (int shard = 0; shard < wallets.size(); shard++) {
             Wallet wallet = wallets.get(shard);
             List<BidCount> counts = countsByShard.get(shard);
-            if (!counts.isEmpty() && wallet.newestTerms().format() >= Format.SOURCES) {
+            if (!counts.isEmpty()) {
                 outbox.send(
                         wallet.broker(),
                         new NoticeMessage.BidsSent(shard, random.nextLong(), fromStampByShard[shard], counts));

@@ -1,6 +1,5 @@
 package org.tamberlane.escrow.message;
 
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -30,7 +29,7 @@ public record Claim(AccountId account, long nanoUsd, long fromStampMillis) {
                 .number(account.campaign())
                 .number(account.generation())
                 .number(claim.nanoUsd());
-        if (out.has(Format.DATED_CLAIMS) && claim.fromStampMillis() > 0) {
+        if (claim.fromStampMillis() > 0) {
             out.number(claim.fromStampMillis());
         }
     }

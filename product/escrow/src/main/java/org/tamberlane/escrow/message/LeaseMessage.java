@@ -203,15 +203,9 @@ public sealed interface LeaseMessage extends Message {
                 out.records(reports, Report::write);
             }
             out.number(key).number(bidders);
-            if (out.has(Format.FLEET_STANDING)) {
-                out.flag(wantsStanding);
-            }
-            if (out.has(Format.REMEMBERED_FLEET)) {
-                out.number(fleetBidders);
-            }
-            if (out.has(Format.WITNESSED_DATES)) {
-                out.number(wallMillis);
-            }
+            out.flag(wantsStanding);
+            out.number(fleetBidders);
+            out.number(wallMillis);
         }
 
         static Renewal read(WireReader in, int shard, int format) {

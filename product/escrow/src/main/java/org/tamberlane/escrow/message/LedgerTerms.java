@@ -27,11 +27,17 @@ public record LedgerTerms(
         long windowFromMillis,
         List<Winless> withoutWins) {
     /** Before the first reply. */
-    public static final LedgerTerms UNKNOWN = new LedgerTerms(Format.RECORDS, 0, 0, 0, Bid.UNTAGGED, 0, 0, List.of());
+    public static final LedgerTerms UNKNOWN =
+            new LedgerTerms(Format.OLDEST_LIVE, 0, 0, 0, Bid.UNTAGGED, 0, 0, List.of());
 
-    /** A node must stop if it is too old for the shard, or wrong about the shards: it would leave out fields, or campaigns and wins. */
+    /** A node must stop if it is too old or too new for the shard, or wrong about the shards: it would leave out fields, or campaigns and wins. */
     public void requireFit(int shardsInFleetFile) {
         Format.requireKnown("the ledger's", format);
+        // A broker that has yet to hear the ledger names no window.
+        if (format < Format.OLDEST_LIVE && winWindowMillis > 0) {
+            throw new IllegalStateException("the ledger is at format " + format + ", and this release needs "
+                    + Format.OLDEST_LIVE + "; run `ledger upgrade` with the release that the ledger runs");
+        }
         if (shards != 0 && shards != shardsInFleetFile) {
             throw new IllegalStateException(
                     "shards: the ledger has " + shards + ", and this node's fleet file says " + shardsInFleetFile);

@@ -4,7 +4,6 @@ import org.tamberlane.escrow.message.LeaseMessage.Open;
 import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
-import org.tamberlane.escrow.wire.Format;
 
 /**
  * Bounds on what a holder sends up, well past what a working one does. A broker and the leader ignore a message beyond
@@ -35,11 +34,12 @@ public final class MessageLimits {
         return admit(message, BROKERS_NOTICES_BYTES);
     }
 
-    /** No fewer than it takes to encode in this format. */
-    public static long bytesOf(Notices batch, int format) {
-        if (format >= Format.JOINED_RUNS) {
-            return (long) MOST_OTHER_BYTES_OF_A_NOTICE + batch.notices().packedBytes();
-        }
+    /** No fewer than it takes in a log entry. */
+    public static long bytesOf(Notices batch) {
+        return (long) MOST_OTHER_BYTES_OF_A_NOTICE + batch.notices().packedBytes();
+    }
+
+    private static long unpackedBytesOf(Notices batch) {
         return (long) MOST_OTHER_BYTES_OF_A_NOTICE * batch.notices().size()
                 + batch.notices().textBytes();
     }
@@ -64,8 +64,7 @@ public final class MessageLimits {
                         && claims.groups().size() <= MOST_GROUPS
                         && claims.otherCampaigns().length() <= MOST_CAMPAIGNS;
             case Notices batch ->
-                bytesOf(batch, Format.RECORDS) <= mostNoticesBytes
-                        && batch.notices().textsFit();
+                unpackedBytesOf(batch) <= mostNoticesBytes && batch.notices().textsFit();
             default -> true;
         };
     }

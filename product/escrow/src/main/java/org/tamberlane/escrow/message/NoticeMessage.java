@@ -2,7 +2,6 @@ package org.tamberlane.escrow.message;
 
 import java.util.BitSet;
 import java.util.List;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -95,12 +94,8 @@ public sealed interface NoticeMessage extends Message {
         public void write(WireWriter out, int format) {
             out.number(taker).number(stampMillis).records(largest, Claim::write);
             out.bytes(otherCampaigns.toByteArray()).number(otherNanoUsd);
-            if (out.has(Format.NAMED_CLAIMS)) {
-                out.records(bids, Bid::write);
-            }
-            if (out.has(Format.GROUPED_CLAIMS)) {
-                out.list(groups, ClaimGroupRun::write);
-            }
+            out.records(bids, Bid::write);
+            out.list(groups, ClaimGroupRun::write);
         }
 
         public static Claims read(WireReader in, int shard) {

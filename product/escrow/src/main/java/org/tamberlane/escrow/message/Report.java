@@ -88,17 +88,11 @@ public record Report(
         out.number(report.campaign()).number(report.generation());
         out.number(report.usedNanoUsd()).number(report.returnedNanoUsd()).number(report.wantedNanoUsd());
         out.flag(report.urgent()).number(report.usedStampMillis());
-        if (out.has(Format.FORFEITS)) {
-            out.number(report.forfeitedNanoUsd());
-        }
-        if (out.has(Format.SHOWING_DELAYS)) {
-            out.number(report.delaySeconds());
-        }
-        if (out.has(Format.DATED_FORFEITS)) {
-            out.number(report.forfeitAgeMillis());
-        }
+        out.number(report.forfeitedNanoUsd());
+        out.number(report.delaySeconds());
+        out.number(report.forfeitAgeMillis());
         boolean isMarked = out.has(Format.EXCHANGE_MARKS) && report.exchangeMark() != NO_MARK;
-        if (isMarked || (out.has(Format.LARGE_WANTS) && !report.large().isNone())) {
+        if (isMarked || !report.large().isNone()) {
             LargeWant.write(out, report.large());
         }
         if (isMarked) {

@@ -1,6 +1,5 @@
 package org.tamberlane.escrow.message;
 
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -21,7 +20,7 @@ public record Standing(int eachBids, long pageBids, long crowdBids) {
     /** Enough for a crowd that comes from nothing, until more can be fetched. With fewer bidders each meets more of it. */
     public static final int MOST_BIDS = 8_192;
 
-    public static final int MOST_BIDS_AT_MANY = 512;
+    private static final int MOST_BIDS_AT_MANY = 512;
 
     public Standing {
         eachBids = Math.clamp(eachBids, 1, MOST_BIDS);
@@ -40,8 +39,7 @@ public record Standing(int eachBids, long pageBids, long crowdBids) {
 
     /** As the last fields of a record. */
     public WireWriter write(WireWriter out) {
-        out.number(eachBids);
-        return out.has(Format.FLEET_STANDING) ? out.number(pageBids).number(crowdBids) : out;
+        return out.number(eachBids).number(pageBids).number(crowdBids);
     }
 
     public static Standing read(WireReader in) {

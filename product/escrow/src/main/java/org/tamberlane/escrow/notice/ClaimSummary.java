@@ -15,7 +15,6 @@ import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.ClaimGroup;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.notice.DueWins.Due;
-import org.tamberlane.escrow.wire.Format;
 
 /** Fits what one taker's wins have reserved into a bounded message, which asks for as little more as it can. */
 final class ClaimSummary {
@@ -30,12 +29,12 @@ final class ClaimSummary {
     private ClaimSummary() {}
 
     /** @param mostListed accounts that it may list, beyond which it only bounds their amounts */
-    static Claims of(int shard, long taker, long stampMillis, Due due, int mostListed, int format) {
+    static Claims of(int shard, long taker, long stampMillis, Due due, int mostListed) {
         List<Claim> listed = new ArrayList<>();
         due.nanoUsdByAccount().forEach((account, nanoUsd) -> listed.add(new Claim(account, nanoUsd)));
         listed.sort(Comparator.comparingLong(Claim::nanoUsd).reversed());
         int unlisted = Math.max(0, listed.size() - mostListed);
-        boolean grouped = format >= Format.GROUPED_CLAIMS && unlisted <= ClaimGroup.MOST_ACCOUNTS;
+        boolean grouped = unlisted <= ClaimGroup.MOST_ACCOUNTS;
         // A bound is furthest off for the largest, and a repeat of a charged win may be all that the smallest have.
         int from = Math.min(listed.size() - unlisted, grouped ? mostListed / 2 : mostListed);
         List<Claim> others = List.copyOf(listed.subList(from, from + unlisted));
@@ -49,7 +48,7 @@ final class ClaimSummary {
                 shard,
                 taker,
                 stampMillis,
-                format >= Format.DATED_CLAIMS ? dated(listed, due, mostListed) : List.copyOf(listed),
+                dated(listed, due, mostListed),
                 otherCampaigns,
                 otherCampaigns.isEmpty() ? 0 : others.getFirst().nanoUsd(),
                 names(

@@ -6,7 +6,6 @@ import java.util.Map;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.PackedNotices;
 import org.tamberlane.escrow.notice.DueWins.Due;
-import org.tamberlane.escrow.wire.Format;
 
 /** The uncommitted wins of one moment. The control thread lists them, and the {@link SpoolDisk#counter counter} reads them. */
 final class WaitingWins {
@@ -41,12 +40,9 @@ final class WaitingWins {
     /** What claims under this stamp must ask for. */
     Map<Long, Due> dueByTaker(long stampMillis) {
         DueWins due = DueWins.nearlyDue(stampMillis, terms);
-        boolean claimsAll = terms.format() >= Format.LONG_CLAIMS;
-        if (claimsAll) {
-            due.stopAtFirst();
-        }
+        due.stopAtFirst();
         countInto(due);
-        if (!due.byTaker().isEmpty() && claimsAll) {
+        if (!due.byTaker().isEmpty()) {
             // Should this process be lost, its claims outlast every win's window.
             due = DueWins.all(terms);
             countInto(due);

@@ -6,9 +6,7 @@ import static org.tamberlane.escrow.lease.HeldAccount.URGENT;
 
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.lease.RecentUse;
-import org.tamberlane.escrow.message.LargeWant;
 import org.tamberlane.escrow.table.Rows;
-import org.tamberlane.escrow.wire.Format;
 
 /**
  * What a bidder has seen of one campaign's demand, whatever its leases and generations, and so how much a slice should
@@ -63,9 +61,6 @@ final class Demand {
     private static final int IDLE_GAPS = 3;
     private static final long LEAST_IDLE_NANOS = 300 * Terms.NANOS_PER_MILLI;
 
-    /** Until a shard takes large wants, room for an impression of up to this many bids is saved up in pieces. */
-    private static final int LARGEST_SAVED_BIDS = 1_000;
-
     // Columns
     private static final int RECENT = 0;
     private static final int PAGE_BIDS = RECENT + RecentUse.WIDTH;
@@ -115,19 +110,14 @@ final class Demand {
     }
 
     /** Sets what the slice wants, and gives back any surplus. Says whether its large want has changed. */
-    boolean resize(long newlyUsedNanoUsd, int format) {
+    boolean resize(long newlyUsedNanoUsd) {
         long bid = slice.get(BID);
-        boolean asksWhole = format >= Format.LARGE_WANTS;
-        observe(newlyUsedNanoUsd, asksWhole && slice.is(SCARCE));
-        large.observe(
-                slice,
-                get(MATCHED) != 0 ? get(USUAL_GAP) : Long.MAX_VALUE,
-                asksWhole ? Long.MAX_VALUE : LARGEST_SAVED_BIDS * bid);
-        boolean savesUp = !asksWhole && large.largestNanoUsd() <= LARGEST_SAVED_BIDS * bid;
-        long forLarge = savesUp ? large.largestNanoUsd() : large.keptNanoUsd();
+        observe(newlyUsedNanoUsd, slice.is(SCARCE));
+        large.observe(slice, get(MATCHED) != 0 ? get(USUAL_GAP) : Long.MAX_VALUE);
+        long forLarge = large.keptNanoUsd();
         long standing = Math.max(slice.standingBids(), get(PAGE_BIDS)) * bid;
         // The amounts from here on leave the savings out.
-        long saved = asksWhole ? setAside(standing + flowNanoUsd()) : 0;
+        long saved = setAside(standing + flowNanoUsd());
         long inUse = Math.max(bid, forLarge - saved) + flowNanoUsd();
         long target = inUse + standing - bid;
         long most = target + inUse;
@@ -151,11 +141,11 @@ final class Demand {
             boolean isLow = slice.availableNanoUsd() < Math.max(inUse, get(PAGE_BIDS) * bid);
             slice.mark(URGENT, get(MATCHED) != 0 && expectsMore && isLow);
         }
-        if (asksWhole && large.isDueToCount() && !slice.isCountingMisses()) {
+        if (large.isDueToCount() && !slice.isCountingMisses()) {
             slice.countMisses(1);
         }
         long staysOrdinary = slice.is(SCARCE) ? 0 : Math.min(standing, slice.availableNanoUsd());
-        return slice.wantLarge(asksWhole ? large.want(flowNanoUsd() + staysOrdinary) : LargeWant.NONE);
+        return slice.wantLarge(large.want(flowNanoUsd() + staysOrdinary));
     }
 
     /** Whether time alone could change what the slice should hold. */

@@ -53,15 +53,11 @@ final class LargeDemand {
         this.nowNanos = nowNanos;
     }
 
-    /**
-     * @param otherGapNanos between the slice's other matches, which money that waits here is kept from
-     * @param mostNanoUsd larger misses are passed over
-     */
-    void observe(Slice slice, long otherGapNanos, long mostNanoUsd) {
+    /** @param otherGapNanos between the slice's other matches, which money that waits here is kept from */
+    void observe(Slice slice, long otherGapNanos) {
         long least = Math.min(slice.collect(Slice.LEAST_MISS), MOST_NANO_USD);
         long largest = Math.min(slice.collect(Slice.LARGEST_MISS), MOST_NANO_USD);
-        largest = largest <= mostNanoUsd ? largest : least;
-        if (largest > 0 && largest <= mostNanoUsd) {
+        if (largest > 0) {
             long gap = get(MISSED) == 0 ? 0 : Math.min(nowNanos - get(MISSED), LONGEST_GAP_NANOS);
             set(USUAL_GAP, get(USUAL_GAP) == 0 ? gap : (get(USUAL_GAP) + gap) / 2);
             set(MISSED, nowNanos);

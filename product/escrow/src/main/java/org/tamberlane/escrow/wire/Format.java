@@ -39,9 +39,6 @@ public final class Format {
 
     // Claims and notices
 
-    /** Claims name the bids that they are for. The leader takes the names out, so the log has an empty list. */
-    public static final int NAMED_CLAIMS = 4;
-
     /** A day's figures by exchange have a limited number of names. */
     public static final int BOUNDED_EXCHANGES = 4;
 
@@ -50,14 +47,8 @@ public final class Format {
     /** A day keeps a mark of where its plan stands, and a small edit no longer starts a new plan. */
     public static final int PLAN_MARKS = 4;
 
-    /** A report says how much of its used money a dead bidder was only holding. */
-    public static final int FORFEITS = 4;
-
     /** The pacer may recall a generation, and a pause keeps the standing bids. */
     public static final int PACER_RECALLS = 4;
-
-    /** A listing may have more than 512 standing bids. */
-    public static final int MORE_STANDING_BIDS = 4;
 
     // Stored bytes
 
@@ -103,9 +94,6 @@ public final class Format {
     /** A majority's earlier date takes a shard that has no campaigns back to it, however far. */
     public static final int DATE_RETURNS = 6;
 
-    /** A renewal says how large its sender last heard that the fleet was. */
-    public static final int REMEMBERED_FLEET = 6;
-
     /** The last wall time of a silent replica runs on with ledger time. */
     public static final int SILENT_CLOCKS_RUN = 6;
 
@@ -127,12 +115,6 @@ public final class Format {
     /** The books note when a source's bids were made, so that a win in one shard discounts the earlier bids of all. */
     public static final int DATED_COUNTS = 6;
 
-    /** Claims bound the accounts that they don't list by lease, generation and size. */
-    public static final int GROUPED_CLAIMS = 6;
-
-    /** A claim says how old its bids may be, and keeps no money before their period closes. */
-    public static final int DATED_CLAIMS = 6;
-
     /** Forfeited money has a stamp of its own, so that it waits for no later window. */
     public static final int DATED_FORFEITS = 6;
 
@@ -141,9 +123,6 @@ public final class Format {
 
     /** A report may want money for large bids, which is granted whole or not at all. */
     public static final int LARGE_WANTS = 6;
-
-    /** A logged renewal has the latest wall clock of its broker and bidders. */
-    public static final int WITNESSED_DATES = 6;
 
     // Format 7: time
 
@@ -168,13 +147,14 @@ public final class Format {
 
     // Format 7: links
 
-    /** The receiver of notices and reports says how many may be under way. */
-    public static final int CREDIT = 7;
-
-    // Format 7: pacing
-
     /** A report marks the exchange of its latest bid, which tells the pacer where a campaign bids before it wins. */
     public static final int EXCHANGE_MARKS = 7;
+
+    /**
+     * No shard runs below this, since a leader's first entry raises it. So the constants up to here matter only where stored
+     * bytes are read, and where old entries are replayed.
+     */
+    public static final int OLDEST_LIVE = 6;
 
     /** The newest that this build knows. */
     public static final int NEWEST = 7;

@@ -19,7 +19,6 @@ import org.tamberlane.escrow.message.ClaimGroup;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.notice.DueWins.Due;
-import org.tamberlane.escrow.wire.Format;
 
 /** Claims as short as a ledger that is far behind gets them. Even campaigns have wins under lease 1, and odd ones under 2. */
 class ClaimSummaryTest {
@@ -30,7 +29,7 @@ class ClaimSummaryTest {
     @ParameterizedTest
     @ValueSource(ints = {20, 300, 40_000})
     void theyCoverEveryWinAndAskNothingOfALeaseThatHasNone(int campaigns) {
-        Claims claims = summarise(campaigns, Format.NEWEST);
+        Claims claims = summarise(campaigns);
 
         Map<AccountId, Long> claimed = claimed(claims);
         assertThat(claims.otherCampaigns().cardinality()).isZero();
@@ -42,14 +41,13 @@ class ClaimSummaryTest {
 
     @Test
     void whileThereIsRoomNoneIsTwiceItsWins() {
-        claimed(summarise(100, Format.NEWEST))
+        claimed(summarise(100))
                 .forEach((account, nanoUsd) -> assertThat(nanoUsd).isLessThan(2 * reservedNanoUsd(account.campaign())));
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {5, 6})
-    void theyNameTheBidsOfListedAccountsThoughOthersAreLeftOut(int format) {
-        Claims claims = summarise(300, format);
+    @Test
+    void theyNameTheBidsOfListedAccountsThoughOthersAreLeftOut() {
+        Claims claims = summarise(300);
 
         assertThat(claims.bids().stream().map(AccountId::of))
                 .containsExactlyElementsOf(
@@ -59,7 +57,7 @@ class ClaimSummaryTest {
     /** Expected to fail. */
     @Test
     void noAccountIsClaimedForMoreThanItsWins() {
-        Map<AccountId, Long> claimed = claimed(summarise(300, Format.NEWEST));
+        Map<AccountId, Long> claimed = claimed(summarise(300));
 
         expectToFail(() -> assertThat(claimed).isEqualTo(due.nanoUsdByAccount()));
     }
@@ -72,25 +70,15 @@ class ClaimSummaryTest {
         LongStream.rangeClosed(1, 7).forEach(period -> open.put(period * 5_000, 10));
         due.openByAccount().put(account, open);
 
-        assertThat(summarise(0, Format.NEWEST).largest())
+        assertThat(summarise(0).largest())
                 .containsExactly(
                         new Claim(account, 20),
                         new Claim(account, 20, 10_000),
                         new Claim(account, 20, 20_000),
                         new Claim(account, 20, 30_000));
-        assertThat(summarise(0, 5).largest()).containsExactly(new Claim(account, 80));
     }
 
-    @Test
-    void atFormat5OneBitmapCoversTheRest() {
-        Claims claims = summarise(300, 5);
-
-        assertThat(claims.groups()).isEmpty();
-        assertThat(claims.otherCampaigns().cardinality()).isEqualTo(300 - MOST_LISTED);
-        assertThat(claims.otherNanoUsd()).isEqualTo(reservedNanoUsd(299 - MOST_LISTED));
-    }
-
-    private Claims summarise(int campaigns, int format) {
+    private Claims summarise(int campaigns) {
         for (int campaign = 0; campaign < campaigns; campaign++) {
             long lease = Terms.bidderLease(1 + campaign % 2, 0);
             var bid =
@@ -98,7 +86,7 @@ class ClaimSummaryTest {
             due.nanoUsdByAccount().put(AccountId.of(bid), bid.reservedNanoUsd());
             due.bidsByAccount().put(AccountId.of(bid), List.of(bid));
         }
-        return (Claims) Wire.decode(Wire.encode(ClaimSummary.of(0, 7, 1, due, MOST_LISTED, format)));
+        return (Claims) Wire.decode(Wire.encode(ClaimSummary.of(0, 7, 1, due, MOST_LISTED)));
     }
 
     private static long reservedNanoUsd(int campaign) {

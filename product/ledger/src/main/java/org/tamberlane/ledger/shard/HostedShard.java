@@ -41,7 +41,7 @@ public final class HostedShard implements Shard {
     /** Replicas log their wall time each second, so a replica that applies nothing for this long is cut off. */
     private static final Duration STALL = Duration.ofSeconds(3);
 
-    private static final String NOT_IN_SERVICE = "the ledger is starting";
+    private static final String NOT_IN_SERVICE = "the ledger is starting, or an older release leads it below format 6";
 
     private static final String AWAITS_TIME =
             "the whole ledger was down, and can't tell for how long; check its clocks and run `ledger confirm-time`";

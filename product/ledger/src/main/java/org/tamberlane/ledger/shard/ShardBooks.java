@@ -149,7 +149,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
             }
             books.state().timeline().terms().requireFit(shards);
             noteTime();
-            isMigrated = books.state().timeline().format() >= Format.RECORDS;
+            isMigrated = books.state().timeline().format() >= Format.OLDEST_LIVE;
             formatToWrite = books.state().timeline().formatToWrite();
             upgradeMark = books.state().upgradeMark();
             feedPosition = books.state().feedPosition();
@@ -308,7 +308,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
             campaignNumbers = books.state().campaignNumbers();
             books.state().timeline().terms().requireFit(shards);
             noteTime();
-            isMigrated = books.state().timeline().format() >= Format.RECORDS;
+            isMigrated = books.state().timeline().format() >= Format.OLDEST_LIVE;
             formatToWrite = books.state().timeline().formatToWrite();
             upgradeMark = books.state().upgradeMark();
             noteEpoch();
