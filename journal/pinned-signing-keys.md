@@ -31,6 +31,11 @@ A bidder of that release on a fresh disk waits for a broker's answer about keys 
 ## What it costs and leaves
 
 There is one more file to copy to bidders. A fresh bidder no longer waits up to 5 s for silent brokers, and each bid request has one check less.
-Two machines with different files of fingerprints still disagree, as two with different fleet files do. That is an operator's error, which no node can settle.
+
+We first deleted the notes in the data folder too. A model that read the change showed what that lost: if a key is overwritten and the fingerprints are lost, `config keygen` pins the wrong value, and a restart took it where 0.2.0-beta.2 refused.
+So `KeyNotes` stays, without the exchange and its unproven values. `config check` does not read those notes.
+
+A bidder on a fresh disk whose own file of fingerprints is wrong still starts, and refuses the others' wins. The exchange caught that if a broker was in reach, so this is a step back, for an operator who has two versions of that file.
+`SigningKeysDiffer` now fires on it, and in a rotation does so before the key signs anything.
 
 `SettingsCheckTest.configCheckRefusesAnOverwrittenKeyWithNoDataFolderAtHand` and `ConfigCommandTest.keygenNeverGivesAnIdInUseAnotherValue` have the two holes.

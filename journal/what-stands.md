@@ -22,7 +22,7 @@ A claim that *stands* belongs among the [assumptions](../docs/guarantees.md) or 
 | Unmarked disks of two old ledgers serve as one | Stands | Nothing on them differs until `ledger upgrade` marks them. | [random-epochs](random-epochs.md) |
 | A restore needs the lost budgets stated, and forgets later pauses | Stands | Two pasts leave the same backup. | [settling-a-restore](settling-a-restore.md) |
 | A win of over 91 days can't be told from a repeat | Stands | Any bounded record has such an age, and the line costs nothing. | [unverified-wins](unverified-wins.md) |
-| No node can settle differing fingerprints of keys | **Falls** | `3ed93135` noticed them, by a note in each data folder and through the brokers. If a key is overwritten and its fingerprints are lost, `config keygen` pins the new value, a bidder ignores its own note, and a real win got 403. The old bidder would not start. | [pinned-signing-keys](pinned-signing-keys.md) |
+| No node can settle differing fingerprints of keys | **Falls** | `3ed93135` noticed them, by a note in each data folder and through the brokers. If a key is overwritten and its fingerprints are lost, `config keygen` pins the new value, a bidder ignores its own note, and a real win got 403. The old bidder would not start. Bidders now keep that note again, and `SigningKeysDiffer` shows a fresh one that differs, which still refuses wins. | [pinned-signing-keys](pinned-signing-keys.md) |
 | A bare write that the network held back looks new | Stands | It is the same bytes at the same moment. | [fences](fences.md) |
 | So does one that waited at its own node | **Falls in part** | The node dates its fence from when it reads the request, unless it saw a stall of 75 ms. A busy node sees none, though it can know that the sender has left, and often how long the request waited. `3ed93135` refused that write. | [fences](fences.md) |
 | A late cut undoes a raise | Stands | It looks like a new cut, which must be obeyed. | [fences](fences.md) |

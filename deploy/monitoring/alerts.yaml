@@ -142,6 +142,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Win notices are being refused as {{ $labels.outcome }}."
+      - alert: SigningKeysDiffer
+        expr: count by (id) (count by (id, fingerprint) (tamberlane_bidder_key_fingerprint)) > 1
+        labels: {severity: page}
+        annotations:
+          summary: "Bidders have different values of signing key {{ $labels.id }}, and refuse each other's wins under it."
       - alert: ConfigRefused
         expr: tamberlane_config_refused == 1
         for: 1m

@@ -100,3 +100,14 @@ tests:
         eval_time: 36m
         exp_samples: [{labels: '{shard="0"}', value: 1}, {labels: '{shard="2"}', value: 1}, {labels: '{shard="3"}', value: 1}]
       - {expr: 'ALERTS{alertname="MoneyWrittenOff"}', eval_time: 50m, exp_samples: []}
+  # Two bidders agree on key 1, and differ on key 2.
+  - interval: 1m
+    input_series:
+      - {series: 'tamberlane_bidder_key_fingerprint{instance="a", id="1", fingerprint="x"}', values: 1x5}
+      - {series: 'tamberlane_bidder_key_fingerprint{instance="b", id="1", fingerprint="x"}', values: 1x5}
+      - {series: 'tamberlane_bidder_key_fingerprint{instance="a", id="2", fingerprint="y"}', values: 1x5}
+      - {series: 'tamberlane_bidder_key_fingerprint{instance="b", id="2", fingerprint="z"}', values: 1x5}
+    promql_expr_test:
+      - expr: count by (id) (ALERTS{alertname="SigningKeysDiffer", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{id="2"}', value: 1}]

@@ -3,6 +3,7 @@ package org.tamberlane.bidder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -16,6 +17,7 @@ import org.tamberlane.bidder.metrics.Meters;
 import org.tamberlane.bidder.rehearsal.WarmUp;
 import org.tamberlane.bidder.route.Router;
 import org.tamberlane.bidder.settings.CurrentSettings;
+import org.tamberlane.bidder.settings.KeyNotes;
 import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.command.UserError;
 import org.tamberlane.escrow.notice.NoticeCommitter;
@@ -48,11 +50,16 @@ final class Bidder implements Service {
     Bidder(Node<BidderConfig> node, WarmUp warmUp) throws IOException {
         HeapTarget.follow(node.links().thread());
         String region = node.self().region();
-        node.fleet().signing().requirePinned(node.self().dataDir());
+        var keys = new KeyNotes(
+                node.self().dataDir(),
+                Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().daemon().name("key-notes").factory()));
+        keys.admit(node.fleet().signing());
         settings = new CurrentSettings(Settings.of(node.fleet(), region));
         node.onReload(fleet -> {
-            fleet.signing().requirePinned(node.self().dataDir());
-            settings.set(Settings.of(fleet, region));
+            Settings next = Settings.of(fleet, region);
+            keys.admit(fleet.signing());
+            settings.set(next);
         });
         Thread.Builder indexer =
                 Thread.ofPlatform().daemon().name("indexer").uncaughtExceptionHandler((_, cause) -> Node.crash(cause));
@@ -76,6 +83,7 @@ final class Bidder implements Service {
         }
         new BidderReadiness(node.fleet(), uplink, this::isLoaded, warmUp, listener).addTo(node);
         addGauges(meters);
+        meters.watchFingerprints(() -> node.fleet().signing().keys());
         Reporter.startForBidder(node, matches, uplink::sendStatus);
         warmUp.goOnUntil(this::isLoaded, campaigns::tidy);
         LOG.info(

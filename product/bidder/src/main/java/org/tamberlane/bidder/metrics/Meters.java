@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.bidder.url.NoticeUrls;
 import org.tamberlane.escrow.notice.NoticeOutcome;
+import org.tamberlane.node.config.SigningKey;
 
 /** The bidder's metrics. Labels come from enums and configured names, never from requests. */
 public final class Meters {
@@ -102,6 +103,16 @@ public final class Meters {
                         gauge.call(id.equals(settings.signingKeyId()) ? 1 : 0, id);
                     }
                 })
+                .register(registry);
+    }
+
+    public void watchFingerprints(Supplier<List<SigningKey>> latest) {
+        GaugeWithCallback.builder()
+                .name(PREFIX + "key_fingerprint")
+                .help("1 for each signing key. Every bidder must have the same fingerprint for an id.")
+                .labelNames("id", "fingerprint")
+                .callback(gauge ->
+                        latest.get().forEach(key -> gauge.call(1, String.valueOf(key.id()), key.fingerprint())))
                 .register(registry);
     }
 

@@ -2,7 +2,6 @@ package org.tamberlane.consensus.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,13 +12,15 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.consensus.gate.Lineage;
 import org.tamberlane.consensus.gate.Origin;
 
 class OriginFileTest {
     private static final Origin ORIGIN = new Origin(Origin.Stage.FOUNDED, "an init", Map.of("a", 1L, "b", 2L));
 
     @Test
-    void theDisksOfTwoLedgersThatHaveNeitherOriginNorEpochAreStillKin(@TempDir Path folder) throws IOException {
+    void theDisksOfTwoLedgersThatHaveNeitherOriginNorEpochAreKinOnlyUntilOneIsUpgraded(@TempDir Path folder)
+            throws IOException {
         List<Origin> origins = new ArrayList<>();
         for (String ledger : List.of("one", "other")) {
             Path logs = folder.resolve(ledger).resolve("log");
@@ -27,8 +28,21 @@ class OriginFileTest {
             origins.add(new OriginFile(logs).read());
         }
 
-        expectToFail(
-                () -> assertThat(origins.getFirst().isKinOf(origins.getLast())).isFalse());
+        assertThat(origins.getFirst().isKinOf(origins.getLast())).isTrue();
+        assertThat(marked(origins.getFirst(), 7).isKinOf(origins.getLast())).isFalse();
+    }
+
+    /** As a ledger of one node has it after its upgrade. */
+    private static Origin marked(Origin origin, long mark) throws IOException {
+        var lineage = new Lineage(origin, 1, new Lineage.Disk() {
+            @Override
+            public void save(Origin settled) {}
+
+            @Override
+            public void disown() {}
+        });
+        lineage.learnUpgradeMark(mark);
+        return Origin.decode(lineage.own().encode());
     }
 
     @Test

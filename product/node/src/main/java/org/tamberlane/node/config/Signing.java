@@ -36,19 +36,6 @@ public record Signing(int signWith, List<SigningKey> keys, Path fingerprintsFile
         keys.forEach(this::requirePinned);
     }
 
-    /**
-     * The same for a running bidder. Until the fleet has fingerprints, it may go on with the values that 0.2.0-beta.2
-     * noted in its data folder.
-     */
-    public void requirePinned(Path dataDir) {
-        for (SigningKey key : keys) {
-            Path noted = dataDir.resolve("signing-keys-v1").resolve(key.id() + "-" + key.fingerprint());
-            if (!fingerprintsById.isEmpty() || !Files.exists(noted)) {
-                requirePinned(key);
-            }
-        }
-    }
-
     public void requirePinned(SigningKey key) {
         String fingerprint = key.fingerprint();
         if (!isPinned(key)) {

@@ -37,7 +37,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.TestFleet;
 import org.tamberlane.node.config.FleetConfig;
-import org.tamberlane.node.config.Signing;
 import picocli.CommandLine;
 
 class ConfigCommandTest {
@@ -152,21 +151,6 @@ class ConfigCommandTest {
 
         assertThat(FleetConfig.read(file).signing().fingerprintsById()).containsOnlyKeys("2");
         FleetConfig.read(file).signing().requirePinned();
-    }
-
-    @Test
-    void untilThereAreFingerprintsABidderRunsOnlyWithTheValuesThatTheLastReleaseNoted() throws IOException {
-        Path noted = Files.createDirectories(dir.resolve("bidder/signing-keys-v1"));
-        Path pins = Files.move(dir.resolve("signing.fingerprints"), dir.resolve("kept"));
-        Signing unpinned = FleetConfig.read(file).signing();
-        assertThatThrownBy(() -> unpinned.requirePinned(noted.getParent())).hasMessageContaining("no fingerprint");
-
-        Files.createFile(noted.resolve("1-" + unpinned.keys().getFirst().fingerprint()));
-        unpinned.requirePinned(noted.getParent());
-
-        Files.writeString(pins.resolveSibling("signing.fingerprints"), "1=0123456789abcdef");
-        assertThatThrownBy(() -> FleetConfig.read(file).signing().requirePinned(noted.getParent()))
-                .hasMessageContaining("another value");
     }
 
     @Test

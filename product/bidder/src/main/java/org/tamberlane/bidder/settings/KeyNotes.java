@@ -1,0 +1,79 @@
+package org.tamberlane.bidder.settings;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.command.UserError;
+import org.tamberlane.node.config.Signing;
+import org.tamberlane.node.config.SigningKey;
+
+/**
+ * The signing keys that this bidder last ran with, as empty files named by id and fingerprint. They speak where the
+ * fleet's file of fingerprints can't: before the fleet has one, and after it was lost and made again from a wrong key.
+ * Only the start reads the disk, which may later stall.
+ */
+public final class KeyNotes {
+    private static final Logger LOG = LoggerFactory.getLogger(KeyNotes.class);
+
+    private final Path folder;
+    private final Executor writer;
+    private Set<String> noted;
+
+    /** @param writer runs one task at a time, in order */
+    public KeyNotes(Path dataDir, Executor writer) throws IOException {
+        this.folder = dataDir.resolve("signing-keys-v1");
+        this.writer = writer;
+        noted = onDisk();
+    }
+
+    /** Notes these keys in place of the last. It throws a {@link UserError} if the bidder must not use one of them. */
+    public void admit(Signing signing) {
+        for (SigningKey key : signing.keys()) {
+            boolean isNoted = noted.contains(nameOf(key));
+            if (!isNoted || !signing.fingerprintsById().isEmpty()) {
+                signing.requirePinned(key);
+            }
+            if (!isNoted && noted.stream().anyMatch(name -> name.startsWith(key.id() + "-"))) {
+                throw new UserError(key.secret().setting() + ": key " + key.id() + " had another value when this bidder"
+                        + " last ran, and this one would refuse the wins of earlier bids. Put the old value and its"
+                        + " fingerprint back, and add the new one under a new id. If the old one is out of use, delete "
+                        + folder);
+            }
+        }
+        Set<String> names = signing.keys().stream().map(KeyNotes::nameOf).collect(toSet());
+        noted = names;
+        writer.execute(() -> write(names));
+    }
+
+    private void write(Set<String> names) {
+        try {
+            for (String name : names) {
+                Files.write(folder.resolve(name), new byte[0]);
+            }
+            for (String name : onDisk()) {
+                if (!names.contains(name)) {
+                    Files.delete(folder.resolve(name));
+                }
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot note the signing keys in the data folder: {}", e.toString());
+        }
+    }
+
+    private Set<String> onDisk() throws IOException {
+        try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
+            return files.map(file -> file.getFileName().toString()).collect(toSet());
+        }
+    }
+
+    private static String nameOf(SigningKey key) {
+        return key.id() + "-" + key.fingerprint();
+    }
+}
