@@ -46,3 +46,9 @@ A write without a fence takes a second commit if it loosens a part that was set 
 `Sender`, `LastSet`, `Freshness`, `Change.Manner` and the approval of late sends in `BlockingEdit` are gone. Format 6's two rules are in `released.UnfencedEdits`. The code did not shrink as hoped, since positions had to be carried to every answer.
 
 **Tests.** `FencesTest`, `GivenUpEditsTest`, `StalledNodeTest`, the simulator's `LATE_EDITS` with nine mutants, which seeds 0 to 6 find, and `edits_fenced_and_raced` on real processes. The fence that a node supplies is tested only against books in memory and on real processes, not in the simulator.
+
+## A refused write was made afterwards
+
+An independent tester, which was a model, recorded a fenced raise to $5 that got 412, and then took effect as a cut of another caller's $9. A follower sends a small command again after 0.6 s, because the books apply a key once. But they forgot refusals, so that a caller may try again, and judged the second copy afresh. `record_refused_write_is_made` showed it in 6 of 8 rounds.
+
+The node could have withheld a refusal until all its copies had answered, but a lost copy would then turn an ordinary conflict into 503. So each proposal now has a random `attempt`, which its copies share, and the books keep a refusal under that number as they keep a success under the key. A caller's retry is a new attempt. Format 6 has no place for the number, so it keeps the fault until the upgrade. The simulator's edits carry no attempt yet.

@@ -129,7 +129,8 @@ class OrderedEditsTest {
     }
 
     private static EditCommand.Edit raiseUntil(long ledgerMillis) {
-        return new EditCommand.Edit(RAISE.actor(), RAISE.writes(), RAISE.zones(), RAISE.key(), null, ledgerMillis);
+        return new EditCommand.Edit(
+                RAISE.actor(), RAISE.writes(), RAISE.zones(), RAISE.key(), null, ledgerMillis, Command.NO_KEY);
     }
 
     private static long dailyDollars(Story story) {

@@ -20,6 +20,7 @@ public sealed interface EditCommand extends Command {
      * @param zones the rules of every time zone that the campaigns name
      * @param fence a write is refused if it loosens a part that was set after this
      * @param lateAfterMillis in format 6, the ledger time after which the result is {@link Result.Late}
+     * @param attempt a random number that a node's copies of one proposal share, or {@link Command#NO_KEY}
      */
     record Edit(
             String actor,
@@ -27,18 +28,23 @@ public sealed interface EditCommand extends Command {
             List<Zone> zones,
             long key,
             @Nullable EditPosition fence,
-            long lateAfterMillis)
+            long lateAfterMillis,
+            long attempt)
             implements EditCommand {
         public Edit(String actor, List<CampaignWrite> writes, List<Zone> zones) {
-            this(actor, writes, zones, NO_KEY, null, Long.MAX_VALUE);
+            this(actor, writes, zones, NO_KEY, null, Long.MAX_VALUE, NO_KEY);
         }
 
         public Edit withFence(@Nullable EditPosition newFence) {
-            return new Edit(actor, writes, zones, key, newFence, lateAfterMillis);
+            return new Edit(actor, writes, zones, key, newFence, lateAfterMillis, attempt);
         }
 
         public Edit withKey(long newKey) {
-            return new Edit(actor, writes, zones, newKey, fence, lateAfterMillis);
+            return new Edit(actor, writes, zones, newKey, fence, lateAfterMillis, attempt);
+        }
+
+        public Edit withAttempt(long newAttempt) {
+            return new Edit(actor, writes, zones, key, fence, lateAfterMillis, newAttempt);
         }
 
         /** With the rules of the node that proposes it. The books may have those of a zone that it lacks. */
@@ -63,7 +69,7 @@ public sealed interface EditCommand extends Command {
             out.text(actor).records(writes, Edit::writeCampaign);
             out.records(zones, Zone::write).number(key);
             if (out.has(Format.FENCED_EDITS)) {
-                out.optional(fence, EditPosition::write);
+                out.optional(fence, EditPosition::write).number(attempt);
             } else {
                 out.record(lateAfterMillis, WireWriter::number);
             }
@@ -73,10 +79,11 @@ public sealed interface EditCommand extends Command {
             Edit edit =
                     new Edit(in.text(), in.records(Edit::readCampaign), in.records(Zone::read)).withKey(readKey(in));
             if (format >= Format.FENCED_EDITS) {
-                return edit.withFence(in.optional(EditPosition::read));
+                return edit.withFence(in.optional(EditPosition::read)).withAttempt(readKey(in));
             }
             return in.more()
-                    ? new Edit(edit.actor, edit.writes, edit.zones, edit.key, null, in.record(WireReader::amount))
+                    ? new Edit(
+                            edit.actor, edit.writes, edit.zones, edit.key, null, in.record(WireReader::amount), NO_KEY)
                     : edit;
         }
 

@@ -29,7 +29,8 @@ final class EditHandler {
         uploads.forgetIdle();
         return switch (command) {
             case EditCommand.Edit edit ->
-                recentEdits.once(edit.key(), () -> edit(edit, winLog), earlier -> edits.repeated(edit, earlier));
+                recentEdits.once(
+                        edit.key(), edit.attempt(), () -> edit(edit, winLog), earlier -> edits.repeated(edit, earlier));
             case EditCommand.Piece piece -> {
                 uploads.add(piece);
                 yield Result.DONE;

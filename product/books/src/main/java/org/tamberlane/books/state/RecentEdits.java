@@ -30,8 +30,13 @@ final class RecentEdits {
 
     /** Applies a command unless one with its key has been. One that was wholly refused may be tried again. */
     Result once(long key, Supplier<Result> apply, UnaryOperator<Result> repeat) {
+        return once(key, Command.NO_KEY, apply, repeat);
+    }
+
+    /** A refusal stands for every copy of its attempt, since the first copy's answer may already have been given. */
+    Result once(long key, long attempt, Supplier<Result> apply, UnaryOperator<Result> repeat) {
         forgetOld();
-        Applied earlier = appliedByKey.get(key);
+        Applied earlier = appliedByKey.getOrDefault(attempt, appliedByKey.get(key));
         if (earlier != null) {
             return repeat.apply(ResultCodec.decode(earlier.result).getFirst());
         }
@@ -40,9 +45,10 @@ final class RecentEdits {
                 || result instanceof Result.Fenced
                 || (result instanceof Result.Edited edited
                         && edited.outcomes().stream().noneMatch(WriteOutcome::stored));
-        if (key != Command.NO_KEY && !refused) {
+        long keptAs = refused ? attempt : key;
+        if (keptAs != Command.NO_KEY) {
             byte[] encoded = ResultCodec.encode(List.of(withoutCampaigns(result)));
-            appliedByKey.put(key, new Applied(key, timeline.ledgerMillis(), encoded));
+            appliedByKey.put(keptAs, new Applied(keptAs, timeline.ledgerMillis(), encoded));
         }
         return result;
     }

@@ -5,12 +5,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.leader.EmbargoPlan;
 import org.tamberlane.escrow.quorum.EditScope;
@@ -61,7 +63,10 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
     }
 
     @Override
-    public Result submit(Command command) {
+    public Result submit(Command asked) {
+        Command command = asked instanceof EditCommand.Edit write
+                ? write.withAttempt(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
+                : asked;
         var made = new Proposal(command, books.encode(List.of(command)));
         record Plan(boolean mayCut, boolean recalls) {}
         Plan plan = books.withBooks(
