@@ -41,6 +41,9 @@ public final class HostedShard implements Shard {
     /** Replicas log their wall time each second, so a replica that applies nothing for this long is cut off. */
     private static final Duration STALL = Duration.ofSeconds(3);
 
+    /** A restarted follower gets what it missed in one burst, and that should not make its readiness flap. */
+    private static final Duration BRIEF_REPLAY = Duration.ofSeconds(1);
+
     private static final String NOT_IN_SERVICE = "the ledger is starting, or an older release leads it below format 6";
 
     private static final String AWAITS_TIME =
@@ -56,6 +59,8 @@ public final class HostedShard implements Shard {
 
     /** Readers queue here, so that an entry waits for the books behind one of them at most. */
     private final Lock readers = new ReentrantLock(true);
+
+    private volatile long caughtUpUntilNanos = System.nanoTime();
 
     public HostedShard(
             String self,
@@ -252,7 +257,9 @@ public final class HostedShard implements Shard {
                         if (!books.hasAppliedWithin(STALL)) {
                             yield "nothing has committed here for " + STALL.toSeconds() + " s";
                         }
-                        if (log.isReplaying()) {
+                        if (!log.isReplaying()) {
+                            caughtUpUntilNanos = System.nanoTime() + BRIEF_REPLAY.toNanos();
+                        } else if (System.nanoTime() - caughtUpUntilNanos > 0) {
                             yield "this replica is replaying its log";
                         }
                         yield books.awaitsTime() ? AWAITS_TIME : null;
