@@ -93,6 +93,7 @@ Where the last column names a later entry, read that one first.
 | [ratis-faults](ratis-faults.md) | Five faults of Ratis, and how each is worked around | |
 | [pinned-signing-keys](pinned-signing-keys.md) | A file of fingerprints in place of an exchange between bidders | |
 | [making-room](making-room.md) | Splitting the files that every change met in, and the places that format 7 keeps free | |
+| [oldest-live-format](oldest-live-format.md) | Why no shard runs below format 6, and what formats 4 to 6 changed | |
 
 ## Serving requests
 
@@ -119,6 +120,7 @@ Where the last column names a later entry, read that one first.
 | [miss-allowance](miss-allowance.md) | Why a fresh bidder was slow | |
 | [kernel-balancer](kernel-balancer.md) | nftables in place of HAProxy and nginx | |
 | [limits-of-a-deadline](limits-of-a-deadline.md) | What is left of late answers, and why | |
+| [shorter-queues](shorter-queues.md) | A rule for lasting overload, whose measurement showed nothing | |
 
 ## The auction
 
