@@ -89,7 +89,7 @@ final class BooksMutants {
                         new Edit("books/state/CampaignTable", "|| book.terms.bidNanoUsd() != before.bidNanoUsd()", "")),
                 new Mutant(
                         "an edit counts once",
-                        new Edit("books/state/EditHandler", "recentEdits.once(edit.key(),", "recentEdits.once(0,")),
+                        new Edit("books/state/EditHandler", "recentEdits.once( edit.key(),", "recentEdits.once(0,")),
                 new Mutant(
                         "a turn of the stop switch counts once",
                         new Edit("books/state/Switches", "recentEdits.once(flip.key(),", "recentEdits.once(0,")),
