@@ -47,3 +47,9 @@ We took the five minutes of silence for the staging time-out. But a leader check
 The appender now prompts the check with each heartbeat. Heartbeats are answered during a snapshot, so the time-out could fall from 300 s to 15 s.
 A node whose disk keeps the shard locked for longer costs a repeat of the command, which goes on from what has arrived.
 In `ops_replace_outlives_new_node` the command fails 15 s after the freeze. Ratis still refuses a repeat and a hand-over during a sound catch-up.
+
+## A fault of our own, found by the test of a silent new member
+
+`aNewMemberThatFallsSilentWhileItCatchesUpIsGivenUpByABusyLeader` failed once in CI, as its leader lost office, and then passed eight times. We first took that for a chance election that the test should tolerate. Run alone, 24 at a time, it failed 28 of 72 times, always about 10 s after the new member's start.
+
+A replica that hears no leader for 10 s polls its peers again. The first poll waits 2 s, in which every peer in reach answers, but a later one counted that wait from the process's start, and surveyed at once. If three followers answered before the leader, it fenced that healthy leader off. Each poll now waits from its own start, which can only make it safer, and costs a repeated poll 2 s while a peer is down. That test is unchanged, and then passed 36 of 36 times. One story of `GateModelTest` had relied on the missing wait, so its mutant survived, even on 600,000 seeds. The story now waits too.

@@ -81,7 +81,8 @@ final class ScriptedRun {
         forgetAnAcknowledgement(Image.founded());
         waitAndPoll(B, ROUNDS, A, C, D);
         cluster.passSeconds(60);
-        poll(B, ROUNDS, C, D, E);
+        poll(B, 1, C); // starts the next poll
+        waitAndPoll(B, ROUNDS, C, D, E);
         replicateTo(C);
     }
 

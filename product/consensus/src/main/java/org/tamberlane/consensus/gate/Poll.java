@@ -39,10 +39,10 @@ public final class Poll {
 
     private final int peers;
     private final int needed;
-    private final long startNanos;
     private final Set<String> heard = new TreeSet<>();
     private final Set<String> heardThisRound = new HashSet<>();
     private int attempt;
+    private long startNanos;
     private long unfinishedNanos;
     private Round round = Round.WAIT;
     private Floor floor = Floor.NONE;
@@ -108,8 +108,10 @@ public final class Poll {
         return "needs " + needed + " peers with a log of their own, has heard from " + heard;
     }
 
+    /** It waits again, so that a leader in reach answers before the survey can end without it and fence it off. */
     private void startAfresh(long nowNanos) {
         attempt++;
+        startNanos = nowNanos;
         unfinishedNanos = nowNanos;
         heard.clear();
         heardThisRound.clear();
