@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.Candidates;
 import org.tamberlane.auction.index.Work;
+import org.tamberlane.auction.privacy.DsaTerms;
 import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Limits;
@@ -15,6 +16,7 @@ import org.tamberlane.auction.rules.Opportunity;
 import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.auction.text.MalformedRequest;
 import org.tamberlane.auction.text.Output;
+import org.tamberlane.campaign.Currencies;
 
 /**
  * Turns a bid request into a bid response, in stages that each bidding thread runs on an auctioneer of its own. {@link #read}
@@ -142,13 +144,14 @@ public final class Auctioneer {
     }
 
     private @Nullable NoBidReason refusalOfRequest() {
-        if (!request.takesDollars) {
+        if (!request.takes(Currencies.USD)) {
             return NoBidReason.CURRENCY;
         }
         if (!request.allowedSeats.allows(opportunity.seat) || request.blockedSeats.contains(opportunity.seat)) {
             return NoBidReason.SEAT;
         }
-        if (request.understood && request.context.privacy.demandsDisclosure) {
+        DsaTerms dsa = request.context.privacy.dsa;
+        if (request.understood && (dsa.unreadable || dsa.requiresDisclosure())) {
             return NoBidReason.DISCLOSURE;
         }
         return request.understood && request.creativeLimits.canBeJudged() ? null : NoBidReason.UNREADABLE_RESTRICTION;

@@ -1,7 +1,7 @@
 package org.tamberlane.auction.json;
 
 /**
- * Every JSON field name that some request reader acts on. The rest are skipped unseen. They are numbered from 0 to at most 127,
+ * Every JSON field name that some request reader acts on. The rest are skipped unseen. They are numbered from 0,
  * with no gap, because a switch on an enum takes three more dependent loads for each field that is read.
  */
 public final class Field {
@@ -124,6 +124,10 @@ public final class Field {
     public static final int WMIN = 114;
     public static final int WRATIO = 115;
     public static final int WSEAT = 116;
+    public static final int BILLING_ID = 117;
+    public static final int BUYER_CREATIVE_ID = 118;
+    public static final int EXCLUDED_CREATIVES = 119;
+    public static final int PUBRENDER = 120;
 
     private Field() {}
 }

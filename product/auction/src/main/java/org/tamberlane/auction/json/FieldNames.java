@@ -20,10 +20,14 @@ final class FieldNames {
             .collect(toMap(FieldNames::numberOf, constant -> jsonName(constant.getName())));
 
     /** For each field: its name's {@link #head}, and its last eight bytes if it has as many. */
-    private static final long[] HEADS = new long[Byte.MAX_VALUE + 1];
+    private static final long[] HEADS = new long[NAMES.size()];
 
-    private static final long[] TAILS = new long[Byte.MAX_VALUE + 1];
-    private static final byte[] FIELD_BY_SLOT = new byte[1 << SLOT_BITS];
+    private static final long[] TAILS = new long[NAMES.size()];
+
+    /** For the few names that are longer than those two. */
+    private static final byte[][] SPELLINGS = new byte[NAMES.size()][];
+
+    private static final short[] FIELD_BY_SLOT = new short[1 << SLOT_BITS];
     private static final long MULTIPLIER = fill();
 
     private FieldNames() {}
@@ -36,9 +40,15 @@ final class FieldNames {
             return Field.NONE;
         }
         return length < Long.BYTES
-                        || (length < 2 * Long.BYTES && TAILS[field] == Words.whole(bytes, from + length - Long.BYTES))
+                        || (length < 2 * Long.BYTES
+                                ? TAILS[field] == Words.whole(bytes, from + length - Long.BYTES)
+                                : isSpelt(SPELLINGS[field], bytes, from, length))
                 ? field
                 : Field.NONE;
+    }
+
+    private static boolean isSpelt(byte[] name, byte[] bytes, int from, int length) {
+        return Arrays.equals(name, 0, name.length, bytes, from, from + length);
     }
 
     /** The first seven bytes, with the length in the place of the eighth. */
@@ -73,18 +83,19 @@ final class FieldNames {
             int length = name.length;
             HEADS[field] = head(Arrays.copyOf(name, Long.BYTES), 0, length);
             TAILS[field] = length < Long.BYTES ? 0 : Words.whole(name, length - Long.BYTES);
-            if (length >= 2 * Long.BYTES) {
-                throw new IllegalStateException("a field's name is too long for its head and tail");
-            }
+            SPELLINGS[field] = name;
+        }
+        if (Arrays.stream(HEADS).distinct().count() < HEADS.length) {
+            throw new IllegalStateException("two fields have the same length and first seven letters");
         }
         for (var random = new SplittableRandom(1); ; ) {
             long multiplier = random.nextLong();
-            Arrays.fill(FIELD_BY_SLOT, (byte) Field.NONE);
+            Arrays.fill(FIELD_BY_SLOT, (short) Field.NONE);
             boolean perfect = true;
             for (int field = 0; field < NAMES.size() && perfect; field++) {
                 int slot = slot(HEADS[field], multiplier);
                 perfect = FIELD_BY_SLOT[slot] == Field.NONE;
-                FIELD_BY_SLOT[slot] = (byte) field;
+                FIELD_BY_SLOT[slot] = (short) field;
             }
             if (perfect) {
                 return multiplier;

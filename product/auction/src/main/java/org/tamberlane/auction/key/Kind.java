@@ -41,7 +41,8 @@ public enum Kind {
     SEGMENT,
     DEAL,
     SEAT,
-    POD;
+    POD,
+    CRID;
 
     /** The key of blank text, and of nothing else. */
     public static final long NO_KEY = 0;

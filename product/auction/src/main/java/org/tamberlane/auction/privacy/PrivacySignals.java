@@ -5,12 +5,10 @@ import org.tamberlane.auction.text.Text;
 
 /** What a request says about privacy. Encoded strings are only copied here, and {@link PrivacyPolicy} decodes them. */
 public final class PrivacySignals {
-    private static final int DSA_REQUIRED = 2;
     private static final int TRACKING_RESTRICTED = 1;
     private static final int TRACKING_DENIED = 2;
 
-    /** The Digital Services Act extension requires bids to say who paid, which ours don't. */
-    public boolean demandsDisclosure;
+    public final DsaTerms dsa = new DsaTerms();
 
     /** By a plain signal, or by one that can't be read. */
     boolean forbidden;
@@ -27,7 +25,7 @@ public final class PrivacySignals {
     boolean gppSectionsStated;
 
     public void clear() {
-        demandsDisclosure = false;
+        dsa.clear();
         forbidden = false;
         gdprAffirmed = false;
         gdprDenied = false;
@@ -71,10 +69,6 @@ public final class PrivacySignals {
             gppSectionsStated = true;
             gppSections |= id > 0 ? GppString.bit(id) : 0;
         }
-    }
-
-    public void addDsaRequirement(int code) {
-        demandsDisclosure |= code >= DSA_REQUIRED;
     }
 
     /** A string may stand in two places. If they differ, we can't tell which holds. */

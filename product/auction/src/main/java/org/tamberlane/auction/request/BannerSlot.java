@@ -49,6 +49,14 @@ public final class BannerSlot extends Slot {
         offered = understood && formats.size() > 0;
     }
 
+    @Override
+    void convertFloors() {
+        super.convertFloors();
+        for (int i = 0; offered && i < formats.size(); i++) {
+            offered = formats.get(i).floor.inDollars();
+        }
+    }
+
     public boolean takes(int width, int height) {
         for (int i = 0; i < formats.size(); i++) {
             if (formats.get(i).takes(width, height)) {

@@ -5,6 +5,7 @@ import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.OwnCodes;
 import org.tamberlane.auction.text.MalformedRequest;
 import org.tamberlane.auction.text.Text;
+import org.tamberlane.campaign.Currencies;
 
 /**
  * What matters to us in an OpenRTB bid request. This and the objects within it are filled anew for every request by a
@@ -25,7 +26,9 @@ public final class BidRequest {
     public int auctionType;
 
     public boolean test;
-    public boolean takesDollars;
+
+    /** Of {@code cur}. */
+    private final KeySet currencies = new KeySet();
 
     /** False if a restriction on the whole request can't be evaluated. */
     public boolean understood;
@@ -45,6 +48,28 @@ public final class BidRequest {
     public void abandon() {
         clear();
         understood = false;
+    }
+
+    /** Takes an entry of {@code cur}. */
+    public void addCurrency(Text code) {
+        if (!code.isEmpty()) {
+            currencies.add(KeySet.code(currencyOf(code)));
+        }
+    }
+
+    public boolean takes(int currency) {
+        return currencies.allows(KeySet.code(currency));
+    }
+
+    static int currencyOf(Text code) {
+        return code.length() == 3 ? Currencies.of(code.at(0), code.at(1), code.at(2)) : Currencies.UNKNOWN;
+    }
+
+    /** Once, before its auctions. */
+    public void convertFloors() {
+        for (int i = 0; i < imps.size(); i++) {
+            imps.get(i).convertFloors();
+        }
     }
 
     public void setOwnCodes(OwnCodes ofExchange) {
@@ -80,7 +105,7 @@ public final class BidRequest {
         tmaxMillis = 0;
         auctionType = 0;
         test = false;
-        takesDollars = true;
+        currencies.clear();
     }
 
     private void checkIds() {

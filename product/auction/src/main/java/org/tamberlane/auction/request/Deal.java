@@ -16,6 +16,7 @@ public final class Deal {
     public final Floor floor = new Floor();
     public final KeySet allowedSeats = new KeySet();
     public final KeySet allowedAdvertisers = new KeySet();
+    public final BillingIds billingIds = new BillingIds();
     public long key;
 
     /** The {@code at} field, which overrides the request's, or 0. */
@@ -26,6 +27,7 @@ public final class Deal {
         floor.clear();
         allowedSeats.clear();
         allowedAdvertisers.clear();
+        billingIds.clear();
         auctionType = 0;
     }
 
@@ -37,6 +39,6 @@ public final class Deal {
     }
 
     public boolean isOpenTo(long seat) {
-        return floor.inDollars && allowedSeats.allows(seat);
+        return floor.inDollars() && allowedSeats.allows(seat);
     }
 }

@@ -1,6 +1,7 @@
 package org.tamberlane.auction.request;
 
 import org.tamberlane.auction.text.Text;
+import org.tamberlane.campaign.Currencies;
 
 /**
  * The least that an imp, one of its formats or sizes, or a deal accepts, in nano-dollars per thousand impressions. Amounts are
@@ -9,7 +10,10 @@ import org.tamberlane.auction.text.Text;
 public final class Floor {
     public static final long UNSTATED = -1;
 
-    public boolean inDollars;
+    private static final int NO_CURRENCY = -2;
+
+    /** The one that it names, of which its amounts are billionths until they are converted. */
+    private int currency;
 
     /** The highest {@code bidfloor}, or {@link #UNSTATED}. */
     public long flatCpmNanoUsd;
@@ -39,8 +43,21 @@ public final class Floor {
         return floor;
     }
 
-    public void addCurrency(Text currency) {
-        inDollars &= currency.isEmpty() || currency.is("usd");
+    public void addCurrency(Text code) {
+        if (!code.isEmpty()) {
+            int named = BidRequest.currencyOf(code);
+            currency = currency == NO_CURRENCY || currency == named ? named : Currencies.UNKNOWN;
+        }
+    }
+
+    public boolean inDollars() {
+        return currency == NO_CURRENCY || currency == Currencies.USD;
+    }
+
+    /** Takes in what its object's {@code ext} states. */
+    void include(Floor ofExt) {
+        flatCpmNanoUsd = Math.max(flatCpmNanoUsd, ofExt.flatCpmNanoUsd);
+        currency = ofExt.inDollars() ? currency : Currencies.UNKNOWN;
     }
 
     int rangeCount() {
@@ -48,7 +65,7 @@ public final class Floor {
     }
 
     public void clear() {
-        inDollars = true;
+        currency = NO_CURRENCY;
         flatCpmNanoUsd = UNSTATED;
         cpmNanoUsdPerSecond = 0;
         ranges.clear();

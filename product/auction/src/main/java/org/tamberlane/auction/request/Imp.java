@@ -1,5 +1,7 @@
 package org.tamberlane.auction.request;
 
+import org.tamberlane.auction.key.KeySet;
+import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.text.Text;
 
 /** One impression on offer. */
@@ -17,7 +19,12 @@ public final class Imp {
     public final Floor floor = new Floor();
 
     /** What its {@code ext} adds to {@link #floor}, and which no floor by duration replaces. */
-    public long extFloorCpmNanoUsd;
+    public final Floor extFloor = new Floor();
+
+    public final BillingIds billingIds = new BillingIds();
+
+    /** Keys of {@link Kind#CRID}, from {@code ext.excluded_creatives}. */
+    public final KeySet excludedCreatives = new KeySet();
 
     public boolean secure;
 
@@ -37,7 +44,9 @@ public final class Imp {
         nativeSlot.offered = false;
         floor.clear();
         marketplace.clear();
-        extFloorCpmNanoUsd = Floor.UNSTATED;
+        extFloor.clear();
+        billingIds.clear();
+        excludedCreatives.clear();
         secure = false;
         expirySeconds = 0;
         displayWallMillis = 0;
@@ -47,6 +56,15 @@ public final class Imp {
     /** Takes epoch milliseconds or seconds, and keeps the latest. */
     public void addDisplayTime(long time) {
         displayWallMillis = Math.max(displayWallMillis, time < LEAST_EPOCH_MILLIS ? Math.max(0, time) * 1000 : time);
+    }
+
+    /** Brings its floors into dollars, and withdraws each format whose own floor can't be. */
+    void convertFloors() {
+        floor.include(extFloor);
+        banner.convertFloors();
+        video.convertFloors();
+        audio.convertFloors();
+        nativeSlot.convertFloors();
     }
 
     public boolean offersAnyFormat() {

@@ -18,6 +18,10 @@ public abstract sealed class Slot permits BannerSlot, MediaSlot, NativeSlot {
     /** Once it is filled, with whether all of it made sense. */
     public abstract void finish(boolean understood);
 
+    void convertFloors() {
+        offered &= ownFloor.inDollars();
+    }
+
     long statedMillionths(int durationSeconds) {
         return offered ? quantity.millionths(durationSeconds) : 0;
     }

@@ -122,7 +122,9 @@ final class Ad {
                 : slot(format, imp).ownFloor.flatCpmNanoUsd;
         return Math.max(
                 ofFormat,
-                byDuration != Floor.UNSTATED ? Math.max(byDuration, imp.extFloorCpmNanoUsd) : imp.floor.flatCpmNanoUsd);
+                byDuration != Floor.UNSTATED
+                        ? Math.max(byDuration, imp.extFloor.flatCpmNanoUsd)
+                        : imp.floor.flatCpmNanoUsd);
     }
 
     private static Slot slot(int format, Imp imp) {

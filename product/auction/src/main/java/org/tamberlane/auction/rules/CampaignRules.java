@@ -130,7 +130,7 @@ public final class CampaignRules {
         }
         long floor = deal.floor.cpmNanoUsd(fit.durationSeconds);
         if (floor == Floor.UNSTATED) {
-            return opportunity.imp.floor.inDollars
+            return opportunity.imp.floor.inDollars()
                     && meets(Ad.openFloorCpmNanoUsd(words, ad, opportunity.imp, fit), fit);
         }
         if (!meets(floor, fit)) {

@@ -41,6 +41,7 @@ public final class Opportunity {
         wallMillis = nowMillis;
         comparisons = 0;
         pods.clear();
+        request.convertFloors();
         request.setOwnCodes(settings.ownCodes());
         request.context.applyPrivacy(settings.privacy());
     }
@@ -65,7 +66,7 @@ public final class Opportunity {
 
     /** Whether bids outside any deal are taken. */
     public boolean hasOpenAuction() {
-        return !marketplace.dealsOnly && imp.floor.inDollars;
+        return !marketplace.dealsOnly && imp.floor.inDollars();
     }
 
     public boolean hasOpenDeal() {

@@ -2,6 +2,8 @@ package org.tamberlane.auction.codec.json;
 
 import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.json.JsonValues;
+import org.tamberlane.auction.key.KeySet;
+import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.text.Effort;
@@ -27,6 +29,7 @@ final class ImpReader {
                 case Field.PMP -> TermsReader.readMarketplace(in, imp.marketplace);
                 case Field.SECURE -> imp.secure = in.flag();
                 case Field.EXP -> imp.expirySeconds = in.minimum();
+                case Field.BIDFLOOR, Field.BIDFLOORCUR -> TermsReader.readFloor(field, in, imp.floor);
                 case Field.EXT -> readExt(in, imp);
                 default -> readBillingTerm(field, in, imp);
             }
@@ -35,20 +38,38 @@ final class ImpReader {
     }
 
     private static void readExt(JsonValues in, Imp imp) {
-        long outside = imp.floor.flatCpmNanoUsd;
-        imp.floor.flatCpmNanoUsd = imp.extFloorCpmNanoUsd;
         for (int field = in.firstFieldIfObject(); field != Field.NONE; field = in.nextField()) {
-            readBillingTerm(field, in, imp);
+            switch (field) {
+                case Field.BIDFLOOR, Field.BIDFLOORCUR -> TermsReader.readFloor(field, in, imp.extFloor);
+                case Field.BILLING_ID -> TermsReader.readBillingIds(in, imp.billingIds);
+                case Field.EXCLUDED_CREATIVES -> {
+                    for (boolean more = in.firstItem(); more; more = in.nextItem()) {
+                        readExcludedCreative(in, imp.excludedCreatives);
+                    }
+                }
+                default -> readBillingTerm(field, in, imp);
+            }
         }
-        imp.extFloorCpmNanoUsd = imp.floor.flatCpmNanoUsd;
-        imp.floor.flatCpmNanoUsd = Math.max(outside, imp.extFloorCpmNanoUsd);
+    }
+
+    private static void readExcludedCreative(JsonValues in, KeySet crids) {
+        if (!in.atObject()) {
+            crids.add(CommonValues.readKey(in, Kind.CRID));
+            return;
+        }
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
+            if (field == Field.BUYER_CREATIVE_ID) {
+                crids.add(CommonValues.readKey(in, Kind.CRID));
+            } else {
+                in.skip();
+            }
+        }
     }
 
     /** These may stand in {@code ext} too. */
     private static void readBillingTerm(int field, JsonValues in, Imp imp) {
         switch (field) {
             case Field.DT, Field.DISPLAYTIME -> imp.addDisplayTime(in.decimal(0, 0));
-            case Field.BIDFLOOR, Field.BIDFLOORCUR -> TermsReader.readFloor(field, in, imp.floor);
             default -> QuantityReader.readInImp(field, in, imp.quantity);
         }
     }

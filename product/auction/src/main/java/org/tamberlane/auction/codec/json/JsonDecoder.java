@@ -120,13 +120,8 @@ public final class JsonDecoder implements RequestDecoder {
     }
 
     private void readCurrencies(BidRequest request) {
-        boolean anyListed = false;
-        boolean dollarsListed = false;
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {
-            Text currency = in.text();
-            anyListed |= !currency.isEmpty();
-            dollarsListed |= currency.is("usd");
+            request.addCurrency(in.text());
         }
-        request.takesDollars = dollarsListed || !anyListed;
     }
 }

@@ -2,6 +2,7 @@ package org.tamberlane.auction.codec.json;
 
 import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.json.JsonValues;
+import org.tamberlane.auction.privacy.DsaTerms;
 import org.tamberlane.auction.privacy.PrivacySignals;
 
 /** Reads the privacy signals. */
@@ -53,7 +54,7 @@ final class PrivacyReader {
                         signals.addGppSection(in.integer(0));
                     }
                 }
-                case Field.DSA -> readDsa(in, signals);
+                case Field.DSA -> readDsa(in, signals.dsa);
                 default -> {
                     if (field == Field.EXT && !inExt) {
                         readSignals(in, signals, true);
@@ -65,15 +66,15 @@ final class PrivacyReader {
         }
     }
 
-    private static void readDsa(JsonValues in, PrivacySignals signals) {
+    private static void readDsa(JsonValues in, DsaTerms dsa) {
         boolean outer = in.beginPart();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            if (field == Field.DSAREQUIRED || field == Field.REQUIRED) {
-                signals.addDsaRequirement(in.integer(0));
-            } else {
-                in.skip();
+            switch (field) {
+                case Field.DSAREQUIRED, Field.REQUIRED -> dsa.addRequirement(in.integer(0));
+                case Field.PUBRENDER -> dsa.publisherRendering = in.integer(DsaTerms.UNSTATED);
+                default -> in.skip();
             }
         }
-        signals.demandsDisclosure |= !in.endPart(outer);
+        dsa.unreadable |= !in.endPart(outer);
     }
 }

@@ -51,9 +51,7 @@ final class SlotReader {
                 default -> TermsReader.readFloor(field, in, format.floor);
             }
         }
-        if (!format.floor.inDollars) {
-            in.raiseDoubt();
-        }
+
         return format.statesSize();
     }
 
@@ -109,7 +107,7 @@ final class SlotReader {
         } else {
             QuantityReader.read(field, in, slot.quantity);
         }
-        if (!slot.quantity.understood || !slot.ownFloor.inDollars) {
+        if (!slot.quantity.understood) {
             in.raiseDoubt();
         }
     }

@@ -3,6 +3,7 @@ package org.tamberlane.auction.codec.json;
 import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.key.Kind;
+import org.tamberlane.auction.request.BillingIds;
 import org.tamberlane.auction.request.Deal;
 import org.tamberlane.auction.request.Floor;
 import org.tamberlane.auction.request.Limits;
@@ -72,10 +73,34 @@ final class TermsReader {
                 case Field.AT -> deal.auctionType = in.integer(0);
                 case Field.WSEAT -> CommonValues.readKeys(in, Kind.SEAT, deal.allowedSeats);
                 case Field.WADOMAIN -> CommonValues.readKeys(in, Kind.PROPERTY, deal.allowedAdvertisers);
+                case Field.EXT -> readDealExt(in, deal);
                 default -> readFloor(field, in, deal.floor);
             }
         }
         boolean hasId = deal.finish(in.effort);
         return in.endPart(outer) && hasId;
+    }
+
+    private static void readDealExt(JsonValues in, Deal deal) {
+        boolean outer = in.beginPart();
+        for (int field = in.firstFieldIfObject(); field != Field.NONE; field = in.nextField()) {
+            if (field == Field.BILLING_ID) {
+                readBillingIds(in, deal.billingIds);
+            } else {
+                in.skip();
+            }
+        }
+        if (!in.endPart(outer)) {
+            deal.billingIds.add(0);
+        }
+    }
+
+    /** They raise no doubt, since they matter only at an exchange where we have billing ids. */
+    static void readBillingIds(JsonValues in, BillingIds ids) {
+        boolean outer = in.beginPart();
+        for (boolean more = in.firstItem(); more; more = in.nextItem()) {
+            ids.add(in.decimal(0, 0));
+        }
+        in.endPart(outer);
     }
 }
