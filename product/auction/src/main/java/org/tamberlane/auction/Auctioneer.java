@@ -23,9 +23,9 @@ import org.tamberlane.campaign.Currencies;
  * decodes it, and {@link #writeResponse} encodes the bids. Between them, {@link #bid} takes each imp through five steps:
  *
  * <ol>
- *   <li><b>Match.</b> {@link Candidates} finds the campaigns whose targeting, creative and terms fit, dearest first.
+ *   <li><b>Match.</b> {@link Candidates} finds the campaigns whose targeting, creative and terms fit, from the highest ceiling down.
  *   <li><b>Cap.</b> It passes over a creative that has had its share, which so far is one slot of a pod.
- *   <li><b>Price.</b> The {@link Buyer} says what each would bid.
+ *   <li><b>Price.</b> Each bids its paced price times its factors, or a deal's agreed price.
  *   <li><b>Rank.</b> {@link Ranking} orders them by that, and draws no more matches than it must.
  *   <li><b>Reserve.</b> The first for which the buyer has the money bids.
  * </ol>
@@ -62,7 +62,7 @@ public final class Auctioneer {
         var random = new SplittableRandom(seed);
         work = new Work(buyer::isOutOfTime);
         candidates = new Candidates(opportunity, buyer::fetch, random, work);
-        ranking = new Ranking(candidates, buyer);
+        ranking = new Ranking(candidates, random, work);
         losers = new Losers(opportunity, buyer, random, work);
         Arrays.setAll(bids, _ -> new Bid(opportunity, candidates));
     }

@@ -1,7 +1,6 @@
 package org.tamberlane.auction;
 
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.auction.rules.Fit;
 
 /** What an {@link Auctioneer} needs from the process around it, which is money. Called on the auctioneer's thread only. */
 public interface Buyer {
@@ -21,11 +20,6 @@ public interface Buyer {
     /** Reads the memory that a bid of this campaign would need, so that its cache misses overlap the index's. Returns any number. */
     default long fetch(int slot) {
         return 0;
-    }
-
-    /** What a campaign that matched would bid: above zero, and no more than its listed {@link Fit#cpmNanoUsd}. Not asked under an agreed price. */
-    default long cpmNanoUsd(Fit match) {
-        return match.cpmNanoUsd;
     }
 
     /** Sets {@link Bid#costNanoUsd()} aside, and the bid will be in the response. Null if it can't. */

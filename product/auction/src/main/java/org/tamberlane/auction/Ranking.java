@@ -1,59 +1,82 @@
 package org.tamberlane.auction;
 
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.PriorityQueue;
+import java.util.SplittableRandom;
 import org.tamberlane.auction.index.Candidates;
+import org.tamberlane.auction.index.Work;
 import org.tamberlane.auction.rules.Fit;
 
 /**
- * Prices an imp's matches and gives them highest first. They arrive in the order of their listed prices, which are ceilings.
- * So one that bids its ceiling comes out at once, and one that bids less waits until no later ceiling can beat it. A deal's
- * agreed price ranks as its campaign's listed one. Reused by one thread.
+ * Gives an imp's matches by the prices that they would bid: highest first, and equal ones in random order. They arrive in the
+ * order of their ceilings. So one that bids its ceiling comes out at once, and one that bids less waits until no later ceiling
+ * can reach it. Reused by one thread.
  */
 final class Ranking {
-    private record Waiting(Fit fit, long rankCpmNanoUsd) {}
+    private static final class Waiting implements Comparable<Waiting> {
+        final Fit fit = new Fit();
+
+        /** Among equal prices, an agreed one goes by its campaign's {@code bid_cpm}, which decides who gets a shared deal. */
+        long precedence;
+
+        int lot;
+
+        @Override
+        public int compareTo(Waiting other) {
+            int byPrice = Long.compare(other.fit.cpmNanoUsd, fit.cpmNanoUsd);
+            int order = byPrice != 0 ? byPrice : Long.compare(other.precedence, precedence);
+            return order != 0 ? order : Integer.compare(lot, other.lot);
+        }
+    }
 
     private final Candidates matches;
-    private final Buyer buyer;
-    private final PriorityQueue<Waiting> waiting = new PriorityQueue<>(
-            Comparator.comparingLong(Waiting::rankCpmNanoUsd).reversed());
+    private final SplittableRandom random;
+    private final Work work;
+    private final PriorityQueue<Waiting> waiting = new PriorityQueue<>();
+    private final List<Waiting> pool = new ArrayList<>();
+    private int taken;
 
-    /** Of the matches that have not been seen. */
-    private long ceilingCpmNanoUsd;
-
-    Ranking(Candidates matches, Buyer buyer) {
+    Ranking(Candidates matches, SplittableRandom random, Work work) {
         this.matches = matches;
-        this.buyer = buyer;
+        this.random = random;
+        this.work = work;
     }
 
     void startImp() {
         matches.startImp();
         waiting.clear();
-        ceilingCpmNanoUsd = Long.MAX_VALUE;
+        taken = 0;
     }
 
-    /** Puts the next match in the fit, with its price. False if there is none. */
+    /** Puts the next match in the fit, with its price. False if there is none, or the time is up. */
     boolean next(Fit fit) {
-        while ((waiting.isEmpty() || waiting.peek().rankCpmNanoUsd < ceilingCpmNanoUsd) && matches.next(fit)) {
-            ceilingCpmNanoUsd = matches.ceilingCpmNanoUsd();
-            long rank = ceilingCpmNanoUsd;
-            if (!fit.priceIsAgreed) {
-                fit.cpmNanoUsd = buyer.cpmNanoUsd(fit);
-                rank = fit.cpmNanoUsd;
-            }
-            if (rank == ceilingCpmNanoUsd && waiting.isEmpty()) {
+        while (matches.next(fit, bestWaitingCpmNanoUsd())) {
+            if (fit.cpmNanoUsd == matches.ceilingCpmNanoUsd() && fit.cpmNanoUsd > bestWaitingCpmNanoUsd()) {
                 return true;
             }
-            if (fit.cpmNanoUsd >= fit.floorCpmNanoUsd) {
-                var kept = new Fit();
-                kept.copy(fit);
-                waiting.add(new Waiting(kept, rank));
-            }
+            keep(fit);
         }
         Waiting best = waiting.poll();
-        if (best != null) {
-            fit.copy(best.fit);
+        if (best == null || work.isOutOfTime()) {
+            return false;
         }
-        return best != null;
+        fit.copy(best.fit);
+        return true;
+    }
+
+    private long bestWaitingCpmNanoUsd() {
+        return waiting.isEmpty() ? 0 : waiting.peek().fit.cpmNanoUsd;
+    }
+
+    private void keep(Fit fit) {
+        if (taken == pool.size()) {
+            pool.add(new Waiting());
+        }
+        Waiting kept = pool.get(taken++);
+        kept.fit.copy(fit);
+        kept.precedence = fit.priceIsAgreed ? matches.ceilingCpmNanoUsd() : fit.cpmNanoUsd;
+        kept.lot = random.nextInt();
+        waiting.add(kept);
     }
 }

@@ -102,6 +102,7 @@ class BillingTermsTest {
     @ParameterizedTest
     @CsvSource({"'', 3, 1.5", "0, 3, 1.5", "3, 1, 1.5", "1, 3, 3", "'', 2, 3"})
     void aDealWithNoAuctionTypeHasTheRequests(String ofDeal, int ofRequest, double price) {
+        market.remove("c");
         market.add("deal", "3", "'targeting':{'deals':['d']}", BANNER)
                 .answer(
                         BANNER_IMP + ",'pmp':{'deals':[{'id':'d','bidfloor':1.5,'at':'" + ofDeal + "'}]}",

@@ -21,9 +21,9 @@ import org.tamberlane.auction.codec.json.JsonEncoder;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.IndexWriter;
 import org.tamberlane.auction.privacy.PrivacyTerms;
-import org.tamberlane.auction.rules.Fit;
 import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.auction.text.Output;
+import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.json.CampaignJson;
 
@@ -44,7 +44,7 @@ final class Market implements Buyer, Reservation {
 
     final Auctioneer auctioneer = new Auctioneer(this, 1);
     final Set<String> refusing = new HashSet<>();
-    final Map<String, Integer> percentOfListedPrice = new HashMap<>();
+
     final List<String> asked = new ArrayList<>();
     final List<Long> askedCpmNanoUsd = new ArrayList<>();
     final List<Long> reservedNanoUsd = new ArrayList<>();
@@ -123,6 +123,12 @@ final class Market implements Buyer, Reservation {
         index = writer.publish();
     }
 
+    Market pace(String id, String cpm) {
+        writer.pace(slots.get(id), Money.parse(cpm).nanoUsd());
+        index = writer.publish();
+        return this;
+    }
+
     void remove(String id) {
         writer.remove(slots.get(id));
         index = writer.publish();
@@ -193,11 +199,6 @@ final class Market implements Buyer, Reservation {
     @Override
     public long[] fundedSlots() {
         return fundedWords;
-    }
-
-    @Override
-    public long cpmNanoUsd(Fit match) {
-        return match.cpmNanoUsd / 100 * percentOfListedPrice.getOrDefault(ids.get(match.slot), 100);
     }
 
     @Override

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The part of a campaign that a bidder needs.
  *
- * @param bidCpm the price of a thousand impressions, with at most six decimals so that one costs whole nano-dollars
+ * @param bidCpm the most that it bids for a thousand impressions, with at most six decimals so that one costs whole nano-dollars
  * @param zoneName only a name, so that a node that lacks the zone can still store the offer
  * @param startTime the first moment of the flight
  * @param endTime the first moment after the flight
@@ -21,7 +21,18 @@ public record Offer(
         @Nullable Instant startTime,
         @Nullable Instant endTime,
         Targeting targeting,
-        List<Creative> creatives) {
+        List<Creative> creatives,
+        Pricing pricing) {
+    public Offer(
+            String id,
+            Money bidCpm,
+            String zoneName,
+            @Nullable Instant startTime,
+            @Nullable Instant endTime,
+            Targeting targeting,
+            List<Creative> creatives) {
+        this(id, bidCpm, zoneName, startTime, endTime, targeting, creatives, Pricing.FIXED);
+    }
 
     public Offer(
             String id,
@@ -35,7 +46,24 @@ public record Offer(
     }
 
     public Offer withDetails(Targeting newTargeting, List<Creative> newCreatives) {
-        return new Offer(id, bidCpm, zoneName, startTime, endTime, newTargeting, newCreatives);
+        return new Offer(id, bidCpm, zoneName, startTime, endTime, newTargeting, newCreatives, pricing);
+    }
+
+    /** Without its <em>details</em>, which are its targeting, creatives and modifiers. */
+    public Offer outline() {
+        return withDetails(Targeting.EVERYTHING, List.of()).withModifiers(List.of());
+    }
+
+    public Offer withPricing(Pricing newPricing) {
+        return new Offer(id, bidCpm, zoneName, startTime, endTime, targeting, creatives, newPricing);
+    }
+
+    public Offer withModifiers(List<Pricing.Modifier> modifiers) {
+        return withPricing(pricing.withModifiers(modifiers));
+    }
+
+    public Offer withZone(String newZoneName) {
+        return new Offer(id, bidCpm, newZoneName, startTime, endTime, targeting, creatives, pricing);
     }
 
     /** By this node's rules, so not for replicated state. Throws if this node lacks the zone. */
@@ -49,6 +77,6 @@ public record Offer(
     }
 
     public Offer withBidCpm(Money newCpm) {
-        return new Offer(id, newCpm, zoneName, startTime, endTime, targeting, creatives);
+        return new Offer(id, newCpm, zoneName, startTime, endTime, targeting, creatives, pricing);
     }
 }

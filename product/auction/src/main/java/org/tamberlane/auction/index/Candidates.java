@@ -8,7 +8,7 @@ import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Fit;
 import org.tamberlane.auction.rules.Opportunity;
 
-/** Walks the campaigns that match an imp: each once, dearest first, and those of equal price in random order. Reused by one thread. */
+/** Walks the campaigns that match an imp: each once, from the highest ceiling down, and equal ones in random order. Reused by one thread. */
 public final class Candidates {
     private static final long NANO_USD_PER_MICRO_USD = 1000;
 
@@ -70,14 +70,19 @@ public final class Candidates {
         lists.startImp();
     }
 
-    /** The listed price of the last match, which no later one passes. */
+    /** The ceiling of the last match, which no later one passes. */
     public long ceilingCpmNanoUsd() {
         return tiedPrice * NANO_USD_PER_MICRO_USD;
     }
 
     /** Puts the next campaign that matches in the fit. False if there is none, or the time is up. */
     public boolean next(Fit fit) {
-        while (!tied.isEmpty() || takeNextPrice()) {
+        return next(fit, 0);
+    }
+
+    /** The same, but it leaves for later the campaigns whose ceilings are below a price. */
+    public boolean next(Fit fit, long leastCpmNanoUsd) {
+        while (!tied.isEmpty() || takeNextPrice(Math.max(floor, leastCpmNanoUsd / NANO_USD_PER_MICRO_USD))) {
             int last = tied.size() - 1;
             long drawn = tied.set(last == 0 ? 0 : random.nextInt(last + 1), tied.getLong(last));
             tied.popLong();
@@ -107,8 +112,8 @@ public final class Candidates {
         return sum;
     }
 
-    private boolean takeNextPrice() {
-        tiedPrice = lists.takeDearest(index().layers, signature, floor, tied);
+    private boolean takeNextPrice(long least) {
+        tiedPrice = lists.takeDearest(index().layers, signature, least, tied);
         if (tied.size() > 1) {
             tied.size(KeySet.sortDistinct(tied.elements(), 0, tied.size()));
         }

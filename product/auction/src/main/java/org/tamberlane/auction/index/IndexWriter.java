@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Clauses;
+import org.tamberlane.auction.rules.Pricer;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 
@@ -57,7 +58,8 @@ public final class IndexWriter {
         table.setRow(slot, scratch.words(), 0, scratch.size());
         anchors.read(scratch.words(), 0);
         table.anchorCounts[slot] = anchors.count();
-        table.cpmMicroUsd[slot] = price;
+        table.mostCpmMicroUsd[slot] = price;
+        setCeiling(slot);
         table.signatures[slot] = Signature.of(offer, scratch.words());
         changed.set(slot);
         unsifted.set(slot);
@@ -80,8 +82,30 @@ public final class IndexWriter {
 
     /** Does nothing for an empty slot. The row stays, so it costs the same however long the campaign's block lists are. */
     public void reprice(int slot, long cpmNanoUsd) {
-        if (table.has(slot) && table.cpmMicroUsd[slot] != microUsd(cpmNanoUsd)) {
-            table.cpmMicroUsd[slot] = microUsd(cpmNanoUsd);
+        if (table.has(slot)) {
+            table.mostCpmMicroUsd[slot] = microUsd(cpmNanoUsd);
+            setCeiling(slot);
+        }
+    }
+
+    /** Sets the price that the ledger has found for a {@code lowest_cost} campaign, or zero for none. Does nothing for an empty slot. */
+    public void pace(int slot, long cpmNanoUsd) {
+        if (table.has(slot)) {
+            table.pacedCpmNanoUsd[slot] = cpmNanoUsd;
+            setCeiling(slot);
+        }
+    }
+
+    /** A deal's agreed price may pass the paced one, so a campaign that names deals stays filed under its {@code bid_cpm}. */
+    private void setCeiling(int slot) {
+        long[] page = table.page(slot);
+        int row = table.row(slot);
+        long most = table.mostCpmMicroUsd[slot];
+        long listed = table.pacedCpmNanoUsd[slot];
+        long paced = Pricer.pace(page, row, listed == 0 ? Long.MAX_VALUE : listed) / 1000;
+        long ceiling = paced < most && !CampaignRules.namesDeals(page, row) ? paced : most;
+        if (table.cpmMicroUsd[slot] != ceiling) {
+            table.cpmMicroUsd[slot] = ceiling;
             changed.set(slot);
         }
     }

@@ -3,6 +3,7 @@ package org.tamberlane.auction.index;
 import org.tamberlane.auction.response.AdTexts;
 import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Clauses;
+import org.tamberlane.auction.rules.Pricer;
 import org.tamberlane.campaign.Offer;
 
 /** Makes a campaign's row, which is the slow part of indexing it, and needs no index. Reused by one thread. */
@@ -14,6 +15,7 @@ public final class RowWriter {
     public RowWriter write(Offer offer, long revision) {
         CampaignRules.write(offer, revision, row);
         texts.write(offer);
+        Pricer.write(offer, row);
         return this;
     }
 }

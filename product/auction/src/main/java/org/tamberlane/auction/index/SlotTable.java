@@ -11,7 +11,16 @@ final class SlotTable {
 
     int[] addresses = {};
     int[] anchorCounts = {};
+
+    /** The campaign's {@code bid_cpm}. */
+    long[] mostCpmMicroUsd = {};
+
+    /** Zero for none. */
+    long[] pacedCpmNanoUsd = {};
+
+    /** Its <em>ceiling</em>, under which it is filed. */
     long[] cpmMicroUsd = {};
+
     long[] signatures = {};
 
     boolean has(int slot) {
@@ -32,6 +41,8 @@ final class SlotTable {
             rowLengths = Arrays.copyOf(rowLengths, size);
             addresses = Arrays.copyOf(addresses, size);
             anchorCounts = Arrays.copyOf(anchorCounts, size);
+            mostCpmMicroUsd = Arrays.copyOf(mostCpmMicroUsd, size);
+            pacedCpmNanoUsd = Arrays.copyOf(pacedCpmNanoUsd, size);
             cpmMicroUsd = Arrays.copyOf(cpmMicroUsd, size);
             signatures = Arrays.copyOf(signatures, size);
         }

@@ -95,6 +95,16 @@ public final class Audience {
         return false;
     }
 
+    /** Whether the clauses in a range have a list of deals, which comes first. */
+    static boolean namesDeals(long[] words, int start, int end) {
+        return start < end && Clauses.code(words[start]) == DEALS;
+    }
+
+    /** Whether that list has this one. */
+    static boolean namesDeal(long[] words, int start, long deal) {
+        return has(words, start + 1, Clauses.end(words, start), deal);
+    }
+
     /** Whether the clauses in a range all hold. */
     static boolean includes(long[] words, int start, int end, Opportunity opportunity) {
         Context context = opportunity.request.context;

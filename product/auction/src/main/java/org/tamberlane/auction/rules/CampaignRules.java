@@ -2,7 +2,6 @@ package org.tamberlane.auction.rules;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.tamberlane.auction.request.Deal;
 import org.tamberlane.auction.request.Floor;
@@ -10,15 +9,17 @@ import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Offer;
 
 /**
- * Everything that decides whether one campaign may bid on an imp at a given price, money aside. It starts the campaign's
+ * Everything that decides whether one campaign may bid on an imp, and at what price, money aside. It starts the campaign's
  * <em>row</em>, which is a range of a {@code long[]}:
  *
  * <pre>
- * revision | where the ads start and end | flight | the {@link Audience}'s {@link Clauses} | an {@link Ad} for each creative | their texts
+ * revision | where the ads and the pricing lie | flight | the {@link Audience}'s {@link Clauses} | an {@link Ad} for each creative | their texts | the {@link Pricer}'s words
  * </pre>
  */
 public final class CampaignRules {
-    private static final int FLIGHT = 2;
+    static final int PRICING = 2;
+
+    private static final int FLIGHT = 3;
     private static final int HEADER_WORDS = FLIGHT + Schedule.FLIGHT_WORDS;
     private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
@@ -60,6 +61,10 @@ public final class CampaignRules {
         return row + Clauses.high(words[row + 1]);
     }
 
+    public static boolean namesDeals(long[] words, int row) {
+        return Audience.namesDeals(words, audience(row), firstAd(words, row));
+    }
+
     /** Where the ads end. */
     public static int texts(long[] words, int row) {
         return row + Clauses.low(words[row + 1]);
@@ -76,10 +81,13 @@ public final class CampaignRules {
         long ofAudience = Math.min(firstAd - row, opportunity.request.context.segments.ids.size());
         long ofCategories = opportunity.comparisons / 2;
         opportunity.comparisons = 0;
-        return 4 + ofCategories + (ofAudience + (1L + opportunity.listed) * (texts(words, row) - firstAd)) / 64;
+        return 4
+                + Pricer.cost(words, row)
+                + ofCategories
+                + (ofAudience + (1L + opportunity.listed) * (texts(words, row) - firstAd)) / 64;
     }
 
-    /** Whether the campaign may bid, and if so how. Each creative that fits has the same chance. */
+    /** Whether the campaign may bid, and if so how, at no more than a ceiling. Each creative that fits has the same chance. */
     public static boolean match(
             long[] words, int row, Opportunity opportunity, long cpmNanoUsd, SplittableRandom random, Fit fit) {
         int firstAd = firstAd(words, row);
@@ -91,6 +99,7 @@ public final class CampaignRules {
         int fitting = 0;
         int index = 0;
         Fit trial = opportunity.trial;
+        opportunity.pricer.startCampaign();
         for (int ad = firstAd, end = texts(words, row); ad < end; ad = Clauses.end(words, ad), index++) {
             trial.cpmNanoUsd = cpmNanoUsd;
             if (Ad.fits(words, ad, opportunity, trial)
@@ -108,15 +117,16 @@ public final class CampaignRules {
         fit.deal = Fit.NO_DEAL;
         fit.priceIsAgreed = false;
         fit.durationSeconds = Ad.durationSeconds(words, ad);
-        int deals = audience(row); // They come first.
-        if (deals == firstAd(words, row) || Clauses.code(words[deals]) != Audience.DEALS) {
-            return opportunity.hasOpenAuction() && meets(Ad.openFloorCpmNanoUsd(words, ad, opportunity.imp, fit), fit);
+
+        if (!namesDeals(words, row)) {
+            return opportunity.hasOpenAuction()
+                    && meets(Ad.openFloorCpmNanoUsd(words, ad, opportunity.imp, fit), words, row, opportunity, fit);
         }
         for (int i = 0; i < opportunity.marketplace.deals.size(); i++) {
             Deal deal = opportunity.marketplace.deals.get(i);
-            if (Arrays.binarySearch(words, deals + 1, Clauses.end(words, deals), deal.key) >= 0
-                    && meetsDeal(deal, words, ad, opportunity, fit)) {
-                fit.deal = i;
+            fit.deal = i;
+            if (Audience.namesDeal(words, audience(row), deal.key)
+                    && meetsDeal(deal, words, row, ad, opportunity, fit)) {
                 return true;
             }
         }
@@ -124,31 +134,35 @@ public final class CampaignRules {
     }
 
     /** A deal's floor takes the place of the imp's, which still holds for a deal that states none. */
-    private static boolean meetsDeal(Deal deal, long[] words, int ad, Opportunity opportunity, Fit fit) {
+    private static boolean meetsDeal(Deal deal, long[] words, int row, int ad, Opportunity opportunity, Fit fit) {
         if (!deal.isOpenTo(opportunity.seat) || !Ad.isAmong(words, ad, deal.allowedAdvertisers)) {
             return false;
         }
         long floor = deal.floor.cpmNanoUsd(fit.durationSeconds);
         if (floor == Floor.UNSTATED) {
             return opportunity.imp.floor.inDollars()
-                    && meets(Ad.openFloorCpmNanoUsd(words, ad, opportunity.imp, fit), fit);
+                    && meets(Ad.openFloorCpmNanoUsd(words, ad, opportunity.imp, fit), words, row, opportunity, fit);
         }
-        if (!meets(floor, fit)) {
-            return false;
+        if (opportunity.request.auctionType(deal) != Deal.FIXED_PRICE) {
+            return meets(floor, words, row, opportunity, fit);
         }
-        if (opportunity.request.auctionType(deal) == Deal.FIXED_PRICE) {
-            // A bid of nothing would reserve nothing, and no budget would limit it.
-            if (floor == 0) {
-                return false;
-            }
-            fit.cpmNanoUsd = floor;
-            fit.priceIsAgreed = true;
-        }
-        return true;
+        fit.priceIsAgreed = floor <= fit.cpmNanoUsd && setPrice(floor, floor, fit);
+        return fit.priceIsAgreed;
     }
 
-    private static boolean meets(long floorCpmNanoUsd, Fit fit) {
+    /** Whether the campaign's own price meets a floor. Until it does, the fit keeps the ceiling. */
+    private static boolean meets(long floorCpmNanoUsd, long[] words, int row, Opportunity opportunity, Fit fit) {
+        return fit.cpmNanoUsd >= floorCpmNanoUsd
+                && setPrice(opportunity.pricer.cpmNanoUsd(words, row, fit), floorCpmNanoUsd, fit);
+    }
+
+    private static boolean setPrice(long cpmNanoUsd, long floorCpmNanoUsd, Fit fit) {
+        // A bid of nothing would reserve nothing, and no budget would limit it.
+        if (cpmNanoUsd == 0 || cpmNanoUsd < floorCpmNanoUsd) {
+            return false;
+        }
+        fit.cpmNanoUsd = cpmNanoUsd;
         fit.floorCpmNanoUsd = floorCpmNanoUsd;
-        return fit.cpmNanoUsd >= floorCpmNanoUsd;
+        return true;
     }
 }

@@ -39,7 +39,7 @@ final class Digests {
 
     private byte[] digest(Offer outline, byte[] offer) {
         int details = CampaignCodec.outlineLength(offer);
-        sha256.update((outline.id() + ' ' + outline.zoneName() + ' ').getBytes(UTF_8));
+        sha256.update((outline.id() + ' ' + outline.zoneName() + ' ' + outline.pricing()).getBytes(UTF_8));
         sha256.update(offer, details, offer.length - details);
         return sha256.digest();
     }

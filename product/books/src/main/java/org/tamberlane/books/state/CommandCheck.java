@@ -13,6 +13,8 @@ import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.escrow.wire.Format;
 
 /**
  * Finds the commands that the books could not carry out, or not read back afterwards. The leader asks before it appends
@@ -33,6 +35,10 @@ public final class CommandCheck {
         return switch (command) {
             case TimeCommand.WallTime time -> whyNoTime(time.wallMillis());
             case EpochCommand.Restore restore -> whyNoTime(restore.wallMillis());
+            case EditCommand.Edit edit
+            when state.timeline().formatToWrite() < Format.ADDED_CAMPAIGN_FIELDS
+                    && edit.writes().stream().anyMatch(write -> CampaignCodec.hasAddedFields(write.campaign())) ->
+                Optional.of("the campaign sets a field that needs `ledger upgrade` first");
             case EditCommand.Edit edit -> whyRefused(edit, state.zones());
             default -> Optional.empty();
         };

@@ -13,6 +13,7 @@ final class ByteSource {
     private final byte[] bytes;
     private int position;
     private boolean skipping;
+    private boolean hasMetAddedField;
 
     ByteSource(byte[] bytes) {
         this.bytes = bytes;
@@ -62,7 +63,12 @@ final class ByteSource {
             return unset;
         }
         position++;
+        hasMetAddedField = true;
         return get.apply(this);
+    }
+
+    boolean hasMetAddedField() {
+        return hasMetAddedField;
     }
 
     <T> List<T> getList(Function<ByteSource, T> get) {

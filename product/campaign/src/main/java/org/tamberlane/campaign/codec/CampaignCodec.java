@@ -5,8 +5,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Factor;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.Pricing;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.campaign.Targeting.DeviceType;
 
@@ -21,6 +23,12 @@ public final class CampaignCodec {
     private static final Campaign.Status[] STATUSES = Campaign.Status.values();
     private static final Campaign.Pacing[] PACINGS = Campaign.Pacing.values();
     private static final DeviceType[] DEVICE_TYPES = DeviceType.values();
+
+    // The numbers of added fields.
+    private static final int STRATEGY = 20;
+    private static final int MIN_CPM = 21;
+    private static final int MODEL = 22;
+    private static final int MODIFIERS = 23;
 
     private CampaignCodec() {}
 
@@ -43,12 +51,28 @@ public final class CampaignCodec {
         putOutline(out, offer);
         putTargeting(out, offer.targeting());
         out.putList(offer.creatives(), CreativeCodec::put);
+        out.putAdded(
+                MODIFIERS,
+                offer.pricing().modifiers(),
+                List.<Pricing.Modifier>of(),
+                (sink, all) -> sink.putList(all, CampaignCodec::putModifier));
         return out.toBytes();
     }
 
     /** Checks all of the bytes, but leaves the targeting and the creatives encoded. */
     public static PackedCampaign decodeCampaign(byte[] bytes) {
+        return getCampaign(new ByteSource(bytes), bytes);
+    }
+
+    /** Whether it sets any field that the first layout lacks. */
+    public static boolean hasAddedFields(PackedCampaign campaign) {
+        byte[] bytes = encode(campaign);
         var in = new ByteSource(bytes);
+        getCampaign(in, bytes);
+        return in.hasMetAddedField();
+    }
+
+    private static PackedCampaign getCampaign(ByteSource in, byte[] bytes) {
         Offer outline = getOutline(in);
         in.skip(source -> getDetails(source, outline));
         byte[] offer = Arrays.copyOf(bytes, in.position());
@@ -102,17 +126,7 @@ public final class CampaignCodec {
 
     /** The same offer, encoded, in another time zone. */
     public static byte[] withZone(byte[] offer, String zoneName) {
-        Offer was = decodeOutline(offer);
-        return replaceOutline(
-                offer,
-                new Offer(
-                        was.id(),
-                        was.bidCpm(),
-                        zoneName,
-                        was.startTime(),
-                        was.endTime(),
-                        was.targeting(),
-                        was.creatives()));
+        return replaceOutline(offer, decodeOutline(offer).withZone(zoneName));
     }
 
     /** An encoded offer's targeting and creatives, under another outline. */
@@ -138,6 +152,11 @@ public final class CampaignCodec {
         out.putText(offer.zoneName());
         out.putOptional(offer.startTime(), CampaignCodec::putTime);
         out.putOptional(offer.endTime(), CampaignCodec::putTime);
+        Pricing pricing = offer.pricing();
+        out.putAdded(
+                STRATEGY, pricing.strategy(), Pricing.Strategy.FIXED, (sink, each) -> sink.putByte(each.ordinal()));
+        out.putAdded(MIN_CPM, pricing.minCpm().nanoUsd(), 0L, ByteSink::putLong);
+        out.putAdded(MODEL, pricing.model(), "", ByteSink::putText);
     }
 
     private static Offer getOutline(ByteSource in) {
@@ -152,11 +171,28 @@ public final class CampaignCodec {
                 in.getOptional(CampaignCodec::getTime),
                 in.getOptional(CampaignCodec::getTime),
                 Targeting.EVERYTHING,
-                List.of());
+                List.of(),
+                new Pricing(
+                        in.getAdded(
+                                STRATEGY, Pricing.Strategy.FIXED, source -> source.getEnum(Pricing.Strategy.values())),
+                        new Money(in.getAdded(MIN_CPM, 0L, ByteSource::getLong)),
+                        in.getAdded(MODEL, "", ByteSource::getText),
+                        List.of()));
     }
 
     private static Offer getDetails(ByteSource in, Offer outline) {
-        return outline.withDetails(getTargeting(in), in.getList(CreativeCodec::get));
+        Offer offer = outline.withDetails(getTargeting(in), in.getList(CreativeCodec::get));
+        return offer.withModifiers(
+                in.getAdded(MODIFIERS, List.of(), source -> source.getList(CampaignCodec::getModifier)));
+    }
+
+    private static void putModifier(ByteSink out, Pricing.Modifier modifier) {
+        putTargeting(out, modifier.targeting());
+        out.putInt(modifier.factor().millionths());
+    }
+
+    private static Pricing.Modifier getModifier(ByteSource in) {
+        return new Pricing.Modifier(getTargeting(in), new Factor(in.getInt()));
     }
 
     private static void putTime(ByteSink out, Instant time) {

@@ -1,10 +1,8 @@
 package org.tamberlane.campaign.codec;
 
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Campaign;
-import org.tamberlane.campaign.Targeting;
 
 /**
  * A campaign whose targeting and creatives stay encoded. They are most of its size and nearly all of its objects, and
@@ -22,8 +20,7 @@ public final class PackedCampaign {
 
     public static PackedCampaign of(Campaign campaign) {
         return new PackedCampaign(
-                campaign.withOffer(campaign.offer().withDetails(Targeting.EVERYTHING, List.of())),
-                CampaignCodec.encode(campaign.offer()));
+                campaign.withOffer(campaign.offer().outline()), CampaignCodec.encode(campaign.offer()));
     }
 
     public Campaign unpack() {

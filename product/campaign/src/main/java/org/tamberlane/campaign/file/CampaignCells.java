@@ -31,6 +31,9 @@ public final class CampaignCells {
         if (isRewritten(campaign.id())) {
             json.put("id", "'" + campaign.id());
         }
+        if (isRewritten(campaign.offer().pricing().model())) {
+            json.put("bid_model", "'" + campaign.offer().pricing().model());
+        }
         if (isGuardedName(campaign.advertiser())) {
             json.put("advertiser", "'" + campaign.advertiser());
         }

@@ -64,7 +64,11 @@ record Column(String field, Kind kind, boolean optional) {
             textList("exchanges"),
             textList("deals"),
             new Column("hours_of_week", Kind.NUMBER_LIST, true),
-            new Column("creatives", Kind.JSON, false));
+            new Column("creatives", Kind.JSON, false),
+            new Column("bid_strategy", Kind.WORD, true),
+            new Column("min_bid_cpm", Kind.MONEY, true),
+            new Column("bid_model", Kind.TEXT, true),
+            new Column("bid_modifiers", Kind.JSON, true));
 
     private static final Pattern PUNCTUATION = Pattern.compile("[\\h._-]");
     private static final Map<String, Column> BY_HEADING = byHeading();

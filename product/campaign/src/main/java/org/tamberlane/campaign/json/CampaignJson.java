@@ -52,7 +52,7 @@ public final class CampaignJson {
         if (onlyBrakes(stored, patch)) {
             return stored.withOutline(new Value(patch, "").object(fields -> withBrakes(stored.outline(), fields)));
         }
-        if (!patch.has("targeting") && !patch.has("creatives")) {
+        if (!patch.has("targeting") && !patch.has("creatives") && !patch.has(PricingJson.MODIFIERS)) {
             return stored.withOutline(new Value(Json.merge(write(stored.outline()), patch), "")
                     .object(fields -> campaign(fields, outline(fields), stored)));
         }
@@ -84,6 +84,7 @@ public final class CampaignJson {
         if (offer.endTime() != null) {
             json.put("end_time", offer.endTime().toString());
         }
+        PricingJson.write(offer.pricing(), json);
         TargetingJson.write(offer.targeting(), json.putObject("targeting"));
         ArrayNode creatives = json.putArray("creatives");
         offer.creatives().forEach(creative -> CreativeWriter.write(creative, creatives.addObject()));
@@ -128,6 +129,7 @@ public final class CampaignJson {
         if (campaign.pacing() == Pacing.FLIGHT && offer.endTime() == null) {
             throw fields.invalid("end_time", "is required when pacing is flight");
         }
+        PricingJson.checkMinimum(fields, offer, stored);
         return campaign;
     }
 
@@ -135,7 +137,8 @@ public final class CampaignJson {
         return withoutDetails(fields)
                 .withDetails(
                         fields.optional("targeting", Targeting.EVERYTHING, value -> value.object(TargetingJson::read)),
-                        creatives(fields));
+                        creatives(fields))
+                .withModifiers(PricingJson.readModifiers(fields));
     }
 
     private static Offer outline(Fields fields) {
@@ -153,14 +156,27 @@ public final class CampaignJson {
         if (start != null && end != null && !end.isAfter(start)) {
             throw fields.invalid("end_time", "must be after start_time");
         }
-        return new Offer(id, bidCpm(fields.required("bid_cpm")), zone, start, end, Targeting.EVERYTHING, List.of());
+        return new Offer(
+                id,
+                bidCpm(fields.required("bid_cpm")),
+                zone,
+                start,
+                end,
+                Targeting.EVERYTHING,
+                List.of(),
+                PricingJson.readWithoutModifiers(fields));
     }
 
     private static Money bidCpm(Value value) {
-        Money cpm = value.money(MAX_BID_CPM);
+        Money cpm = cpm(value);
         if (cpm.nanoUsd() == 0) {
             throw value.mustBe("more than 0");
         }
+        return cpm;
+    }
+
+    static Money cpm(Value value) {
+        Money cpm = value.money(MAX_BID_CPM);
         if (cpm.nanoUsd() % 1000 != 0) {
             throw value.invalid("has more than 6 decimal places");
         }

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Creative;
+import org.tamberlane.campaign.Pricing;
 import org.tamberlane.campaign.Segment;
 import org.tamberlane.campaign.Targeting;
 
@@ -28,6 +29,11 @@ public final class Flaws {
         var flaws = new Flaws();
         flaws.add("advertiser", campaign.advertiser(), Damage.ofCell(campaign.advertiser()));
         flaws.checkTargeting("targeting.", campaign.offer().targeting());
+        List<Pricing.Modifier> modifiers = campaign.offer().pricing().modifiers();
+        for (int i = 0; i < modifiers.size(); i++) {
+            flaws.checkTargeting(
+                    "bid_modifiers[" + i + "].targeting.", modifiers.get(i).targeting());
+        }
         List<Creative> creatives = campaign.offer().creatives();
         for (int i = 0; i < creatives.size(); i++) {
             flaws.checkCreative("creatives[" + i + "].", creatives.get(i));

@@ -145,6 +145,10 @@ public final class Format {
     /** Each new epoch has a random tag, which its bid ids carry. */
     public static final int RANDOM_EPOCHS = 7;
 
+    // Format 7: prices
+    /** A campaign may set the fields that its first layout lacks. */
+    public static final int ADDED_CAMPAIGN_FIELDS = 7;
+
     // Format 7: links
 
     /** A report marks the exchange of its latest bid, which tells the pacer where a campaign bids before it wins. */

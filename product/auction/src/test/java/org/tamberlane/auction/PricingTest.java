@@ -1,0 +1,150 @@
+package org.tamberlane.auction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.auction.Market.BANNER;
+import static org.tamberlane.auction.Market.BANNER_IMP;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.Random;
+import java.util.StringJoiner;
+import org.junit.jupiter.api.Test;
+import org.tamberlane.campaign.Creative;
+import org.tamberlane.campaign.Offer;
+
+class PricingTest {
+    private static final String GERMAN_PHONE = "'device':{'devicetype':4,'geo':{'country':'DEU'}}";
+    private static final String LOWEST_COST = "'bid_strategy':'lowest_cost'";
+
+    @Test
+    void everyMatchingFactorMultipliesThePriceAndTheReservation() {
+        var market = new Market()
+                .add(
+                        "c",
+                        "3",
+                        modifiers(
+                                "'countries':['DEU']",
+                                "0.5",
+                                "'device_types':['phone']",
+                                "0.9",
+                                "'countries':['FRA']",
+                                "0.1"),
+                        BANNER);
+        assertThat(price(market, BANNER_IMP, GERMAN_PHONE)).isEqualTo("1.35");
+        assertThat(price(market, BANNER_IMP, "")).isEqualTo("3");
+        assertThat(market.reservedNanoUsd).containsExactly(1_350_000L, 3_000_000L);
+    }
+
+    @Test
+    void aPriceIsRoundedDownOnceAndNoneIsZero() {
+        var random = new Random(1);
+        for (int round = 0; round < 500; round++) {
+            BigDecimal cpm = BigDecimal.valueOf(1 + random.nextLong(round % 2 == 0 ? 30 : 100_000_000_000L), 6);
+            BigDecimal one = BigDecimal.valueOf(random.nextInt(1_000_001), 6);
+            BigDecimal other = BigDecimal.valueOf(random.nextInt(11), 1);
+            var market = new Market()
+                    .add(
+                            "c",
+                            cpm.toPlainString(),
+                            modifiers("", one.toPlainString(), "", other.toPlainString()),
+                            BANNER);
+            BigDecimal exact = cpm.multiply(one).multiply(other).setScale(6, RoundingMode.DOWN);
+            assertThat(price(market, BANNER_IMP, ""))
+                    .isEqualTo(
+                            exact.signum() == 0
+                                    ? "none"
+                                    : exact.stripTrailingZeros().toPlainString());
+        }
+    }
+
+    @Test
+    void aCreativeWhoseFloorThePriceMissesLeavesTheImpToAnother() {
+        Offer banner = Market.offer("c", "4", modifiers("", "0.5"), BANNER);
+        Creative video = Market.offer("c", "4", "", Market.VIDEO).creatives().getFirst();
+        var market = new Market()
+                .put(List.of(banner.withDetails(
+                        banner.targeting(), List.of(video, banner.creatives().getFirst()))));
+        for (int i = 0; i < 20; i++) {
+            assertThat(price(market, BANNER_IMP + ",'video':{'mimes':['video/mp4'],'mincpmpersec':0.2}", ""))
+                    .isEqualTo("2");
+            assertThat(market.firstBid().get("mtype").asInt()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aModifiersHoursAreInItsCampaignsZone() {
+        var market = new Market()
+                .add(
+                        "c",
+                        "4",
+                        "'time_zone':'Asia/Tokyo',"
+                                + modifiers("'hours_of_week':[21]", "0.5", "'hours_of_week':[12]", "0.1"),
+                        BANNER);
+        assertThat(price(market, BANNER_IMP, "")).isEqualTo("2");
+    }
+
+    @Test
+    void nothingChangesAnAgreedPriceThatBidCpmCovers() {
+        var market = new Market()
+                .add("c", "5", LOWEST_COST + ",'targeting':{'deals':['d']}," + modifiers("", "0"), BANNER)
+                .pace("c", "0.10");
+        assertThat(price(market, deals("{'id':'d','at':3,'bidfloor':5}"), "")).isEqualTo("5");
+        assertThat(price(market, deals("{'id':'d','at':3,'bidfloor':5.01}"), ""))
+                .isEqualTo("none");
+        assertThat(price(market, deals("{'id':'d','at':1}"), "")).isEqualTo("none");
+    }
+
+    @Test
+    void aModifierThatNamesDealsAppliesOnlyToBidsThroughThem() {
+        var market = new Market()
+                .add(
+                        "c",
+                        "8",
+                        "'targeting':{'deals':['a','b']}," + modifiers("'deals':['a']", "0.25", "", "0.5"),
+                        BANNER);
+        assertThat(price(market, deals("{'id':'a'},{'id':'b'}"), "")).isEqualTo("1");
+        assertThat(price(market, deals("{'id':'a','bidfloor':2},{'id':'b'}"), ""))
+                .isEqualTo("4");
+        assertThat(market.firstBid().get("dealid").asText()).isEqualTo("b");
+        var open = new Market().add("c", "8", modifiers("'deals':['a']", "0.25"), BANNER);
+        assertThat(price(open, deals("{'id':'a'}"), "")).isEqualTo("8");
+    }
+
+    @Test
+    void aPacedPriceStaysWithinItsCampaignsBoundsThroughEdits() {
+        var market = new Market().add("c", "4", LOWEST_COST, BANNER);
+        assertThat(price(market, BANNER_IMP, "")).isEqualTo("4");
+        assertThat(price(market.pace("c", "9"), BANNER_IMP, "")).isEqualTo("4");
+        assertThat(price(market.pace("c", "1"), BANNER_IMP, "")).isEqualTo("1");
+        assertThat(price(market, BANNER_IMP + ",'bidfloor':1.01", "")).isEqualTo("none");
+        assertThat(price(market.add("c", "4", LOWEST_COST + "," + modifiers("", "0.5"), BANNER), BANNER_IMP, ""))
+                .isEqualTo("0.5");
+        assertThat(price(market.add("c", "4", LOWEST_COST + ",'min_bid_cpm':2", BANNER), BANNER_IMP, ""))
+                .isEqualTo("2");
+        assertThat(price(market.add("c", "4", modifiers("", "1"), BANNER), BANNER_IMP, ""))
+                .isEqualTo("4");
+    }
+
+    static String price(Market market, String imp, String request) {
+        return market.bids(imp, request)
+                ? market.firstBid()
+                        .get("price")
+                        .decimalValue()
+                        .stripTrailingZeros()
+                        .toPlainString()
+                : "none";
+    }
+
+    static String deals(String deals) {
+        return BANNER_IMP + ",'pmp':{'deals':[" + deals + "]}";
+    }
+
+    private static String modifiers(String... targetingsAndFactors) {
+        var all = new StringJoiner(",", "'bid_modifiers':[", "]");
+        for (int i = 0; i < targetingsAndFactors.length; i += 2) {
+            all.add("{'targeting':{%s},'factor':'%s'}".formatted(targetingsAndFactors[i], targetingsAndFactors[i + 1]));
+        }
+        return all.toString();
+    }
+}
