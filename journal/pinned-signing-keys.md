@@ -33,9 +33,16 @@ A bidder of that release on a fresh disk waits for a broker's answer about keys 
 There is one more file to copy to bidders. A fresh bidder no longer waits up to 5 s for silent brokers, and each bid request has one check less.
 
 We first deleted the notes in the data folder too. A model that read the change showed what that lost: if a key is overwritten and the fingerprints are lost, `config keygen` pins the wrong value, and a restart took it where 0.2.0-beta.2 refused.
-So `KeyNotes` stays, without the exchange and its unproven values. `config check` does not read those notes.
+So `KeyNotes` stays, without the exchange and its unproven values. `config check` reads those that lie under `data_dir`.
 
-A bidder on a fresh disk whose own file of fingerprints is wrong still starts, and refuses the others' wins. The exchange caught that if a broker was in reach, so this is a step back, for an operator who has two versions of that file.
-`SigningKeysDiffer` now fires on it, and in a rotation does so before the key signs anything.
+That still left a step back: a bidder on a fresh disk, whose file of fingerprints was wrong too, started and refused the others' wins. We had been wrong that a file alone could be the truth, since a file can be made again.
+
+| Who tells the fresh bidder | Verdict |
+|---|---|
+| Its broker, from its own file | A new region has the wrong file on both |
+| The ledger's leader, from its own file | The remade file is copied there too |
+| **The books, which keep each id's first value** | Built, as `KeyVotes`. The replicas' reports of each second carry the votes, and every permit carries the result, so there is no new message and no bid without the check |
+
+A bidder asks the books only about a key that its own notes lack. So a wrong pin can keep a new bidder out, with a message, but can't stop a running fleet. `keys_new_region_passes_wrong_key --repinned` shows it on real processes.
 
 `SettingsCheckTest.configCheckRefusesAnOverwrittenKeyWithNoDataFolderAtHand` and `ConfigCommandTest.keygenNeverGivesAnIdInUseAnotherValue` have the two holes.

@@ -21,6 +21,12 @@ No price that was believed before is disbelieved now. The least price travels in
 The default workload clears about 0.9% of its wins under the floor, and must not change. Those wins now cost what they state, and the audit expects that. Released bidders can't pass such an audit, so the upgrade test
 plays the workload `without_discounts`.
 
+## Why the threshold stays
+
+A reader, which was a model, objected that the discount's own macro would tell a 99.9% discount from a wrong unit. It would, but only if every notice URL had that macro, and no request says whether its exchange knows it.
+An exchange that doesn't may leave the braces in the URL, or reject the bid, so the cure would lose real wins to mend a case that no exchange is known to have. Without the macro the two notices are the same bytes.
+One of them must then be misread. Believing both would let a wrong `price_unit` run up a thousand budgets, and doubting both overcharges one flagged impression by less than its bid.
+
 ## The URL
 
 `Target` now undoes escapes once, before it splits anything, and ends a value at `&`, `;`, `?` or `#`. That replaced a list of four spellings of `;qty=`. A key is still compared as it was sent, since it may hold any of those signs.

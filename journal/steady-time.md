@@ -71,10 +71,21 @@ After every machine has booted, brokers and bidders included, an outage of ten m
 Opening every later day late by the length of the outage would book real bids to the wrong date, so we believe the clocks. Days then turn up to 15 minutes early until the operator takes the time back, and `LedgerClocksDisagree` fires as soon as the clocks are corrected.
 Likewise a new ledger has nothing but the clock at `ledger init`.
 
-The code trusts more than this argument allows, as a reader, which was a model, pointed out. It believes the clocks as soon as the *ledger's* machines have booted. Two designs would narrow that, and neither is built:
+## Brokers as witnesses
 
-- A broker or bidder that kept running has measured the outage on its own monotonic clock, and its renewals could carry that as the replicas' reports do.
-- The shard could grant nothing of a new day for as long as it has taken on trust, until an operator confirms the time. That opens no budget early even after every machine has booted, and costs up to 15 minutes of bids each day until then.
+The first version believed the clocks as soon as the *ledger's* machines had booted, which a reader, a model, showed to be more than that argument allows.
+
+| Option | Verdict |
+|---|---|
+| Grant nothing of a new day for as long as was taken on trust, until an operator confirms | Opens no budget early even after every machine has booted. But a plain power cut would cost up to 15 minutes of bids every day. Not built |
+| A renewal says how long the broker has had no reply | A leader that answers once and then falls would hide the outage from the next. Not built |
+| A broker counts on from its own wall clock at its start | One that started on a wrong clock would be a false witness for life. Not built |
+| **A broker counts on from the books' time** | Built, as `BooksClock`. It starts only from a time that it has seen move twice, since the first reply after an outage still shows the time before it |
+
+A witness only corrects an outage that would have been believed anyway, so it can't open a distant day. Without one, the shard waits 5 s for it, which is what a boot of everything now costs more.
+
+In 3 of 4,000 seeds the time had stayed about 16 s behind for good. We guessed that a second outage let stale reports set it, and had an outage start the wait again. That mended one seed.
+In the other two, a trace showed three replicas back from a boot, one of them 15 or 21 s slow. Clocks within a minute counted as agreeing, the slowest set the time, and the right ones were then too far from it to count. Without an operator they must now agree within 10 s.
 
 ## Tests and cost
 

@@ -3,9 +3,10 @@
 
 A region with a broker and a bidder is added. The key's file is missing where `config keygen` is run for that, which
 must not make another. The operator then writes one by hand. The new bidder may stop, stay unready or answer 503,
-but a 403 loses the win. With --control, the file stays.
+but a 403 loses the win. With --repinned, the fingerprints are made again from it. With --control, the file stays.
 """
 
+import sys
 from collections import Counter
 
 from lib.check import eventually, require, run
@@ -31,6 +32,9 @@ def check() -> str:
         require(key.exists() == CONTROL, "config keygen made another value for a key in use")
         if not CONTROL:
             key.write_text("a new value of more than thirty-two characters\n")
+        if "--repinned" in sys.argv:
+            (fleet.dir / "signing.fingerprints").unlink()
+            fleet.cli("config", "keygen", fleet.file)
         fleet.start(broker)
         fleet.launch(added)
         eventually(lambda: not added.is_running() or fleet.is_ready(added), 45)

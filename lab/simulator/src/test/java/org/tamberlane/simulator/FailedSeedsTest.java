@@ -22,6 +22,9 @@ class FailedSeedsTest {
     @CsvSource({
         "25674227442225, the wall time was stale after an outage",
         "48680608410529, the wall time was stale after an outage",
+        "197152845991659, a slow or stale clock set the time after a boot",
+        "197152845991694, a slow or stale clock set the time after a boot",
+        "197152845991759, a slow or stale clock set the time after a boot",
         "12060063981252, money stayed held after the window had grown",
         "187642779753886, a bid left 3.8 s after a stop",
         "229665677828598, a broker answered for a generation that it knew only as closed",

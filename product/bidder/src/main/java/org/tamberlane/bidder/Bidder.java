@@ -55,16 +55,16 @@ final class Bidder implements Service {
                 Executors.newSingleThreadExecutor(
                         Thread.ofPlatform().daemon().name("key-notes").factory()));
         keys.admit(node.fleet().signing());
-        settings = new CurrentSettings(Settings.of(node.fleet(), region));
+        settings = new CurrentSettings(Settings.of(node.fleet(), region).checkedBy(keys));
         node.onReload(fleet -> {
-            Settings next = Settings.of(fleet, region);
+            Settings next = Settings.of(fleet, region).checkedBy(keys);
             keys.admit(fleet.signing());
             settings.set(next);
         });
         Thread.Builder indexer =
                 Thread.ofPlatform().daemon().name("indexer").uncaughtExceptionHandler((_, cause) -> Node.crash(cause));
         campaigns = new CampaignIndexer(node.fleet().shards(), indexer::start);
-        uplink = new Uplink(node.self(), node.fleet(), node.links(), campaigns::listenerFor);
+        uplink = new Uplink(node.self(), node.fleet(), node.links(), campaigns::listenerFor, keys::hear);
         var matches = new MatchCounts(node.fleet().shards());
         var parts = new BidderParts(region, campaigns, uplink.wallets(), uplink.sources(), matches);
         var meters = new Meters(node.metrics());

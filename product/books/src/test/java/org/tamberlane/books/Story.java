@@ -253,6 +253,7 @@ final class Story {
         long used;
         long returned;
         long wanted;
+        long countedMillis;
 
         /** Whether replies are lost on their way. */
         boolean deaf;
@@ -283,7 +284,8 @@ final class Story {
                     wanted * DOLLAR,
                     false,
                     stampMillis);
-            var renewal = new Renewal(0, lease, ++sequence, lastReply, listingsSeen, false, List.of(report));
+            var renewal = new Renewal(0, lease, ++sequence, lastReply, listingsSeen, false, List.of(report))
+                    .withTimes(0, countedMillis);
             // Totals wrap around, so this is far above any that was granted.
             long plenty = wanted * DOLLAR + Long.MAX_VALUE / 2;
             var all = new Allotment(listing.campaign(), listing.generation(), plenty, Long.MAX_VALUE);

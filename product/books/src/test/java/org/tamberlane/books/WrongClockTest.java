@@ -2,7 +2,6 @@ package org.tamberlane.books;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.books.Story.campaign;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -206,16 +205,50 @@ class WrongClockTest {
         assertThat(awaitsTime()).isFalse();
     }
 
-    @Test
-    void knownIssueABrokerThatKeptRunningDoesNotRefuteTheClocksOfALedgerThatBooted() {
+    @ParameterizedTest
+    @ValueSource(longs = {14 * MINUTE, 20, -20})
+    void aBrokerThatKeptRunningRefutesTheClocksOfALedgerThatBooted(long error) {
         outageUntil("2027-01-04T23:50:00Z");
         Story.Holder broker = story.holder().want(10);
+        nowMillis += 30_000;
         boot("abcde");
-        setErrors(14 * MINUTE, "abcde");
+        setErrors(error, "abcde");
         run(2);
+        broker.countedMillis = nowMillis;
         broker.renew();
+        story.restart();
+        run(6);
 
-        expectToFail(() -> assertThat(story.spend().day()).isEqualTo("2027-01-04"));
+        assertThat(awaitsTime()).isFalse();
+        assertThat(lead()).isBetween(Duration.ofSeconds(-2), Duration.ZERO);
+        assertThat(story.spend().day()).isEqualTo("2027-01-04");
+    }
+
+    @Test
+    void oneSlowClockInABareMajorityThatBootedDoesNotSetTheTime() {
+        nowMillis += 30_000;
+        boot("abcde");
+        machines.subList(3, 5).forEach(machine -> machine.isUp = false);
+        setErrors(-15, "a");
+        run(20);
+        setErrors(0, "a");
+        run(2);
+
+        assertThat(lead()).isZero();
+    }
+
+    @Test
+    void reportsFromBeforeASecondOutageDoNotSetTheTime() {
+        boot("abcde");
+        machines.get(4).isUp = false;
+        run(2);
+        nowMillis += 20_000;
+        machines.forEach(machine -> machine.isUp = true);
+        story.holder();
+        story.apply(machines.get(4).read());
+        run(10);
+
+        assertThat(lead()).isZero();
     }
 
     @Test

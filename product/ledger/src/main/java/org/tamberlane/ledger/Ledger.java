@@ -21,6 +21,7 @@ import org.tamberlane.consensus.Replica;
 import org.tamberlane.consensus.gate.Origin;
 import org.tamberlane.consensus.storage.OriginFile;
 import org.tamberlane.consensus.transport.ReplicaSettings;
+import org.tamberlane.escrow.message.KeyPins;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.ledger.blocks.BlockLog;
 import org.tamberlane.ledger.blocks.Segments;
@@ -111,7 +112,12 @@ public final class Ledger implements Service {
             handOvers.add(new LeaderHandOver(node, replica, state.shard(), leader));
             watches.add(new LeaderWatch(node, state.shard(), log, peers));
             preferredLeaders.add(new PreferredLeader(node, shard));
-            clocks.add(new ClockReporter(self.name(), () -> booksSettings(node.fleet()), shard, dataDir::initClocks));
+            clocks.add(new ClockReporter(
+                    self.name(),
+                    () -> booksSettings(node.fleet()),
+                    () -> new KeyPins(node.fleet().signing().pinsOfListedKeys()),
+                    shard,
+                    dataDir::initClocks));
             node.readiness().add("shard-" + state.shard(), shard::whyNotReady);
         }
         peers.onMessage(this::deliver);

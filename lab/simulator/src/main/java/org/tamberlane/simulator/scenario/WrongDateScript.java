@@ -108,16 +108,15 @@ final class WrongDateScript extends Script implements Observer {
     }
 
     private void leapAndComeBack() {
-        boolean boots = dice.chance(0.3);
+        boolean boots = dice.chance(0.5);
         boolean restarts = boots || dice.chance(0.5);
         long millis = dice.spread(1_000, 90_000);
         List<LedgerNode> wrong = new ArrayList<>(world.ledgers());
         for (int right = dice.count(0, 2); right > 0; right--) {
             wrong.remove(dice.pick(wrong));
         }
-        // Only with no machine left running is a small leap taken for an outage.
-        long least = boots && wrong.size() == world.ledgers().size() ? BELIEVED_MILLIS + 1_000 : 20_000;
-        long error = dice.spread(least, 3_650 * DAY_MILLIS) * (dice.chance(0.8) ? 1 : -1);
+        long error = dice.spread(20_000, dice.chance(0.3) ? BELIEVED_MILLIS : 3_650 * DAY_MILLIS)
+                * (dice.chance(0.8) ? 1 : -1);
         trace("%s are %d ms ahead for %d ms; restart: %s, boot: %s".formatted(wrong, error, millis, restarts, boots));
         tally.add(Figure.FAULTS, 1);
         for (LedgerNode node : wrong) {
@@ -159,11 +158,12 @@ final class WrongDateScript extends Script implements Observer {
         long error = 0;
         for (int boot = 0; boot < 4; boot++) {
             error += dice.between(60_000, BELIEVED_MILLIS);
+            world.brokers().forEach(Node::crash);
             for (LedgerNode node : world.ledgers()) {
                 node.setWallError(error);
                 node.reboot();
-                node.start();
             }
+            world.nodes().forEach(Node::start);
             scheduler.runFor(10_000);
         }
     }

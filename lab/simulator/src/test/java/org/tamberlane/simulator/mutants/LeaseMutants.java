@@ -245,8 +245,12 @@ final class LeaseMutants {
                                         "clock.countFrom(reading.wallMillis());"))
                         .in(Scenario.WRONG_DATE),
                 new Mutant(
+                                "a broker that kept running refutes the clocks",
+                                new Edit("books/state/Leases", "witness(renewal.booksMillis())", "witness(0)"))
+                        .in(Scenario.WRONG_DATE),
+                new Mutant(
                                 "only a brief outage is taken on trust",
-                                new Edit(WALL_CLOCK, "&& totalMillis <= MOST_BELIEVED_MILLIS", ""))
+                                new Edit(WALL_CLOCK, "|| totalMillis > MOST_BELIEVED_MILLIS", ""))
                         .in(Scenario.WRONG_DATE),
                 new Mutant(
                                 "outages that are taken on trust add up",

@@ -13,13 +13,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.bidder.notice.ThreadedSpool;
+import org.tamberlane.command.UserError;
 import org.tamberlane.escrow.bidder.BidderShard;
 import org.tamberlane.escrow.bidder.SourceWatch;
 import org.tamberlane.escrow.lease.KnownEpoch;
+import org.tamberlane.escrow.message.KeyPins;
 import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Outbox;
@@ -47,12 +50,19 @@ public final class Uplink implements AutoCloseable {
     private Future<?> nextTick = CompletableFuture.completedFuture(null);
     private boolean settled;
     private volatile boolean closed;
+    private final Consumer<KeyPins> keyCheck;
     private volatile boolean upToDate;
     private volatile boolean leasesReturned;
 
-    public Uplink(BidderConfig self, FleetConfig fleet, Links links, IntFunction<Wallet.Listener> listenerByShard)
+    public Uplink(
+            BidderConfig self,
+            FleetConfig fleet,
+            Links links,
+            IntFunction<Wallet.Listener> listenerByShard,
+            Consumer<KeyPins> keyCheck)
             throws IOException {
         control = links.thread();
+        this.keyCheck = keyCheck;
         List<BrokerConfig> brokers = bestFirst(fleet.brokers(), self);
         List<String> names = brokers.stream().map(BrokerConfig::name).toList();
         var random = new SecureRandom();
@@ -222,10 +232,13 @@ public final class Uplink implements AutoCloseable {
             try {
                 if (message instanceof LeaseMessage.Reply reply) {
                     reply.terms().requireFit(shards.size());
+                    if (reply.terms().isFromLedger()) {
+                        keyCheck.accept(reply.terms().keyPins());
+                    }
                 }
                 shard.receive(broker, message, System.nanoTime());
                 tickIfUnsettled();
-            } catch (KnownEpoch.ChangedException e) {
+            } catch (KnownEpoch.ChangedException | UserError e) {
                 Node.drainAndFail(e);
             } catch (RuntimeException e) {
                 Node.crash(e); // A reply that was half applied may have left a recall out.

@@ -5,19 +5,22 @@ import static java.util.stream.Collectors.toSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.command.UserError;
+import org.tamberlane.escrow.message.KeyPins;
 import org.tamberlane.node.config.Signing;
 import org.tamberlane.node.config.SigningKey;
 
 /**
  * The signing keys that this bidder last ran with, as empty files named by id and fingerprint. They speak where the
  * fleet's file of fingerprints can't: before the fleet has one, and after it was lost and made again from a wrong key.
- * Only the start reads the disk, which may later stall.
+ * A key that is not among them must agree with the ledger's pins, and is noted only then. Only the start reads the disk, which may later stall.
  */
 public final class KeyNotes {
     private static final Logger LOG = LoggerFactory.getLogger(KeyNotes.class);
@@ -25,6 +28,9 @@ public final class KeyNotes {
     private final Path folder;
     private final Executor writer;
     private Set<String> noted;
+    private List<SigningKey> keys = List.of();
+    private volatile boolean areSure;
+    private @Nullable KeyPins ledgersPins;
 
     /** @param writer runs one task at a time, in order */
     public KeyNotes(Path dataDir, Executor writer) throws IOException {
@@ -33,8 +39,8 @@ public final class KeyNotes {
         noted = onDisk();
     }
 
-    /** Notes these keys in place of the last. It throws a {@link UserError} if the bidder must not use one of them. */
-    public void admit(Signing signing) {
+    /** Takes these keys in place of the last. It throws a {@link UserError} if the bidder must not use one of them. */
+    public synchronized void admit(Signing signing) {
         for (SigningKey key : signing.keys()) {
             boolean isNoted = noted.contains(nameOf(key));
             if (!isNoted || !signing.fingerprintsById().isEmpty()) {
@@ -47,13 +53,43 @@ public final class KeyNotes {
                         + folder);
             }
         }
-        Set<String> names = signing.keys().stream().map(KeyNotes::nameOf).collect(toSet());
+        if (ledgersPins != null) {
+            note(signing.keys(), ledgersPins);
+        }
+        keys = signing.keys();
+        areSure = keys.stream().map(KeyNotes::nameOf).allMatch(noted::contains);
+    }
+
+    /** Call it before a permit is used. The first time, it throws as {@link #admit} does. */
+    public synchronized void hear(KeyPins pins) {
+        if (ledgersPins == null) {
+            note(keys, pins);
+        }
+        ledgersPins = pins;
+        areSure = true;
+    }
+
+    /** Whether a token that these keys don't verify is surely not the fleet's. */
+    public boolean areSure() {
+        return areSure;
+    }
+
+    private void note(List<SigningKey> next, KeyPins pins) {
+        for (SigningKey key : next) {
+            if (!noted.contains(nameOf(key)) && !pins.allows(String.valueOf(key.id()), key.fingerprint())) {
+                throw new UserError(key.secret().setting() + ": the ledger knows another value for key " + key.id()
+                        + ", so this one would refuse the fleet's wins. Copy the key and its fingerprint from a bidder"
+                        + " that runs, or add this value under a new id");
+            }
+        }
+        Set<String> names = next.stream().map(KeyNotes::nameOf).collect(toSet());
         noted = names;
         writer.execute(() -> write(names));
     }
 
     private void write(Set<String> names) {
         try {
+            Files.createDirectories(folder);
             for (String name : names) {
                 Files.write(folder.resolve(name), new byte[0]);
             }
@@ -68,7 +104,10 @@ public final class KeyNotes {
     }
 
     private Set<String> onDisk() throws IOException {
-        try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
+        if (!Files.isDirectory(folder)) {
+            return Set.of();
+        }
+        try (Stream<Path> files = Files.list(folder)) {
             return files.map(file -> file.getFileName().toString()).collect(toSet());
         }
     }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.tamberlane.command.UserError;
 import org.tamberlane.escrow.bidder.Source;
 import org.tamberlane.escrow.token.Tokens;
@@ -17,7 +18,20 @@ public record Settings(
         Map<String, Exchange> exchangesByName,
         String noticeUrl,
         Map<String, byte[]> signingSecretsById,
-        String signingKeyId) {
+        String signingKeyId,
+        BooleanSupplier keysAreSure) {
+
+    public Settings(
+            Map<String, Exchange> exchangesByName,
+            String noticeUrl,
+            Map<String, byte[]> signingSecretsById,
+            String signingKeyId) {
+        this(exchangesByName, noticeUrl, signingSecretsById, signingKeyId, () -> true);
+    }
+
+    public Settings checkedBy(KeyNotes notes) {
+        return new Settings(exchangesByName, noticeUrl, signingSecretsById, signingKeyId, notes::areSure);
+    }
 
     public static Settings of(FleetConfig fleet, String region) {
         requireDistinctSources(fleet);

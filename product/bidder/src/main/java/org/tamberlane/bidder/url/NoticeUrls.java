@@ -73,7 +73,7 @@ public final class NoticeUrls {
             return NoticeOutcome.UNSAVED;
         }
         if (token == null) {
-            return NoticeOutcome.NOT_OURS;
+            return settings.keysAreSure().getAsBoolean() ? NoticeOutcome.NOT_OURS : NoticeOutcome.UNSAVED;
         }
         int from = target.valueFrom(purpose == Purpose.WIN ? "price" : "reason");
         int to = target.valueTo(from);

@@ -1,13 +1,17 @@
 package org.tamberlane.bidder.settings;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.escrow.message.KeyPins;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.setup.Credentials;
 
@@ -41,9 +45,7 @@ class KeyNotesTest {
 
     @Test
     void anOverwrittenKeyIsRefusedThoughItWasPinnedAnewUntilItsIdHasBeenRetired() throws IOException {
-        Files.writeString(dir.resolve("secrets/signing-1"), "another value".repeat(3));
-        Files.delete(dir.resolve("signing.fingerprints"));
-        Credentials.createMissing(FleetConfig.read(file));
+        pinAnew("another value".repeat(3));
         assertThatThrownBy(() -> start("old")).hasMessageContaining("when this bidder last ran");
 
         String first = Files.readString(file);
@@ -54,8 +56,56 @@ class KeyNotesTest {
         }
     }
 
+    @Test
+    void aFreshBidderGoesByTheLedgerAndStartsOnceItsFilesAreRight() throws IOException {
+        var pins = new KeyPins(FleetConfig.read(file).signing().pinsOfListedKeys());
+        String right = Files.readString(dir.resolve("secrets/signing-1"));
+        pinAnew("another value".repeat(3));
+        assertThatThrownBy(() -> start("fresh", pins)).hasMessageContaining("the ledger knows another value");
+        assertThatThrownBy(() -> start("fresh", pins)).hasMessageContaining("the ledger knows another value");
+
+        pinAnew(right);
+        start("fresh", pins);
+    }
+
+    @Test
+    void aWrongPinAtTheLedgerStopsNoBidderThatHasRunWithTheKey() {
+        assertThatNoException().isThrownBy(() -> start("old", new KeyPins(Map.of("1", "0123456789abcdef"))));
+    }
+
+    @Test
+    void configCheckReadsTheNotesOfThisMachinesBidders() throws IOException {
+        Files.writeString(file, Files.readString(file).replaceAll("(?m)^data_dir:.*", "") + "\ndata_dir: " + dir);
+        new SettingsCheck().check(FleetConfig.read(file));
+
+        pinAnew("another value".repeat(3));
+        assertThatThrownBy(() -> new SettingsCheck().check(FleetConfig.read(file)))
+                .hasMessageContaining("last ran");
+    }
+
+    @Test
+    void aFreshBidderIsSureOfItsKeysOnlyOnceItHasHeardTheLedger() throws IOException {
+        var notes = new KeyNotes(dir.resolve("fresh"), Runnable::run);
+        notes.admit(FleetConfig.read(file).signing());
+        assertThat(notes.areSure()).isFalse();
+
+        notes.hear(KeyPins.NONE);
+        assertThat(notes.areSure()).isTrue();
+    }
+
+    private void pinAnew(String value) throws IOException {
+        Files.writeString(dir.resolve("secrets/signing-1"), value);
+        Files.delete(dir.resolve("signing.fingerprints"));
+        Credentials.createMissing(FleetConfig.read(file));
+    }
+
     private void start(String bidder) throws IOException {
-        new KeyNotes(dir.resolve(bidder), Runnable::run)
-                .admit(FleetConfig.read(file).signing());
+        start(bidder, KeyPins.NONE);
+    }
+
+    private void start(String bidder, KeyPins ledgersPins) throws IOException {
+        var notes = new KeyNotes(dir.resolve(bidder), Runnable::run);
+        notes.admit(FleetConfig.read(file).signing());
+        notes.hear(ledgersPins);
     }
 }

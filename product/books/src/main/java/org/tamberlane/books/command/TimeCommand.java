@@ -2,6 +2,7 @@ package org.tamberlane.books.command;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.message.KeyPins;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -42,14 +43,25 @@ public sealed interface TimeCommand extends Command {
      * @param seenMillis the wall time of its books, from before it read the clocks
      * @param members the names of all the shard's replicas, a majority of which must pass a midnight
      * @param settings those in the replica's fleet file, which apply once a majority has them
+     * @param keyPins likewise
      */
     record WallTime(
             String replica,
             ClockReading clocks,
             long seenMillis,
             List<String> members,
-            @Nullable BooksSettings settings)
+            @Nullable BooksSettings settings,
+            KeyPins keyPins)
             implements TimeCommand {
+        public WallTime(
+                String replica,
+                ClockReading clocks,
+                long seenMillis,
+                List<String> members,
+                @Nullable BooksSettings settings) {
+            this(replica, clocks, seenMillis, members, settings, KeyPins.NONE);
+        }
+
         /** Of a replica whose two clocks keep in step. */
         public WallTime(String replica, long wallMillis, List<String> members, @Nullable BooksSettings settings) {
             this(replica, new ClockReading(wallMillis, 1, wallMillis), 0, members, settings);
@@ -74,6 +86,7 @@ public sealed interface TimeCommand extends Command {
             out.optional(settings, BooksSettings::write);
             if (out.has(Format.STEADY_TIME)) {
                 out.number(clocks.boot()).number(clocks.monotonicMillis()).number(seenMillis);
+                keyPins.write(out);
             }
         }
 
@@ -88,7 +101,8 @@ public sealed interface TimeCommand extends Command {
                             new ClockReading(wallMillis, in.number(), in.number()),
                             in.amount(),
                             members,
-                            settings)
+                            settings,
+                            KeyPins.read(in))
                     : new WallTime(
                             replica, new ClockReading(wallMillis, ClockReading.NO_BOOT, 0), 0, members, settings);
         }

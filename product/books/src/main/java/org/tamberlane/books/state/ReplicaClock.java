@@ -53,6 +53,12 @@ final class ReplicaClock {
         ageMillis = 0;
     }
 
+    /** Whether far more time has passed since its last report than the ledger has seen. */
+    boolean showsOutage(ClockReading reading) {
+        return isHeard()
+                && (!reading.follows(last) || reading.monotonicMillis() - last.monotonicMillis() > 2 * SILENT_MILLIS);
+    }
+
     private long count(ClockReading reading, long seenMillis) {
         long counted = countedMillis + reading.monotonicMillis() - last.monotonicMillis();
         long wallMillis = reading.wallMillis();

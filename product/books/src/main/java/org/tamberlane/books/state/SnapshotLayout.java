@@ -64,7 +64,10 @@ public final class SnapshotLayout {
             header.number(state.epochs.upgradeMark);
         }
         if (state.timeline.isSteady()) {
-            header.record(state.timeline.wallClock, (out, part) -> part.write(out));
+            header.record(state.timeline, (out, timeline) -> {
+                timeline.wallClock.write(out);
+                timeline.keyVotes.write(out);
+            });
         }
         state.campaigns.accounts.sums.noteSnapshot();
         return new Snapshot(header.toBytes(), pages);
@@ -142,7 +145,10 @@ public final class SnapshotLayout {
             state.epochs.upgradeMark = header.amount();
         }
         if (state.timeline.isSteady()) {
-            header.recordInto(state.timeline.wallClock::read);
+            header.recordInto(in -> {
+                state.timeline.wallClock.read(in);
+                state.timeline.keyVotes.read(in);
+            });
         }
         return state;
     }

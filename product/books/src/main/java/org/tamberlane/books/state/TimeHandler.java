@@ -80,7 +80,8 @@ final class TimeHandler {
                 || (timeline.format() >= Format.LASTING_WINS && kept.awaitsWindow());
         timeline.votes.count(time).ifPresent(agreed -> timeline.configure(agreed, bidsMayBeOpen));
         if (timeline.isSteady()) {
-            timeline.wallClock.report(time);
+            timeline.wallClock.report(time, !leases.all().isEmpty());
+            timeline.keyVotes.count(time);
         } else if (timeline.medianClock.hear(
                 time, timeline.format(), !campaigns.all().isEmpty())) {
             campaigns.calendar.goBack();

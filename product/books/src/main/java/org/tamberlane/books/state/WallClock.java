@@ -17,8 +17,8 @@ import org.tamberlane.escrow.wire.WireWriter;
  * which takes in elections, outages and restarts of every process.
  *
  * <p>A replica whose machine has booted takes the time from the books, once another has brought them up to date. If a
- * majority has booted and no other is heard, only the wall clocks can say how long that took. They are believed for
- * {@link #MOST_BELIEVED_MILLIS}. Beyond that the time stands still, and the shard {@link #awaitsTime waits}.
+ * majority has booted and no other is heard, the wall clocks say how long that took, unless a broker has counted otherwise.
+ * They are believed for {@link #MOST_BELIEVED_MILLIS}. Beyond that the time stands still, and the shard {@link #awaitsTime waits}.
  */
 public final class WallClock {
     /** For all outages together until it has run for an hour without one, so that repeated boots can't creep. */
@@ -27,7 +27,7 @@ public final class WallClock {
     private static final long RENEWAL_MILLIS = Duration.ofHours(1).toMillis();
     private static final long AGREEING_MILLIS = Duration.ofMinutes(1).toMillis();
 
-    /** For a replica that still counts to be heard, and for dead ones to fall silent. */
+    /** For a replica or broker that still counts to be heard, and for dead ones to fall silent. */
     private static final long PATIENCE_MILLIS = 5_000;
 
     private final NavigableMap<String, ReplicaClock> byReplica = new TreeMap<>();
@@ -45,6 +45,9 @@ public final class WallClock {
     private long believedMillis;
 
     private long believedAtMillis;
+
+    /** The latest time that a broker has counted to, since it began to await the time. Zero if none has. */
+    private long witnessedMillis;
 
     WallClock() {}
 
@@ -70,9 +73,13 @@ public final class WallClock {
 
     /** The time on which a majority's wall clocks agree, or their median if every member is heard. */
     public OptionalLong clocksMillis() {
+        return clocksMillis(AGREEING_MILLIS);
+    }
+
+    private OptionalLong clocksMillis(long agreeingMillis) {
         long[] times = wallTimes();
         for (int first = times.length - majority(); first >= 0; first--) {
-            if (times[first + majority() - 1] - times[first] <= AGREEING_MILLIS) {
+            if (times[first + majority() - 1] - times[first] <= agreeingMillis) {
                 return OptionalLong.of(times[first]);
             }
         }
@@ -100,12 +107,20 @@ public final class WallClock {
     void step(long byMillis) {
         reachedMillis += reachedMillis == 0 ? 0 : byMillis;
         waitedMillis = awaitsTime() ? waitedMillis + byMillis : 0;
+        witnessedMillis = awaitsTime() && witnessedMillis > 0 ? witnessedMillis + byMillis : 0;
         for (ReplicaClock clock : byReplica.values()) {
             clock.age(byMillis);
         }
     }
 
-    void report(TimeCommand.WallTime time) {
+    /** Hears a broker's count of the time, which is zero if it has none. */
+    void witness(long countedMillis) {
+        if (awaitsTime() && !isPast(countedMillis)) {
+            witnessedMillis = Math.max(witnessedMillis, countedMillis);
+        }
+    }
+
+    void report(TimeCommand.WallTime time, boolean hasBrokers) {
         ClockReading reading = time.clocks();
         if (reading.boot() == ClockReading.NO_BOOT) {
             return;
@@ -116,6 +131,11 @@ public final class WallClock {
         members = time.members().size();
         // A report that was on its way may have seen the books before an operator took them back.
         long seenMillis = Math.min(time.seenMillis(), millis);
+        if (clock.showsOutage(reading)) {
+            // All that was heard before it is stale.
+            waitedMillis = 0;
+            witnessedMillis = 0;
+        }
         clock.hear(reading, seenMillis);
         if (!isSet) {
             clocksMillis().ifPresent(this::set);
@@ -128,8 +148,14 @@ public final class WallClock {
         }
         if (clock.state == State.COUNTING && heard().count() >= majority()) {
             followCounts(clock);
-        } else if (awaitsTime() && (waitedMillis >= PATIENCE_MILLIS || countOf(State.LOST) == members)) {
-            clocksMillis().ifPresent(this::believeIfBrief);
+        } else if (awaitsTime()) {
+            // The slowest of them sets the time, and only those that are near it can then bring it up.
+            clocksMillis(ReplicaClock.LEAP_MILLIS).ifPresent(clocksMillis -> {
+                boolean hasHeardAll = countOf(State.LOST) == members && (!hasBrokers || isWitnessed(clocksMillis));
+                if (hasHeardAll || waitedMillis >= PATIENCE_MILLIS) {
+                    believeIfBrief(clocksMillis);
+                }
+            });
         }
     }
 
@@ -165,11 +191,21 @@ public final class WallClock {
     private void believeIfBrief(long clocksMillis) {
         long earlierMillis = reachedMillis - believedAtMillis < RENEWAL_MILLIS ? believedMillis : 0;
         long totalMillis = earlierMillis + Math.max(0, clocksMillis - millis);
-        if (!isPast(clocksMillis) && totalMillis <= MOST_BELIEVED_MILLIS) {
+        if (isPast(clocksMillis) || totalMillis > MOST_BELIEVED_MILLIS) {
+            return;
+        }
+        if (witnessedMillis > 0 && !isWitnessed(clocksMillis) && witnessedMillis - millis <= MOST_BELIEVED_MILLIS) {
+            millis = Math.max(millis, witnessedMillis);
+            heard().filter(clock -> clock.state == State.LOST).forEach(clock -> clock.state = State.TOLD);
+        } else {
             believedMillis = totalMillis;
             believedAtMillis = reachedMillis;
             set(clocksMillis);
         }
+    }
+
+    private boolean isWitnessed(long clocksMillis) {
+        return Math.abs(clocksMillis - witnessedMillis) <= ReplicaClock.LEAP_MILLIS;
     }
 
     /** The replicas that show this time count on from it, and the others will take it from the books. */
@@ -210,6 +246,7 @@ public final class WallClock {
         out.number(millis).number(reachedMillis).flag(isSet).number(members);
         out.number(waitedMillis).number(believedMillis).number(believedAtMillis);
         out.records(byReplica.entrySet(), (item, each) -> each.getValue().write(item.text(each.getKey())));
+        out.number(witnessedMillis);
     }
 
     void read(WireReader in) {
@@ -223,5 +260,6 @@ public final class WallClock {
         for (int left = in.index(); left > 0; left--) {
             in.recordInto(item -> byReplica.put(item.text(), ReplicaClock.read(item)));
         }
+        witnessedMillis = in.more() ? in.amount() : 0;
     }
 }

@@ -72,6 +72,7 @@ public sealed interface LeaseMessage extends Message {
      * @param wantsStanding a bidder wants each campaign's standing money on top of what it reports, or with no report
      * @param fleetBidders the size of the fleet as the holder last heard it, or zero, for a grantor that has heard none
      * @param wallMillis the latest wall clock of the holder and those that it lends to, or zero
+     * @param booksMillis the books' wall time as a broker has counted it on, or zero
      */
     record Renewal(
             int shard,
@@ -86,7 +87,8 @@ public sealed interface LeaseMessage extends Message {
             int bidders,
             boolean wantsStanding,
             int fleetBidders,
-            long wallMillis)
+            long wallMillis,
+            long booksMillis)
             implements LeaseMessage {
         /** Fits no lease. */
         public static final long NO_KEY = 0;
@@ -130,6 +132,7 @@ public sealed interface LeaseMessage extends Message {
                     bidders,
                     wantsStanding,
                     fleetBidders,
+                    0,
                     0);
         }
 
@@ -162,6 +165,10 @@ public sealed interface LeaseMessage extends Message {
 
         /** With one more clock's reading. */
         public Renewal seenAt(long otherWallMillis) {
+            return withTimes(Math.max(wallMillis, otherWallMillis), booksMillis);
+        }
+
+        public Renewal withTimes(long newWallMillis, long newBooksMillis) {
             return new Renewal(
                     shard,
                     lease,
@@ -175,7 +182,8 @@ public sealed interface LeaseMessage extends Message {
                     bidders,
                     wantsStanding,
                     fleetBidders,
-                    Math.max(wallMillis, otherWallMillis));
+                    newWallMillis,
+                    newBooksMillis);
         }
 
         public boolean hasKey(long leaseKey) {
@@ -206,6 +214,9 @@ public sealed interface LeaseMessage extends Message {
             out.flag(wantsStanding);
             out.number(fleetBidders);
             out.number(wallMillis);
+            if (format >= Format.STEADY_TIME) {
+                out.number(booksMillis);
+            }
         }
 
         static Renewal read(WireReader in, int shard, int format) {
@@ -222,6 +233,7 @@ public sealed interface LeaseMessage extends Message {
                     in.more() ? in.index() : 0,
                     in.more() && in.flag(),
                     in.more() ? in.index() : 0,
+                    in.more() ? in.amount() : 0,
                     in.more() ? in.amount() : 0);
         }
     }

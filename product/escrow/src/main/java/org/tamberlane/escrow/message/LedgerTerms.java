@@ -16,6 +16,8 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param closingBeforeMillis the periods of older stamps are due to close while claims made now stand
  * @param windowFromMillis bids under this window take no older stamp, so that they share no period with the last window's
  * @param withoutWins the sources that have long had no new win here
+ * @param wallMillis the books' wall time, or zero if they do not know it
+ * @param keyPins the fingerprint that each signing key's id had first
  */
 public record LedgerTerms(
         int format,
@@ -25,16 +27,44 @@ public record LedgerTerms(
         long epoch,
         long closingBeforeMillis,
         long windowFromMillis,
-        List<Winless> withoutWins) {
+        List<Winless> withoutWins,
+        long wallMillis,
+        KeyPins keyPins) {
     /** Before the first reply. */
     public static final LedgerTerms UNKNOWN =
             new LedgerTerms(Format.OLDEST_LIVE, 0, 0, 0, Bid.UNTAGGED, 0, 0, List.of());
 
+    public LedgerTerms(
+            int format,
+            int shards,
+            long winWindowMillis,
+            long openFromMillis,
+            long epoch,
+            long closingBeforeMillis,
+            long windowFromMillis,
+            List<Winless> withoutWins) {
+        this(
+                format,
+                shards,
+                winWindowMillis,
+                openFromMillis,
+                epoch,
+                closingBeforeMillis,
+                windowFromMillis,
+                withoutWins,
+                0,
+                KeyPins.NONE);
+    }
+
+    /** A broker that has yet to hear the ledger names no window. */
+    public boolean isFromLedger() {
+        return winWindowMillis > 0;
+    }
+
     /** A node must stop if it is too old or too new for the shard, or wrong about the shards: it would leave out fields, or campaigns and wins. */
     public void requireFit(int shardsInFleetFile) {
         Format.requireKnown("the ledger's", format);
-        // A broker that has yet to hear the ledger names no window.
-        if (format < Format.OLDEST_LIVE && winWindowMillis > 0) {
+        if (format < Format.OLDEST_LIVE && isFromLedger()) {
             throw new IllegalStateException("the ledger is at format " + format + ", and this release needs "
                     + Format.OLDEST_LIVE + "; run `ledger upgrade` with the release that the ledger runs");
         }
@@ -52,7 +82,9 @@ public record LedgerTerms(
                 .number(terms.epoch())
                 .number(terms.closingBeforeMillis())
                 .number(terms.windowFromMillis())
-                .records(terms.withoutWins(), Winless::write);
+                .records(terms.withoutWins(), Winless::write)
+                .number(terms.wallMillis());
+        terms.keyPins().write(out);
     }
 
     public static LedgerTerms read(WireReader in) {
@@ -64,6 +96,8 @@ public record LedgerTerms(
                 in.number(),
                 in.amount(),
                 in.more() ? in.amount() : 0,
-                in.more() ? in.records(Winless::read) : List.of());
+                in.more() ? in.records(Winless::read) : List.of(),
+                in.more() ? in.amount() : 0,
+                KeyPins.read(in));
     }
 }

@@ -25,7 +25,20 @@ class WireTest {
                 new LeaseMessage.Renewal(
                         1, 2, 3, 4, 5, true, List.of(new Report(6, 7, 8, 9, Long.MAX_VALUE, true, 10))),
                 new LeaseMessage.Renewal(
-                        1, 2, 3, 4, 5, false, 6, List.of(new Report(7, 8, 9, 10, 11, false, 12)), 13, 14, true, 15, 16),
+                        1,
+                        2,
+                        3,
+                        4,
+                        5,
+                        false,
+                        6,
+                        List.of(new Report(7, 8, 9, 10, 11, false, 12)),
+                        13,
+                        14,
+                        true,
+                        15,
+                        16,
+                        0),
                 new LeaseMessage.Reply(
                         1,
                         2,

@@ -10,11 +10,12 @@ import org.slf4j.LoggerFactory;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.escrow.message.KeyPins;
 import org.tamberlane.node.Watcher;
 
 /**
  * Logs this replica's clocks each second, and at once under a new leader, whose books may be an outage behind. The
- * books start a day when most replicas have passed its midnight. The settings in its fleet file go along, as its vote.
+ * books start a day when most replicas have passed its midnight. Its settings and fingerprints of keys go along, as its vote.
  */
 public final class ClockReporter {
     private static final Logger LOG = LoggerFactory.getLogger(ClockReporter.class);
@@ -34,13 +35,19 @@ public final class ClockReporter {
         ClockReading read() throws IOException;
     }
 
-    public ClockReporter(String self, Supplier<BooksSettings> settings, HostedShard shard, InitClocks initClocks)
+    public ClockReporter(
+            String self,
+            Supplier<BooksSettings> settings,
+            Supplier<KeyPins> keyPins,
+            HostedShard shard,
+            InitClocks initClocks)
             throws IOException {
         this.initClocks = initClocks;
         shard.log().onNewLeader(newLeaders::release);
         thread = Watcher.start("wall-clock", () -> {
             while (true) {
-                var _ = newLeaders.tryAcquire(report(self, settings.get(), shard), TimeUnit.MILLISECONDS);
+                var _ = newLeaders.tryAcquire(
+                        report(self, settings.get(), keyPins.get(), shard), TimeUnit.MILLISECONDS);
                 newLeaders.drainPermits();
             }
         });
@@ -51,7 +58,7 @@ public final class ClockReporter {
     }
 
     /** Returns the milliseconds until the next report. */
-    private long report(String self, BooksSettings settings, HostedShard shard) {
+    private long report(String self, BooksSettings settings, KeyPins keyPins, HostedShard shard) {
         try {
             boolean isFirst = shard.books().awaitsFirstClocks();
             long seenMillis = shard.books().wallMillis();
@@ -61,7 +68,8 @@ public final class ClockReporter {
                     isFirst ? founding(now) : now,
                     seenMillis,
                     shard.log().status().members(),
-                    settings));
+                    settings,
+                    keyPins));
             // On the second, since midnights are.
             return SECOND_MILLIS - Math.floorMod(System.currentTimeMillis(), SECOND_MILLIS);
         } catch (IOException e) {

@@ -1,10 +1,13 @@
 package org.tamberlane.node.config;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import org.tamberlane.command.UserError;
 
@@ -21,7 +24,7 @@ public record Signing(int signWith, List<SigningKey> keys, Path fingerprintsFile
         try (Reader reader = Files.newBufferedReader(fingerprintsFile)) {
             fingerprints.load(reader);
         } catch (IOException | IllegalArgumentException _) {
-            // Only bidders need the file, so this is an error on use.
+            // Only bidders can't do without the file, so this is an error on use.
             fingerprints.clear();
         }
         return new Signing(signWith, keys, fingerprintsFile, fingerprints);
@@ -29,6 +32,13 @@ public record Signing(int signWith, List<SigningKey> keys, Path fingerprintsFile
 
     public boolean isPinned(SigningKey key) {
         return fingerprintsById.containsKey(String.valueOf(key.id()));
+    }
+
+    public Map<String, String> pinsOfListedKeys() {
+        return keys.stream()
+                .filter(this::isPinned)
+                .map(key -> String.valueOf(key.id()))
+                .collect(toMap(id -> id, id -> fingerprintsById.getProperty(id).strip()));
     }
 
     /** Throws a {@link UserError} unless each key has the value that its id is pinned to. */
@@ -43,7 +53,7 @@ public record Signing(int signWith, List<SigningKey> keys, Path fingerprintsFile
                     + fingerprintsFile + ". That file is written where the authority's key is kept, by `config keygen`,"
                     + " and goes to every bidder with the fleet file");
         }
-        if (!fingerprintsById.getProperty(String.valueOf(key.id())).strip().equals(fingerprint)) {
+        if (!fingerprint.equals(pinsOfListedKeys().get(String.valueOf(key.id())))) {
             throw new UserError(key.secret().setting() + ": " + key.secret().file() + " holds another value than "
                     + fingerprintsFile + " gives for key " + key.id() + ", so it would refuse the fleet's wins."
                     + " Put the old value back, and add the new one under a new id");

@@ -136,7 +136,7 @@ public final class Credentials {
                 || !fleet.signing().keys().stream().allMatch(fleet.signing()::isPinned)) {
             Path next = Files.writeString(file.resolveSibling(file.getFileName() + ".new"), pins);
             Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
-            done.add("Wrote " + file + ". Copy it to the bidders with the fleet file.");
+            done.add("Wrote " + file + ". Copy it to the nodes with the fleet file.");
         }
     }
 

@@ -1,0 +1,34 @@
+package org.tamberlane.escrow.broker;
+
+import org.tamberlane.escrow.Terms;
+
+/**
+ * The books' wall time, counted on by a broker's monotonic clock. If the ledger's machines all boot, this has measured
+ * the outage, which their wall clocks can only claim.
+ */
+final class BooksClock {
+    /** The books' time moves every second. The first reply after a longer silence may still show the time before it. */
+    private static final long SILENCE_NANOS = 3_000 * Terms.NANOS_PER_MILLI;
+
+    private long toldMillis;
+    private long toldNanos;
+    private long sureMillis;
+    private long sureNanos;
+
+    void hear(long wallMillis, long nowNanos) {
+        if (wallMillis == 0 || wallMillis == toldMillis) {
+            return;
+        }
+        if (toldMillis != 0 && nowNanos - toldNanos <= SILENCE_NANOS) {
+            sureMillis = wallMillis;
+            sureNanos = nowNanos;
+        }
+        toldMillis = wallMillis;
+        toldNanos = nowNanos;
+    }
+
+    /** Zero until it has seen the time move. */
+    long millis(long nowNanos) {
+        return sureMillis == 0 ? 0 : sureMillis + (nowNanos - sureNanos) / Terms.NANOS_PER_MILLI;
+    }
+}
