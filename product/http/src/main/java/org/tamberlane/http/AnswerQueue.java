@@ -17,6 +17,7 @@ import org.tamberlane.http.socket.ClientSocket;
 final class AnswerQueue implements Responder {
     private static final Logger LOG = LoggerFactory.getLogger(AnswerQueue.class);
     private static final int MOST_WAITING = 1024;
+    private static final int MOST_SPARE_BYTES = 8 * 1024;
 
     /** Where an answer goes. */
     private enum Route {
@@ -131,7 +132,7 @@ final class AnswerQueue implements Responder {
 
     /** Answers the requests that no longer wait for an earlier one. */
     void answerWaiting() {
-        for (Place first; (first = firstWaiting) != null && (first.answer != null || first.postponed != null); ) {
+        for (Place first; (first = firstWaiting) != null && first.isDue(); ) {
             firstWaiting = first.next;
             lastWaiting = firstWaiting == null ? null : lastWaiting;
             waiting--;
@@ -161,7 +162,8 @@ final class AnswerQueue implements Responder {
     }
 
     boolean hasRoom() {
-        return waiting < MOST_WAITING && postponedBytes == 0;
+        // A lone request waits only a moment, which is not worth two changes of the poll set.
+        return waiting < MOST_WAITING && (postponedBytes == 0 || waiting == 1);
     }
 
     int heldBytes() {
@@ -240,6 +242,27 @@ final class AnswerQueue implements Responder {
             return true;
         }
         return false;
+    }
+
+    @Override
+    public int postpone() {
+        if (route != Route.OUTBOX || request == null) {
+            return NO_TICKET;
+        }
+        Place place = worker().places.take();
+        place.owner = connection;
+        place.last = last;
+        place.postponed = request.copyInto(place.spare);
+        place.spare = request.length() <= MOST_SPARE_BYTES ? place.postponed : null;
+        place.awaitsResume = true;
+        place.arrivalNanos = arrivalNanos;
+        postponedBytes += request.length();
+        // Any others came after it.
+        place.next = firstWaiting;
+        firstWaiting = place;
+        lastWaiting = lastWaiting == null ? place : lastWaiting;
+        waiting++;
+        return place.ticket;
     }
 
     private Place addPlace() {

@@ -23,6 +23,13 @@ final class Places implements Answers {
         @Nullable
         Request postponed;
 
+        /** The postponed request waits for its handler, too. */
+        boolean awaitsResume;
+
+        /** Memory for the next request that does. */
+        @Nullable
+        Request spare;
+
         @Nullable
         Place next;
 
@@ -34,6 +41,10 @@ final class Places implements Answers {
 
         private Place(int ticket) {
             this.ticket = ticket;
+        }
+
+        boolean isDue() {
+            return answer != null || (postponed != null && !awaitsResume);
         }
     }
 
@@ -54,6 +65,10 @@ final class Places implements Answers {
             }
         }
         return place;
+    }
+
+    Place of(int ticket) {
+        return byTicket.get(ticket);
     }
 
     void release(Place place) {

@@ -37,4 +37,9 @@ public interface RequestHandler {
 
     /** Hears what became of a response with a deadline. {@code maybeSent} is false only if the client will never get it. */
     void settle(int tag, boolean maybeSent);
+
+    /** Resumes the postponed requests whose wait is over. Returns the most nanoseconds until it must be called again. */
+    default long tend(Postponed postponed) {
+        return Long.MAX_VALUE;
+    }
 }

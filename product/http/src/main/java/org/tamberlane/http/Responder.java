@@ -4,6 +4,8 @@ import org.tamberlane.http.framing.Answer;
 
 /** Answers the request being handled. Answers leave in the order of their requests. Times are {@code nanoTime}s. */
 public interface Responder {
+    int NO_TICKET = -1;
+
     /** The earliest moment at which the request's first byte can have reached this machine, or a proxy that stamped it. */
     long arrivalNanos();
 
@@ -33,4 +35,12 @@ public interface Responder {
 
     /** If an earlier answer is still deferred, has this request handled again after that one, and returns true. */
     boolean postponeIfBehind();
+
+    /**
+     * Keeps a request that is not behind another, and returns a ticket for {@link Postponed#resume}. After {@link #NO_TICKET} it
+     * must be answered now.
+     */
+    default int postpone() {
+        return NO_TICKET;
+    }
 }

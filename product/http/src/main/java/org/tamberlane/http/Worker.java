@@ -36,7 +36,7 @@ import org.tamberlane.http.socket.SocketThread;
  * <p>It serves sockets in rounds: it reads some, handles all that it read, and then sends all the answers. Each step's code, the
  * kernel's included, then stays in the processor's caches for a whole round.
  */
-final class Worker {
+final class Worker implements Postponed {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
     private static final long HELD_BYTES = 64L << 20;
     static final byte[] NONE = {};
@@ -76,6 +76,7 @@ final class Worker {
     private @Nullable Acceptor acceptor;
     private @Nullable RequestReader spareReader;
     private long heldBytes;
+    private long tendWithinNanos = Long.MAX_VALUE;
     private long sweepNanos = System.nanoTime();
     /** This turn has left bytes in a socket, or has taken one over, so the next must not wait. */
     private boolean unread;
@@ -160,6 +161,7 @@ final class Worker {
         finishRound();
         sendDeferred(rations.answers());
         doChores(startNanos);
+        tendPostponed();
         rest(startNanos);
     }
 
@@ -181,6 +183,9 @@ final class Worker {
         sockets.clock.polled(nowNanos, found);
         if (found != 0 || hasWorkLeft() || places.hasAnswers()) {
             return found;
+        }
+        if (tendWithinNanos < TimeUnit.MILLISECONDS.toNanos(Gathering.TICK_MILLIS)) {
+            return sockets.poller.pollNanos(tendWithinNanos);
         }
         if (acceptor != null || connectionCount.get() > 0) {
             return sockets.poller.poll(Gathering.TICK_MILLIS);
@@ -226,7 +231,7 @@ final class Worker {
     /** Bid requests gather meanwhile. Wins are taken as they come, since a kill would lose those that wait in sockets. */
     private void napUntil(long endNanos) {
         for (long leftNanos; (leftNanos = endNanos - System.nanoTime()) > 0 && !unread && !hasWorkLeft(); ) {
-            int found = sockets.napPoller.pollNanos(leftNanos);
+            int found = sockets.napPoller.pollNanos(Math.min(leftNanos, tendWithinNanos));
             for (int i = 0; i < found; i++) {
                 Connection connection = connectionOf(sockets.napPoller.file(i));
                 if (connection != null) {
@@ -234,7 +239,24 @@ final class Worker {
                 }
             }
             finishRound();
+            tendPostponed();
         }
+    }
+
+    private void tendPostponed() {
+        tendWithinNanos = Math.max(0, handler.tend(this));
+        if (!round.isEmpty()) {
+            settleRound();
+        }
+    }
+
+    @Override
+    public void resume(int ticket) {
+        Place place = places.of(ticket);
+        Connection owner = Objects.requireNonNull(place.owner);
+        place.awaitsResume = false;
+        round.add(owner);
+        owner.answers.answerWaiting();
     }
 
     /** Adds a connection to the round, with what its socket holds. */
@@ -440,6 +462,11 @@ final class Worker {
 
     private void execute(Runnable task) {
         tasks.add(task);
+        wake();
+    }
+
+    @Override
+    public void wake() {
         if (!Thread.currentThread().equals(thread)) {
             sockets.poller.wake();
             sockets.napPoller.wake();

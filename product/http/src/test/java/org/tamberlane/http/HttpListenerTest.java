@@ -29,6 +29,27 @@ import org.tamberlane.http.framing.Answer;
 @Tag("slow")
 class HttpListenerTest extends ListenerRig {
     @Test
+    void aPostponedRequestKeepsItsPlaceAndItsBody() throws Exception {
+        RawClient client = connect();
+        for (String body : List.of("a".repeat(3_000), "b", "c".repeat(20_000))) {
+            client.send(post("/wait", "", body) + echo("next") + post("/wait", "", "again") + echo("last"));
+            for (String expected : List.of(body, "next", "again", "last")) {
+                assertThat(client.read().body()).isEqualTo(expected);
+            }
+        }
+    }
+
+    @Test
+    void aPostponedRequestHoldsUpNoOtherConnection() throws Exception {
+        waitMillis = 3_600_000;
+        RawClient waiting = connect().send(echo("first") + post("/wait", "", "a"));
+        assertThat(waiting.read().body()).isEqualTo("first");
+        assertThat(connect().send(echo("b")).read().body()).isEqualTo("b");
+        waitMillis = 0;
+        assertThat(waiting.read().body()).isEqualTo("a");
+    }
+
+    @Test
     void keepsPipelinedAnswersInOrderAroundDeferredOnes() throws Exception {
         RawClient client = connect().send(echo("a") + post("/defer", "", "").repeat(2) + echo("b") + echo("c"));
         assertThat(client.read().body()).isEqualTo("a");

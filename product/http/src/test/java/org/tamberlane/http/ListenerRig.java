@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -65,6 +66,7 @@ abstract class ListenerRig {
     final AtomicInteger patientHandled = new AtomicInteger();
     final BlockingQueue<Integer> patientCounts = new LinkedBlockingQueue<>();
     volatile boolean patientMustWait;
+    volatile int waitMillis = 1;
     int threads = 1;
     Duration maxAge = Duration.ofDays(1);
     int maxConnections = HttpListener.MAX_CONNECTIONS;
@@ -94,6 +96,9 @@ abstract class ListenerRig {
      */
     private final class Handler implements RequestHandler {
         private final Answers answers;
+        private final ArrayDeque<Integer> tickets = new ArrayDeque<>();
+        private long dueNanos;
+        private boolean resuming;
 
         Handler(Answers answers) {
             this.answers = answers;
@@ -114,6 +119,15 @@ abstract class ListenerRig {
                     patientHandled.incrementAndGet();
                     responder.send(GONE);
                     return Kind.PATIENT;
+                }
+                case "/wait" -> {
+                    if (resuming) {
+                        resuming = false;
+                        echo(request, responder, Long.MAX_VALUE / 2);
+                    } else if (!responder.postponeIfBehind()) {
+                        tickets.add(responder.postpone());
+                        dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+                    }
                 }
                 case "/gone" -> {
                     responder.send(GONE);
@@ -158,11 +172,24 @@ abstract class ListenerRig {
             if (!responder.postponeIfBehind()) {
                 long allowed = TimeUnit.MILLISECONDS.toNanos(
                         Long.parseLong(request.target().substring("/echo/".length())));
-                ByteBuffer body = request.body();
-                var json = new byte[body.remaining()];
-                body.get(json);
-                responder.sendBefore(responder.arrivalNanos() + allowed, json, json.length, 0);
+                echo(request, responder, allowed);
             }
+        }
+
+        private void echo(Request request, Responder responder, long allowedNanos) throws RefusedException {
+            ByteBuffer body = request.body();
+            var json = new byte[body.remaining()];
+            body.get(json);
+            responder.sendBefore(responder.arrivalNanos() + allowedNanos, json, json.length, 0);
+        }
+
+        @Override
+        public long tend(Postponed postponed) {
+            while (!tickets.isEmpty() && (waitMillis == 0 || System.nanoTime() - dueNanos >= 0)) {
+                resuming = true;
+                postponed.resume(tickets.remove());
+            }
+            return tickets.isEmpty() ? Long.MAX_VALUE : dueNanos - System.nanoTime();
         }
 
         @Override

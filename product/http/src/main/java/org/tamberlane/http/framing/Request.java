@@ -3,7 +3,6 @@ package org.tamberlane.http.framing;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A complete request, viewed where it was read. It is valid only until its reader moves on. */
@@ -48,8 +47,16 @@ public final class Request {
 
     /** The same request, in memory of its own. */
     public Request copy() {
-        var copy = new Request(head.copy(), maxBodyBytes, gunzip);
-        byte[] own = Arrays.copyOfRange(bytes, start, bodyEnd + RequestReader.PADDING_BYTES);
+        return copyInto(null);
+    }
+
+    /** The same, in the memory of an earlier copy that this thread no longer needs. */
+    public Request copyInto(@Nullable Request spare) {
+        Request copy = spare != null ? spare : new Request(new RequestHead(), maxBodyBytes, gunzip);
+        head.copyInto(copy.head);
+        int padded = length() + RequestReader.PADDING_BYTES;
+        byte[] own = copy.bytes.length >= padded ? copy.bytes : new byte[padded];
+        System.arraycopy(bytes, start, own, 0, length());
         copy.locate(own, 0, bodyStart - start, bodyEnd - start);
         return copy;
     }

@@ -32,8 +32,7 @@ final class RequestHead {
     private boolean http10;
 
     /** What a handler can still ask of a request that has been read. */
-    RequestHead copy() {
-        var copy = new RequestHead();
+    void copyInto(RequestHead copy) {
         copy.method = method;
         copy.targetStart = targetStart;
         copy.targetEnd = targetEnd;
@@ -41,7 +40,6 @@ final class RequestHead {
         copy.unknownEncoding = unknownEncoding;
         copy.acceptsGzip = acceptsGzip;
         copy.receivedMillis = receivedMillis;
-        return copy;
     }
 
     /** Returns false for a fault in the target, which leaves the framing plain. */
