@@ -33,6 +33,9 @@ public final class CampaignIndexer {
     /** Edits this far apart are not of one bulk edit. */
     private static final long QUIET_MILLIS = 1_000;
 
+    /** Paced prices change all the time, and each new index costs the bidding threads their caches. So changes gather this long. */
+    private static final long GATHER_MILLIS = 250;
+
     /** Edits that never end are tidied this often. */
     private static final long MOST_UNTIDY_NANOS = 10_000_000_000L;
 
@@ -53,11 +56,13 @@ public final class CampaignIndexer {
     private final int shards;
     private final Executor indexer;
     private final Executor afterQuiet;
+    private final Executor afterGathering;
     private final IndexWriter writer = new IndexWriter();
     private final Digests digests = new Digests();
     private final AtomicLong finishedRuns = new AtomicLong();
     private final FundedSlots funded = new FundedSlots();
     private final Prices prices = new Prices();
+    private final PacedPrices pacedPrices = new PacedPrices();
     private final Object queue = new Object();
     private final SequencedMap<Integer, Pending> smallBySlot = new LinkedHashMap<>();
     private final SequencedMap<Integer, Pending> largeBySlot = new LinkedHashMap<>();
@@ -69,7 +74,7 @@ public final class CampaignIndexer {
     private boolean isOvertaken;
     private volatile boolean indexing;
     private volatile boolean indexingLarge;
-    private volatile boolean paced;
+    private volatile boolean rationed;
     private volatile long tidiedNanos = System.nanoTime();
     private volatile CampaignIndex index = CampaignIndex.EMPTY;
 
@@ -78,6 +83,7 @@ public final class CampaignIndexer {
         this.shards = shards;
         this.indexer = indexer;
         afterQuiet = CompletableFuture.delayedExecutor(QUIET_MILLIS, TimeUnit.MILLISECONDS, indexer);
+        afterGathering = CompletableFuture.delayedExecutor(GATHER_MILLIS, TimeUnit.MILLISECONDS, indexer);
     }
 
     public Wallet.Listener listenerFor(int shard) {
@@ -91,6 +97,13 @@ public final class CampaignIndexer {
             public void priced(int campaign, long nanoUsd, long oldUntilNanos) {
                 if (prices.list(slot(shard, campaign), 1_000 * nanoUsd, oldUntilNanos)) {
                     startIndexing();
+                }
+            }
+
+            @Override
+            public void paced(int campaign, long nanoUsd) {
+                if (pacedPrices.list(slot(shard, campaign), 1_000 * nanoUsd)) {
+                    afterGathering.execute(CampaignIndexer.this::applyPacedPrices);
                 }
             }
 
@@ -125,7 +138,7 @@ public final class CampaignIndexer {
 
     /** From now on, definitions get only a share of the indexing thread's time. Call it once requests may come. */
     public void pace() {
-        paced = true;
+        rationed = true;
     }
 
     FundedSlots funded() {
@@ -167,7 +180,7 @@ public final class CampaignIndexer {
         while (hasWork()) {
             reprice();
             long startNanos = System.nanoTime();
-            if (paced && restUntilNanos - startNanos > 0) {
+            if (rationed && restUntilNanos - startNanos > 0) {
                 LockSupport.parkNanos(Math.min(REST_STEP_NANOS, restUntilNanos - startNanos));
             } else {
                 indexSome();
@@ -191,7 +204,7 @@ public final class CampaignIndexer {
                     funded.indexed(slot, next.definition().sequence());
                 }
             }
-            LockSupport.parkNanos(paced ? REST_PER_RUN * Math.min(RUN_NANOS, System.nanoTime() - startNanos) : 0);
+            LockSupport.parkNanos(rationed ? REST_PER_RUN * Math.min(RUN_NANOS, System.nanoTime() - startNanos) : 0);
         }
         tidyOnceQuiet();
     }
@@ -259,9 +272,19 @@ public final class CampaignIndexer {
         }
     }
 
+    private void applyPacedPrices() {
+        synchronized (writer) {
+            for (int slot : pacedPrices.takeChangedSlots()) {
+                writer.pace(slot, pacedPrices.of(slot));
+            }
+            index = writer.publish();
+        }
+        tidyOnceQuiet();
+    }
+
     private void indexSome() {
         var slotsAndRevisions = new LongArrayList();
-        long untilNanos = System.nanoTime() + (paced ? RUN_NANOS : LOADING_RUN_NANOS);
+        long untilNanos = System.nanoTime() + (rationed ? RUN_NANOS : LOADING_RUN_NANOS);
         synchronized (writer) {
             for (Pending next; System.nanoTime() - untilNanos < 0 && (next = takePending()) != null; ) {
                 int slot = slot(next.shard(), next.definition().campaign());
@@ -300,6 +323,7 @@ public final class CampaignIndexer {
                         definition.sequence(),
                         CampaignCodec.decodeOffer(definition.offer()).withBidCpm(price));
             }
+            writer.pace(slot, pacedPrices.of(slot));
         } catch (RuntimeException e) {
             LOG.error("Cannot read campaign {} of shard {}", definition.campaign(), pending.shard(), e);
             writer.remove(slot);

@@ -28,7 +28,8 @@ public enum CommandType {
     STATE_BUDGETS,
     CHARGE_WRITE_OFFS,
     PIECE,
-    CONFIRM_TIME;
+    CONFIRM_TIME,
+    SET_PRICE;
 
     Command read(WireReader in, int format) {
         return switch (this) {
@@ -52,6 +53,7 @@ public enum CommandType {
             case UPGRADE -> EpochCommand.Upgrade.read(in);
             case KEEP -> NoticeCommand.Keep.read(in);
             case SET_STANDING -> PacerCommand.SetStanding.read(in);
+            case SET_PRICE -> PacerCommand.SetPrice.read(in);
             case MARK_PLAN -> PacerCommand.MarkPlan.read(in);
             case RECALL -> PacerCommand.Recall.read(in);
             case COUNT_BIDS -> NoticeCommand.CountBids.read(in);

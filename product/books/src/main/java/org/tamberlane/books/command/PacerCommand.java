@@ -40,6 +40,23 @@ public sealed interface PacerCommand extends Command {
         }
     }
 
+    /** The pacer moves a {@code lowest_cost} campaign's price for one impression. The books keep it within the campaign's bounds. */
+    record SetPrice(int campaign, long nanoUsd) implements PacerCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.SET_PRICE;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.number(campaign).number(nanoUsd);
+        }
+
+        static SetPrice read(WireReader in) {
+            return new SetPrice(in.index(), in.amount());
+        }
+    }
+
     /** The pacer notes where a day's plan stands, for the next leader and for readers. */
     record MarkPlan(int campaign, int epochDay, PlanMark mark) implements PacerCommand {
         @Override

@@ -260,6 +260,24 @@ final class CampaignTable {
         }
     }
 
+    void setPrice(PacerCommand.SetPrice price) {
+        CampaignBook book = get(price.campaign());
+        if (book != null) {
+            pace(book, price.nanoUsd());
+        }
+    }
+
+    /** Lists the nearest price that the campaign allows. An edit may have overtaken the pacer's proposal. */
+    private void pace(CampaignBook book, long nanoUsd) {
+        long raised = Math.max(nanoUsd, book.lowestPriceNanoUsd());
+        long paced = raised < book.terms.bidNanoUsd() ? raised : 0;
+        if (paced != book.listing.pacedNanoUsd()) {
+            book.beforeChange();
+            book.listing = book.listing.paced(++sequence, paced);
+            listings.add(book.listing);
+        }
+    }
+
     void markPlan(PacerCommand.MarkPlan plan) {
         CampaignBook book = get(plan.campaign());
         if (book != null && book.today().epochDay() == plan.epochDay() && timeline.format() >= Format.PLAN_MARKS) {
@@ -313,6 +331,9 @@ final class CampaignTable {
                             ? Standing.ONE
                             : before.standing());
             listings.add(book.listing);
+        }
+        if (before.pacedNanoUsd() > 0) {
+            pace(book, before.pacedNanoUsd());
         }
         if (open && !before.open()) {
             book.today().replan(timeline.wallMillis());
