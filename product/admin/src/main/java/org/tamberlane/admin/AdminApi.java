@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.campaigns.BulkGate;
 import org.tamberlane.admin.campaigns.BulkRoutes;
 import org.tamberlane.admin.campaigns.CampaignRoutes;
+import org.tamberlane.admin.campaigns.CreativeRoutes;
 import org.tamberlane.admin.console.ConsoleRoutes;
 import org.tamberlane.admin.delivery.DeliveryRoutes;
 import org.tamberlane.admin.delivery.Funnels;
@@ -88,6 +89,7 @@ public final class AdminApi implements WebServer.Handler {
         routes = Stream.of(
                         new CampaignRoutes(shards, stalls, gates).routes(),
                         new BulkRoutes(shards, stalls, gates).routes(),
+                        new CreativeRoutes(shards).routes(),
                         new SpendRoutes(shards).routes(),
                         new WinRoutes(shards).routes(),
                         new ChangeRoutes(shards).routes(),

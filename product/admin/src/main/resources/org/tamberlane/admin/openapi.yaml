@@ -250,6 +250,30 @@ paths:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/BudgetChange"}}
             text/csv: {schema: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/creatives:
+    get:
+      summary: Each creative's crid and approvals, in the order of the campaigns' ids
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/campaign"
+        - {name: after, in: query, description: The id of the last campaign that was received whole, schema: {type: string}}
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200":
+          description: A line for each creative
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [campaign, creative, crid, exchanges]
+                properties:
+                  campaign: {$ref: "#/components/schemas/Id"}
+                  creative: {$ref: "#/components/schemas/Id"}
+                  crid: {type: string}
+                  exchanges: {$ref: "#/components/schemas/Registrations"}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/bidding:
     get:
       summary: Read the stop switches
@@ -522,6 +546,7 @@ components:
         start_time: {$ref: "#/components/schemas/Time"}
         end_time: {$ref: "#/components/schemas/Time"}
         targeting: {$ref: "#/components/schemas/Targeting"}
+        seats: {type: [object, "null"], additionalProperties: {type: [string, integer, "null"]}, description: By exchange}
         creatives: {type: array, minItems: 1, maxItems: 100, items: {$ref: "#/components/schemas/Creative"}}
         warnings: {$ref: "#/components/schemas/Warnings", readOnly: true}
     Warnings:
@@ -570,7 +595,19 @@ components:
         secure: {type: boolean, default: true}
         language: {type: string, pattern: "^[A-Za-z]{2}$"}
         app_bundle: {type: string}
-        markup: {type: string, maxLength: 65536, description: "Required for banner, video and audio"}
+        markup: {type: string, maxLength: 65536, description: "Required for banner, and for video and audio without vast_url"}
+        vast_url: {type: string, description: In place of a video's or audio spot's markup}
+        preview_url: {type: string, description: Sent as iurl}
+        weight: {type: integer, minimum: 1, maximum: 1000000, default: 1}
+        exchanges: {$ref: "#/components/schemas/Registrations"}
+        dsa:
+          type: object
+          additionalProperties: false
+          required: [paid]
+          properties:
+            behalf: {type: string, maxLength: 100}
+            paid: {type: string, maxLength: 100}
+            renders: {type: boolean, default: false}
         sizes: {type: array, maxItems: 100, items: {type: string, pattern: "^[0-9]+[xX][0-9]+$"}, description: Required for banner}
         mimes: {type: array, maxItems: 100, items: {type: string}, description: Required for video and audio}
         apis: {$ref: "#/components/schemas/Codes"}
@@ -583,6 +620,17 @@ components:
         assets: {type: array, minItems: 1, maxItems: 100, items: {$ref: "#/components/schemas/Asset"}, description: Required for native}
         link: {type: string}
         impression_trackers: {type: array, maxItems: 100, items: {type: string}}
+    Registrations:
+      type: object
+      description: By exchange
+      additionalProperties:
+        type: object
+        additionalProperties: false
+        properties:
+          status: {enum: [pending, approved, rejected], default: pending}
+          adid: {type: [string, integer]}
+          ext: {type: object}
+          reset_by: {type: string, description: Marks the write that left it pending by changing the ad}
     Asset:
       type: object
       additionalProperties: false

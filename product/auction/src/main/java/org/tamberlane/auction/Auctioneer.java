@@ -12,11 +12,11 @@ import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.request.RequestDecoder;
+import org.tamberlane.auction.response.AdView;
 import org.tamberlane.auction.rules.Opportunity;
 import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.auction.text.MalformedRequest;
 import org.tamberlane.auction.text.Output;
-import org.tamberlane.campaign.Currencies;
 
 /**
  * Turns a bid request into a bid response, in stages that each bidding thread runs on an auctioneer of its own. {@link #read}
@@ -42,6 +42,7 @@ public final class Auctioneer {
     private final Opportunity opportunity = new Opportunity(request);
     private final Bid[] bids = new Bid[Limits.IMPS];
 
+    private final AdView ad = new AdView();
     private final Buyer buyer;
 
     private final Work work;
@@ -64,7 +65,7 @@ public final class Auctioneer {
         candidates = new Candidates(opportunity, buyer::fetch, random, work);
         ranking = new Ranking(candidates, random, work);
         losers = new Losers(opportunity, buyer, random, work);
-        Arrays.setAll(bids, _ -> new Bid(opportunity, candidates));
+        Arrays.setAll(bids, _ -> new Bid(opportunity, candidates, ad));
     }
 
     /** Reads a body, which must stay as it is until the bid is made. False if it is malformed or past a limit: see {@link #problem}. */
@@ -101,8 +102,9 @@ public final class Auctioneer {
         }
         bidCount = 0;
         adBytes = 0;
-        opportunity.open(exchange, wallMillis);
-        NoBidReason refusal = refusalOfRequest();
+        NoBidReason refusal = opportunity.open(exchange, index.traits, buyer.rates(), wallMillis)
+                ? refusalOfRequest(index)
+                : NoBidReason.CURRENCY;
         if (refusal != null) {
             noBidReason = refusal;
             return 0;
@@ -127,6 +129,7 @@ public final class Auctioneer {
         losers.count(index, postings, fundedSlots);
         if (bidCount == 0) {
             candidates.finish();
+            ad.finish();
         }
         return bidCount;
     }
@@ -135,6 +138,7 @@ public final class Auctioneer {
     public Output<?> writeResponse(ResponseEncoder encoder, ExchangeSettings exchange) {
         Output<?> response = encoder.encode(bids, bidCount, exchange);
         candidates.finish();
+        ad.finish();
         return response;
     }
 
@@ -143,15 +147,12 @@ public final class Auctioneer {
         return noBidReason;
     }
 
-    private @Nullable NoBidReason refusalOfRequest() {
-        if (!request.takes(Currencies.USD)) {
-            return NoBidReason.CURRENCY;
-        }
-        if (!request.allowedSeats.allows(opportunity.seat) || request.blockedSeats.contains(opportunity.seat)) {
+    private @Nullable NoBidReason refusalOfRequest(CampaignIndex index) {
+        if (!opportunity.takesUsualSeat() && !opportunity.mayTakeOwnSeat(request.allowedSeats)) {
             return NoBidReason.SEAT;
         }
         DsaTerms dsa = request.context.privacy.dsa;
-        if (request.understood && (dsa.unreadable || dsa.requiresDisclosure())) {
+        if (request.understood && (dsa.unreadable || (dsa.requiresDisclosure() && !index.traits.hasDisclosure()))) {
             return NoBidReason.DISCLOSURE;
         }
         return request.understood && request.creativeLimits.canBeJudged() ? null : NoBidReason.UNREADABLE_RESTRICTION;
@@ -171,7 +172,10 @@ public final class Auctioneer {
         if (opportunity.hasOpenAuction() || opportunity.hasOpenDeal()) {
             return null;
         }
-        return opportunity.marketplace.dealsOnly ? NoBidReason.PRIVATE_AUCTION : NoBidReason.CURRENCY;
+        if (opportunity.marketplace.dealsOnly) {
+            return NoBidReason.PRIVATE_AUCTION;
+        }
+        return imp.floor.inDollars() ? NoBidReason.BILLING_ID : NoBidReason.CURRENCY;
     }
 
     /** Bids on the selected imp and returns null, or says why not. */

@@ -6,13 +6,17 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.Candidates;
+import org.tamberlane.auction.privacy.DsaTerms;
 import org.tamberlane.auction.request.BidRequest;
+import org.tamberlane.auction.request.BillingIds;
 import org.tamberlane.auction.request.Deal;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Limits;
-import org.tamberlane.auction.response.AdTexts;
+import org.tamberlane.auction.response.AdView;
 import org.tamberlane.auction.rules.Fit;
 import org.tamberlane.auction.rules.Opportunity;
+import org.tamberlane.auction.rules.Seats;
+import org.tamberlane.auction.rules.ServingRules;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.auction.text.Text;
 
@@ -35,6 +39,7 @@ public final class Bid {
     public final Fit fit = new Fit();
 
     private final Candidates candidates;
+    private final AdView ad;
     private final Opportunity opportunity;
     private final BidRequest request;
     private final Output.Plain creativeId = new Output.Plain();
@@ -44,7 +49,8 @@ public final class Bid {
     private long costNanoUsd;
     private int winWindowSeconds;
 
-    Bid(Opportunity opportunity, Candidates candidates) {
+    Bid(Opportunity opportunity, Candidates candidates, AdView ad) {
+        this.ad = ad;
         this.candidates = candidates;
         this.opportunity = opportunity;
         request = opportunity.request;
@@ -72,7 +78,7 @@ public final class Bid {
 
     /** Roughly the most bytes that its ad takes in a response. */
     long adBytes() {
-        return AdTexts.size(page(), row(), fit, imp().nativeSlot);
+        return ad().size(imp().nativeSlot, opportunity.billsByMarkup());
     }
 
     void setReservation(Reservation made, int heldSeconds) {
@@ -114,6 +120,45 @@ public final class Bid {
     /** The price: the campaign's own, or less under a fixed-price deal. */
     public long cpmNanoUsd() {
         return fit.cpmNanoUsd;
+    }
+
+    /** The price as it is sent, in billionths of the exchange's currency. */
+    public long priceNanos() {
+        return opportunity.conversion.bidNanos(fit.cpmNanoUsd);
+    }
+
+    /** Its creative's texts. The bids share one view, so it is valid until another is asked. */
+    public AdView ad() {
+        return ad.of(page(), row(), fit);
+    }
+
+    /** The same for the bids of one seat. */
+    public long seatKey() {
+        return Seats.key(page(), row(), opportunity);
+    }
+
+    /** The text of its campaign's own seat, or {@link AdView#NONE} if it bids from the exchange's. */
+    public int ownSeat() {
+        return ad().seat(Seats.place(page(), row(), opportunity.exchange));
+    }
+
+    /** The place of its creative's registration at the exchange. */
+    public int registration() {
+        return ServingRules.registration(page(), fit.ad, opportunity.exchange);
+    }
+
+    /** The one to name, or {@link BillingIds#NOT_NEEDED}. */
+    public long billingId() {
+        return opportunity.billingId(imp(), deal());
+    }
+
+    public DsaTerms dsa() {
+        return request.context.privacy.dsa;
+    }
+
+    /** Its {@code adrender}. An exchange refuses a bid that claims it where the publisher renders. */
+    public boolean rendersDisclosure() {
+        return ServingRules.rendersDisclosure(page(), fit.ad) && !dsa().publisherWillRender();
     }
 
     /** The most that a win can cost. */
@@ -161,7 +206,7 @@ public final class Bid {
     /** In UTF-8. */
     public Output<?> creativeId() {
         creativeId.clear();
-        AdTexts.fillCreativeId(page(), row(), fit, creativeId);
+        ad().writeCreativeId(creativeId);
         return creativeId;
     }
 

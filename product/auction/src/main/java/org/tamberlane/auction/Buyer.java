@@ -1,6 +1,7 @@
 package org.tamberlane.auction;
 
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.campaign.Rates;
 
 /** What an {@link Auctioneer} needs from the process around it, which is money. Called on the auctioneer's thread only. */
 public interface Buyer {
@@ -13,6 +14,11 @@ public interface Buyer {
 
     /** How long the money behind this request's bids will be held for their wins. */
     int winWindowSeconds();
+
+    /** Those that may be bid at now. */
+    default Rates rates() {
+        return Rates.NONE;
+    }
 
     /** Whether this request has had its time, so that its remaining imps get no bid. Asked only during a costly request. */
     boolean isOutOfTime();

@@ -5,11 +5,11 @@ package org.tamberlane.auction;
  * reports the one that got furthest.
  */
 public enum NoBidReason {
-    /** The request does not take US dollars, or states its floor in another currency. */
+    /** The request does not take the exchange's currency, or that or its floor's has no rate. */
     CURRENCY,
-    /** {@code wseat} or {@code bseat} excludes our seat. */
+    /** {@code wseat} or {@code bseat} excludes our seats. */
     SEAT,
-    /** The request requires bids to say who paid for the ad, under the Digital Services Act. */
+    /** The request requires bids to say who paid for the ad, under the Digital Services Act, and no creative does. */
     DISCLOSURE,
     /** The request carries a restriction that can't be evaluated, such as a floor that is not a number. */
     UNREADABLE_RESTRICTION,
@@ -17,8 +17,10 @@ public enum NoBidReason {
     EXPIRY,
     /** The imp offers no banner, video, audio or native placement that is complete enough to fill. */
     FORMAT,
-    /** A private auction, with no deal open to our seat in US dollars. */
+    /** A private auction, with no deal open to our seats, currencies and billing ids. */
     PRIVATE_AUCTION,
+    /** The imp lists billing ids, and none is ours. */
+    BILLING_ID,
     /** No campaign in the funded bitmap fits the imp and meets its floor. */
     NO_FUNDED_MATCH,
     /** Campaigns matched, but none could reserve the cost. */

@@ -12,6 +12,7 @@ import org.tamberlane.auction.key.OwnCodes;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.privacy.PrivacyTerms;
 import org.tamberlane.auction.settings.ExchangeSettings;
+import org.tamberlane.campaign.ExchangeRules;
 
 class AuctionTest {
     private final Market market = new Market()
@@ -30,7 +31,8 @@ class AuctionTest {
                 true,
                 PriceFormat.STANDARD,
                 PrivacyTerms.DEFAULT,
-                OwnCodes.NONE);
+                OwnCodes.NONE,
+                ExchangeRules.STANDARD);
         one.answer(BANNER_IMP, "");
         assertThat(one.response()).isEqualTo(Market.json("""
                 {'id':'r','cur':'USD','seatbid':[{'seat':'seat\\'7','bid':[{'id':'b0','impid':'1','price':2.5,'exp':240,

@@ -13,11 +13,20 @@ import org.tamberlane.auction.key.OwnCodes;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.privacy.PrivacyTerms;
 import org.tamberlane.auction.settings.ExchangeSettings;
+import org.tamberlane.campaign.ExchangeRules;
 
 /** What a request may demand. The campaign bids $2.50 for ads.acme.example, from the seat "us". */
 class RuleTest {
-    private static final ExchangeSettings SEATED =
-            new ExchangeSettings("x", "us", null, 80, false, PriceFormat.STANDARD, PrivacyTerms.DEFAULT, OwnCodes.NONE);
+    private static final ExchangeSettings SEATED = new ExchangeSettings(
+            "x",
+            "us",
+            null,
+            80,
+            false,
+            PriceFormat.STANDARD,
+            PrivacyTerms.DEFAULT,
+            OwnCodes.NONE,
+            ExchangeRules.STANDARD);
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """

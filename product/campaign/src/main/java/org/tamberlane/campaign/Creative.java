@@ -19,10 +19,19 @@ public record Creative(
         List<Integer> attributes,
         boolean secure,
         @Nullable String language,
-        @Nullable String appBundle) {
+        @Nullable String appBundle,
+        Serving serving) {
 
     /** Markup or a native ad's URL may hold this where the billing URL belongs, as in a VAST {@code Impression}. */
     public static final String BILLING_MACRO = "${TAMBERLANE_BILLING_URL}";
+
+    /** Markup or a native ad's link may hold this, for an address that logs a click and leads to {@link Serving#clickUrl}. */
+    public static final String CLICK_MACRO = "${TAMBERLANE_CLICK_URL}";
+
+    public Creative withServing(Serving other) {
+        return new Creative(
+                id, format, domain, categories, categoryTaxonomy, attributes, secure, language, appBundle, other);
+    }
 
     /** What is particular to one type of creative. */
     public sealed interface Format permits Banner, Video, Audio, Native {}

@@ -3,7 +3,9 @@ package org.tamberlane.campaign;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.zone.ZoneRules;
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param zoneName only a name, so that a node that lacks the zone can still store the offer
  * @param startTime the first moment of the flight
  * @param endTime the first moment after the flight
+ * @param seats by exchange, each in place of that exchange's own
  */
 public record Offer(
         String id,
@@ -22,7 +25,10 @@ public record Offer(
         @Nullable Instant endTime,
         Targeting targeting,
         List<Creative> creatives,
-        Pricing pricing) {
+        Pricing pricing,
+        SortedMap<String, String> seats) {
+    public static final SortedMap<String, String> NO_SEATS = Collections.emptySortedMap();
+
     public Offer(
             String id,
             Money bidCpm,
@@ -31,7 +37,7 @@ public record Offer(
             @Nullable Instant endTime,
             Targeting targeting,
             List<Creative> creatives) {
-        this(id, bidCpm, zoneName, startTime, endTime, targeting, creatives, Pricing.FIXED);
+        this(id, bidCpm, zoneName, startTime, endTime, targeting, creatives, Pricing.FIXED, NO_SEATS);
     }
 
     public Offer(
@@ -46,24 +52,30 @@ public record Offer(
     }
 
     public Offer withDetails(Targeting newTargeting, List<Creative> newCreatives) {
-        return new Offer(id, bidCpm, zoneName, startTime, endTime, newTargeting, newCreatives, pricing);
+        return new Offer(id, bidCpm, zoneName, startTime, endTime, newTargeting, newCreatives, pricing, seats);
     }
 
-    /** Without its <em>details</em>, which are its targeting, creatives and modifiers. */
+    /** Without its <em>details</em>, which are its targeting, creatives, modifiers and seats. */
     public Offer outline() {
-        return withDetails(Targeting.EVERYTHING, List.of()).withModifiers(List.of());
+        return withDetails(Targeting.EVERYTHING, List.of())
+                .withModifiers(List.of())
+                .withSeats(NO_SEATS);
     }
 
     public Offer withPricing(Pricing newPricing) {
-        return new Offer(id, bidCpm, zoneName, startTime, endTime, targeting, creatives, newPricing);
+        return new Offer(id, bidCpm, zoneName, startTime, endTime, targeting, creatives, newPricing, seats);
     }
 
     public Offer withModifiers(List<Pricing.Modifier> modifiers) {
         return withPricing(pricing.withModifiers(modifiers));
     }
 
+    public Offer withSeats(SortedMap<String, String> newSeats) {
+        return new Offer(id, bidCpm, zoneName, startTime, endTime, targeting, creatives, pricing, newSeats);
+    }
+
     public Offer withZone(String newZoneName) {
-        return new Offer(id, bidCpm, newZoneName, startTime, endTime, targeting, creatives, pricing);
+        return new Offer(id, bidCpm, newZoneName, startTime, endTime, targeting, creatives, pricing, seats);
     }
 
     /** By this node's rules, so not for replicated state. Throws if this node lacks the zone. */
@@ -77,6 +89,6 @@ public record Offer(
     }
 
     public Offer withBidCpm(Money newCpm) {
-        return new Offer(id, newCpm, zoneName, startTime, endTime, targeting, creatives, pricing);
+        return new Offer(id, newCpm, zoneName, startTime, endTime, targeting, creatives, pricing, seats);
     }
 }

@@ -21,6 +21,7 @@ import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.Serving;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Bid;
@@ -155,7 +156,8 @@ final class ShardLoad {
     private static CampaignWrite campaign(int number) {
         var banner =
                 new Creative.Banner("x".repeat(250), List.of(new Creative.Size(300, 250)), List.of(), List.of(), 0);
-        var creative = new Creative("creative-1", banner, "acme.example", List.of(), 1, List.of(), true, null, null);
+        var creative = new Creative(
+                "creative-1", banner, "acme.example", List.of(), 1, List.of(), true, null, null, Serving.USUAL);
         var offer = new Offer(
                 "campaign-" + number,
                 new Money(1_000 * BID_NANO_USD),

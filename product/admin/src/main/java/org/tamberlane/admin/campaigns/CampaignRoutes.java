@@ -94,7 +94,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
             if (stored != null
                     && stored.offer().length > Lane.SMALL_BYTES
                     && call.ticket().lane() == Lane.EDIT) {
-                boolean unpacks = json.has("targeting") || json.has("creatives");
+                boolean unpacks = json.has("targeting") || json.has("creatives") || json.has("seats");
                 long bytes = stored.offer().length;
                 call.ticket()
                         .moveTo(

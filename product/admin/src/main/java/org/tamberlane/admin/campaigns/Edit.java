@@ -11,6 +11,7 @@ import org.tamberlane.admin.http.Problem.Status;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.campaign.codec.PackedCampaign;
+import org.tamberlane.campaign.json.Approvals;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.InvalidFieldException;
 import org.tamberlane.campaign.json.Json;
@@ -39,7 +40,8 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion) {
 
     /** Works out what this would do to the campaign as it is stored, or throws the reason why it may not. */
     Change against(@Nullable PackedCampaign stored) {
-        PackedCampaign wanted = wanted(stored);
+        PackedCampaign wanted =
+                stored == null ? wanted(null) : Approvals.after(json, names(stored.version()), stored, wanted(stored));
         if (stored != null && wanted.sameSettings(stored)) {
             return Change.none(stored, named());
         }
@@ -58,6 +60,10 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion) {
             throw new Problem(Status.TOO_LARGE, "the campaign is larger than " + MAX_CAMPAIGN_MIB + " MiB");
         }
         return new Change(stored, wanted, write(stored, wanted), named(), Set.of());
+    }
+
+    private boolean names(long version) {
+        return allowsVersion != null && allowsVersion.test(version) && !allowsVersion.test(version + 1);
     }
 
     private Set<Merge.Part> named() {

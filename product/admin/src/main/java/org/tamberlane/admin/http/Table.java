@@ -119,6 +119,16 @@ public final class Table {
         return endCell();
     }
 
+    /** A JSON value, or its text in a cell. */
+    public Table json(String json) throws IOException {
+        if (csv) {
+            return text(json);
+        }
+        startCell();
+        out.writeRawValue(json);
+        return endCell();
+    }
+
     /** Sends what is still buffered. */
     public void finish() throws IOException {
         if (column != 0) {

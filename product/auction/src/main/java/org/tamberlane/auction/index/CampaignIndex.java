@@ -1,6 +1,7 @@
 package org.tamberlane.auction.index;
 
 import java.util.List;
+import org.tamberlane.auction.rules.Traits;
 
 /**
  * All campaigns as of one moment, filed so that a request meets only those that could match it, dearest first. An {@link
@@ -20,10 +21,13 @@ public final class CampaignIndex {
     /** A bitmap of the slots that have changed since the exclusions were found. */
     final long[] unsifted;
 
+    public final Traits traits;
+
     private final int size;
     private final int slotLimit;
 
-    CampaignIndex(long[][] pages, List<Layer> layers, Exclusions exclusions, long[] unsifted) {
+    CampaignIndex(long[][] pages, List<Layer> layers, Exclusions exclusions, long[] unsifted, Traits traits) {
+        this.traits = traits;
         this.pages = pages;
         this.layers = layers.toArray(new Layer[0]);
         this.exclusions = exclusions;

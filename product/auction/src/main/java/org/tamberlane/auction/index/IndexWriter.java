@@ -3,9 +3,11 @@ package org.tamberlane.auction.index;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Clauses;
 import org.tamberlane.auction.rules.Pricer;
+import org.tamberlane.auction.rules.Traits;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 
@@ -42,6 +44,8 @@ public final class IndexWriter {
     private final BitSet changed = new BitSet();
     private final BitSet unsifted = new BitSet();
     private Exclusions exclusions = new Exclusions(table);
+    private final Traits traits = new Traits();
+    private @Nullable Traits publishedTraits;
 
     /** Adds or replaces a campaign. Its bids will name this revision. */
     public void put(int slot, long revision, Offer offer) {
@@ -60,6 +64,9 @@ public final class IndexWriter {
         table.anchorCounts[slot] = anchors.count();
         table.mostCpmMicroUsd[slot] = price;
         setCeiling(slot);
+        if (traits.add(offer)) {
+            publishedTraits = null;
+        }
         table.signatures[slot] = Signature.of(offer, scratch.words());
         changed.set(slot);
         unsifted.set(slot);
@@ -154,7 +161,10 @@ public final class IndexWriter {
         if (postings > 0) {
             layers.add(new Layer(new Postings(table, filed, Math.toIntExact(postings)), filed, new long[0]));
         }
-        return new CampaignIndex(table.rows.pages(), layers, exclusions, unsifted.toLongArray());
+        if (publishedTraits == null) {
+            publishedTraits = traits.copy();
+        }
+        return new CampaignIndex(table.rows.pages(), layers, exclusions, unsifted.toLongArray(), publishedTraits);
     }
 
     /** Returns how many postings the slots have. */

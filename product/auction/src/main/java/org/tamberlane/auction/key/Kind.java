@@ -42,7 +42,9 @@ public enum Kind {
     DEAL,
     SEAT,
     POD,
-    CRID;
+    CRID,
+    /** Of a member of a bid's {@code ext}. */
+    EXT_NAME;
 
     /** The key of blank text, and of nothing else. */
     public static final long NO_KEY = 0;

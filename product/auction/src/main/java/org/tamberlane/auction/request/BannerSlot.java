@@ -50,10 +50,10 @@ public final class BannerSlot extends Slot {
     }
 
     @Override
-    void convertFloors() {
-        super.convertFloors();
+    void convertFloors(Conversion conversion, int ofImp) {
+        super.convertFloors(conversion, ofImp);
         for (int i = 0; offered && i < formats.size(); i++) {
-            offered = formats.get(i).floor.inDollars();
+            offered = formats.get(i).floor.convert(conversion, ofImp);
         }
     }
 

@@ -61,14 +61,19 @@ public final class BidRequest {
         return currencies.allows(KeySet.code(currency));
     }
 
+    public boolean isOpenTo(long seat) {
+        return allowedSeats.allows(seat) && !blockedSeats.contains(seat);
+    }
+
     static int currencyOf(Text code) {
         return code.length() == 3 ? Currencies.of(code.at(0), code.at(1), code.at(2)) : Currencies.UNKNOWN;
     }
 
     /** Once, before its auctions. */
-    public void convertFloors() {
+    public void convertFloors(Conversion conversion) {
+        sharedMarketplace.convertFloors(conversion);
         for (int i = 0; i < imps.size(); i++) {
-            imps.get(i).convertFloors();
+            imps.get(i).convertFloors(conversion);
         }
     }
 

@@ -1,9 +1,13 @@
 package org.tamberlane.auction.request;
 
+import java.util.List;
 import org.tamberlane.auction.key.KeySet;
 
 /** The accounts that an imp or a deal may be billed to, from its {@code ext.billing_id}. */
 public final class BillingIds {
+    public static final long NOT_NEEDED = 0;
+    public static final long NONE_SHARED = -1;
+
     /** Matches none of ours, which are above zero. */
     private static final long UNREADABLE = -1;
 
@@ -18,8 +22,17 @@ public final class BillingIds {
         return ids.isEmpty();
     }
 
-    public boolean contains(long id) {
-        return ids.contains(id);
+    /** The first of ours that it lists. None is needed if either side has none. */
+    public long choose(List<Long> ours) {
+        if (ours.isEmpty() || ids.isEmpty()) {
+            return NOT_NEEDED;
+        }
+        for (int i = 0; i < ours.size(); i++) {
+            if (ids.contains(ours.get(i))) {
+                return ours.get(i);
+            }
+        }
+        return NONE_SHARED;
     }
 
     void clear() {

@@ -37,8 +37,4 @@ public final class Deal {
         key = Kind.DEAL.key(id);
         return key != Kind.NO_KEY;
     }
-
-    public boolean isOpenTo(long seat) {
-        return floor.inDollars() && allowedSeats.allows(seat);
-    }
 }

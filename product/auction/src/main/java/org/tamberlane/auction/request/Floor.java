@@ -45,8 +45,7 @@ public final class Floor {
 
     public void addCurrency(Text code) {
         if (!code.isEmpty()) {
-            int named = BidRequest.currencyOf(code);
-            currency = currency == NO_CURRENCY || currency == named ? named : Currencies.UNKNOWN;
+            name(BidRequest.currencyOf(code));
         }
     }
 
@@ -54,10 +53,46 @@ public final class Floor {
         return currency == NO_CURRENCY || currency == Currencies.USD;
     }
 
-    /** Takes in what its object's {@code ext} states. */
-    void include(Floor ofExt) {
+    /** The one that it names, or else this one. */
+    private int currencyOr(int inherited) {
+        return currency == NO_CURRENCY ? inherited : currency;
+    }
+
+    /** Brings its amounts into dollars. False if that takes a rate that is missing. */
+    boolean convert(Conversion conversion, int inherited) {
+        currency = currencyOr(inherited);
+        if (conversion.changesNothing(currency)) {
+            return true;
+        }
+        if (!conversion.hasRate(currency)
+                && (currency == Currencies.UNKNOWN || flatCpmNanoUsd > 0 || dependsOnDuration())) {
+            return false;
+        }
+        flatCpmNanoUsd = conversion.floorNanoUsd(flatCpmNanoUsd, currency);
+        cpmNanoUsdPerSecond = conversion.floorNanoUsd(cpmNanoUsdPerSecond, currency);
+        for (int i = 0; i < ranges.size(); i++) {
+            ranges.get(i).cpmNanoUsd = conversion.floorNanoUsd(ranges.get(i).cpmNanoUsd, currency);
+        }
+        currency = Currencies.USD;
+        return true;
+    }
+
+    /** Converts it together with what its object's {@code ext} states, and takes that in. Returns the currency that it had. */
+    int convertWith(Floor ofExt, Conversion conversion) {
+        if (ofExt.flatCpmNanoUsd == UNSTATED && ofExt.currency != NO_CURRENCY) {
+            name(ofExt.currency);
+        }
+        int stated = currencyOr(Currencies.USD);
+        convert(conversion, stated);
+        if (!ofExt.convert(conversion, stated)) {
+            currency = Currencies.UNKNOWN;
+        }
         flatCpmNanoUsd = Math.max(flatCpmNanoUsd, ofExt.flatCpmNanoUsd);
-        currency = ofExt.inDollars() ? currency : Currencies.UNKNOWN;
+        return stated;
+    }
+
+    private void name(int named) {
+        currency = currencyOr(named) == named ? named : Currencies.UNKNOWN;
     }
 
     int rangeCount() {

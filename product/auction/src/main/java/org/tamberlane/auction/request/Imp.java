@@ -59,12 +59,13 @@ public final class Imp {
     }
 
     /** Brings its floors into dollars, and withdraws each format whose own floor can't be. */
-    void convertFloors() {
-        floor.include(extFloor);
-        banner.convertFloors();
-        video.convertFloors();
-        audio.convertFloors();
-        nativeSlot.convertFloors();
+    void convertFloors(Conversion conversion) {
+        int currency = floor.convertWith(extFloor, conversion);
+        banner.convertFloors(conversion, currency);
+        video.convertFloors(conversion, currency);
+        audio.convertFloors(conversion, currency);
+        nativeSlot.convertFloors(conversion, currency);
+        marketplace.convertFloors(conversion);
     }
 
     public boolean offersAnyFormat() {

@@ -61,4 +61,10 @@ public final class MediaSlot extends Slot {
         pod = Kind.NO_KEY;
         podSeparations.clear();
     }
+
+    @Override
+    void convertFloors(Conversion conversion, int ofImp) {
+        super.convertFloors(conversion, ofImp);
+        offered = offered && floor.convert(conversion, ofImp);
+    }
 }

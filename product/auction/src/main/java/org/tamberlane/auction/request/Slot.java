@@ -18,8 +18,9 @@ public abstract sealed class Slot permits BannerSlot, MediaSlot, NativeSlot {
     /** Once it is filled, with whether all of it made sense. */
     public abstract void finish(boolean understood);
 
-    void convertFloors() {
-        offered &= ownFloor.inDollars();
+    /** A floor that names no currency has its imp's. */
+    void convertFloors(Conversion conversion, int ofImp) {
+        offered = offered && ownFloor.convert(conversion, ofImp);
     }
 
     long statedMillionths(int durationSeconds) {

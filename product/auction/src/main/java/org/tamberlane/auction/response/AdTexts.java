@@ -4,30 +4,43 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import org.tamberlane.auction.json.JsonOutput;
-import org.tamberlane.auction.request.NativeSlot;
-import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Clauses;
-import org.tamberlane.auction.rules.Fit;
-import org.tamberlane.auction.text.Output;
+import org.tamberlane.auction.settings.ExtMember;
 import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.Serving;
 import org.tamberlane.campaign.meaning.Declarations;
 import org.tamberlane.campaign.meaning.Durations;
 import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.PropertyNames;
 import org.tamberlane.campaign.meaning.Protocols;
+import org.tamberlane.campaign.meaning.TrackerPlaces;
 import org.tamberlane.campaign.meaning.Vast;
 
 /**
  * The parts of a campaign's bids that depend only on the creative, written once when it is indexed. They end its row: where its {@link TextPool}
- * and each creative's {@link Template}s start, then those templates, then the pool. A creative's first template is its id, and the next has the fixed fields
- * and the markup, short of its closing quote. Any more are a {@link NativeMarkup}. An instance writes them, for one thread.
+ * and each creative's {@link Template}s start, then those templates, then the pool. A creative's first template is its id. Those of its optional
+ * texts follow, and then one with the fixed fields and the markup, short of its closing quote. Any more are a {@link NativeMarkup}. An instance writes them, for one thread, and an {@link AdView} reads them.
  */
 public final class AdTexts {
+    static final int MARKUP = 0;
+
+    /** These go with the first creative. The operand is the seat's place in the campaign's list. */
+    static final int SEAT = 1;
+
+    // The operand of these is the registration's place in the creative's list.
+    static final int AD_ID = 2;
+    static final int EXT_MEMBER = 3;
+
+    /** No template, but the key of the next member's name. */
+    private static final int EXT_NAME = 4;
+
+    static final int DISCLOSURE = 5;
+    static final int CLICK_URL = 6;
+
     private final Clauses out;
     private final TextPool pool = new TextPool();
     private final Template template;
-    private final Crid crid = new Crid();
 
     public AdTexts(Clauses out) {
         this.out = out;
@@ -35,7 +48,7 @@ public final class AdTexts {
     }
 
     /** Ends the row that starts at word 0. */
-    public void write(Offer offer) {
+    public void write(Offer offer, List<String> crids) {
         int starts = out.size();
         List<Creative> creatives = offer.creatives();
         pool.clear();
@@ -44,7 +57,13 @@ public final class AdTexts {
         }
         for (int i = 0; i < creatives.size(); i++) {
             int start = out.size();
-            write(offer.id(), creatives.get(i));
+            template.open().raw(creatives.get(i).id().getBytes(UTF_8));
+            template.close();
+            if (i == 0) {
+                writeSeats(offer);
+            }
+            writeServing(creatives.get(i).serving());
+            write(offer.id(), crids.get(i), creatives.get(i));
             out.words()[starts + 1 + i] = Clauses.pack(start, out.size());
         }
         int poolStart = out.size();
@@ -52,41 +71,52 @@ public final class AdTexts {
         out.words()[starts] = Clauses.pack(poolStart, out.size());
     }
 
-    /** Roughly the most bytes that the fit's creative can take. */
-    public static long size(long[] words, int row, Fit fit, NativeSlot slot) {
-        long templates = range(words, row, 1 + fit.creativeIndex);
-        int fixed = Clauses.end(words, row + Clauses.high(templates));
-        int next = Clauses.end(words, fixed);
-        int end = row + Clauses.low(templates);
-        return Template.size(words, fixed) + (next < end ? NativeMarkup.size(words, next, end, slot) : 0);
-    }
-
-    public static void fillCreativeId(long[] words, int row, Fit fit, Output<?> id) {
-        int start = row + Clauses.high(range(words, row, 1 + fit.creativeIndex));
-        Template.fill(words, start, row + Clauses.high(range(words, row, 0)), 0, id);
-    }
-
-    /** Appends the creative's fields to a response that stops inside a string. {@code url} is as in {@link Template#fill}. */
-    public static void fill(long[] words, int row, Fit fit, NativeSlot slot, long url, JsonOutput response) {
-        int pool = row + Clauses.high(range(words, row, 0));
-        long templates = range(words, row, 1 + fit.creativeIndex);
-        int next = Template.fill(words, Clauses.end(words, row + Clauses.high(templates)), pool, url, response);
-        if (next < row + Clauses.low(templates)) {
-            NativeMarkup.fill(words, fit.ad, next, slot, pool, url, response);
+    private void writeSeats(Offer offer) {
+        int place = 0;
+        for (String seat : offer.seats().values()) {
+            template.open(SEAT, place++).quoted(seat);
+            template.close();
         }
     }
 
-    /** A start in the row, above its end. */
-    private static long range(long[] words, int row, int part) {
-        return words[CampaignRules.texts(words, row) + part];
+    private void writeServing(Serving serving) {
+        for (int place = 0; place < serving.exchanges().size(); place++) {
+            writeRegistration(serving.exchanges().get(place), place);
+        }
+        if (serving.dsa().isStated()) {
+            template.open(DISCLOSURE, 0)
+                    .raw("\"behalf\":")
+                    .quoted(serving.dsa().behalf())
+                    .raw(",\"paid\":")
+                    .quoted(serving.dsa().paid());
+            template.close();
+        }
+        template.clicks = !serving.clickUrl().isEmpty();
+        if (template.clicks) {
+            template.open(CLICK_URL, 0).raw(serving.clickUrl());
+            template.close();
+        }
     }
 
-    private void write(String campaignId, Creative creative) {
-        template.open().raw(creative.id().getBytes(UTF_8));
-        template.close();
+    private void writeRegistration(Serving.Registration registration, int place) {
+        if (!registration.adId().isEmpty()) {
+            template.open(AD_ID, place).quoted(registration.adId());
+            template.close();
+        }
+        for (ExtMember member : ExtMember.allOf(registration.ext())) {
+            int name = out.open(EXT_NAME, place);
+            out.add(member.nameKey());
+            out.close(name);
+            template.open(EXT_MEMBER, place).raw(member.json());
+            template.close();
+        }
+    }
+
+    private void write(String campaignId, String crid, Creative creative) {
         JsonOutput text = template.open();
         Declarations declared = Declarations.of(creative);
-        writeDeclarations(campaignId, creative, declared, text);
+        text.raw("\",\"cid\":").quoted(campaignId).raw(",\"crid\":").quoted(crid);
+        writeDeclarations(creative, declared, text);
         String markup = switch (creative.format()) {
             case Creative.Banner banner -> {
                 text.raw(",\"mtype\":1");
@@ -100,15 +130,32 @@ public final class AdTexts {
             }
         };
         text.raw(",\"adm\":\"");
-        template.markup(markup, false);
+        if (creative.format() instanceof Creative.Banner) {
+            template.markup(markup, false);
+            template.gap(Gaps.Gap.PIXEL);
+        } else {
+            writeVast(markup);
+        }
         template.close();
         if (creative.format() instanceof Creative.Native ad) {
             NativeMarkup.write(ad, template);
         }
     }
 
-    private void writeDeclarations(String campaignId, Creative creative, Declarations declared, JsonOutput out) {
-        out.raw("\",\"cid\":").quoted(campaignId).raw(",\"crid\":").quoted(crid.of(campaignId, creative));
+    private void writeVast(String markup) {
+        int from = 0;
+        for (int place : TrackerPlaces.in(markup)) {
+            template.markup(markup.substring(from, place), false);
+            template.gap(Gaps.Gap.IMPRESSION);
+            from = place;
+        }
+        template.markup(markup.substring(from), false);
+    }
+
+    private static void writeDeclarations(Creative creative, Declarations declared, JsonOutput out) {
+        if (!creative.serving().previewUrl().isEmpty()) {
+            out.raw(",\"iurl\":").quoted(creative.serving().previewUrl());
+        }
         out.raw(",\"adomain\":[").quoted(ascii(creative.domain())).raw(']');
         List<String> categories = Entries.categoriesOf(creative);
         if (!categories.isEmpty()) {

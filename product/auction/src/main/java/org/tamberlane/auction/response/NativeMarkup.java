@@ -4,6 +4,7 @@ import java.util.List;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.request.NativeSlot;
 import org.tamberlane.auction.request.WantedAsset;
+import org.tamberlane.auction.response.Gaps.Gap;
 import org.tamberlane.auction.rules.Clauses;
 import org.tamberlane.auction.rules.NativeAssets;
 import org.tamberlane.campaign.Creative;
@@ -20,8 +21,15 @@ final class NativeMarkup {
     private NativeMarkup() {}
 
     static void write(Creative.Native ad, Template template) {
-        writeLink(ad, "eventtrackers", "{'event':1,'method':1,'url':'", "'}", template);
-        writeLink(ad, "imptrackers", "'", "'", template);
+        writeLink(
+                ad,
+                "eventtrackers",
+                "{'event':1,'method':1,'url':'",
+                "'}",
+                Gap.ONLY_EVENT_TRACKER,
+                Gap.NEXT_EVENT_TRACKER,
+                template);
+        writeLink(ad, "imptrackers", "'", "'", Gap.ONLY_OLDER_TRACKER, Gap.NEXT_OLDER_TRACKER, template);
         for (Creative.Asset asset : ad.assets()) {
             JsonOutput text = template.open();
             switch (asset) {
@@ -47,7 +55,7 @@ final class NativeMarkup {
     }
 
     /** {@code ad} is where its rules start, and {@code first} its templates. The rest is as in {@link Template#fill}. */
-    static void fill(long[] words, int ad, int first, NativeSlot slot, int pool, long url, JsonOutput out) {
+    static void fill(long[] words, int ad, int first, NativeSlot slot, int pool, Gaps gaps, JsonOutput out) {
         int olderLink = Clauses.end(words, first);
         out.raw(slot.wrapped ? WRAPPED_START : START);
         char separator = '[';
@@ -63,26 +71,28 @@ final class NativeMarkup {
                         words,
                         template,
                         pool,
-                        url,
+                        gaps,
                         out.raw(separator).raw(ASSET_ID).number(wanted.id));
                 separator = ',';
             }
         }
-        Template.fill(words, slot.takesEventPixels ? first : olderLink, pool, url, out);
+        Template.fill(words, slot.takesEventPixels ? first : olderLink, pool, gaps, out);
         out.raw(slot.wrapped ? "}}" : "}");
     }
 
     /** The most bytes that {@link #fill} appends, for the templates in a range. */
-    static long size(long[] words, int first, int end, NativeSlot slot) {
+    static long size(long[] words, int first, int end, NativeSlot slot, boolean withTracker) {
         int olderLink = Clauses.end(words, first);
         long largest = 0;
         for (int asset = Clauses.end(words, olderLink); asset < end; asset = Clauses.end(words, asset)) {
-            largest = Math.max(largest, Template.size(words, asset));
+            largest = Math.max(largest, Template.size(words, asset, withTracker));
         }
-        return Template.size(words, slot.takesEventPixels ? first : olderLink) + largest * slot.assets.size();
+        return Template.size(words, slot.takesEventPixels ? first : olderLink, withTracker)
+                + largest * slot.assets.size();
     }
 
-    private static void writeLink(Creative.Native ad, String list, String before, String after, Template template) {
+    private static void writeLink(
+            Creative.Native ad, String list, String before, String after, Gap only, Gap next, Template template) {
         JsonOutput text = template.open().raw(json("],'link':{'url':'"));
         template.markup(ad.link(), true);
         text.raw(json("'}"));
@@ -90,8 +100,10 @@ final class NativeMarkup {
         for (int i = 0; i < trackers.size(); i++) {
             text.raw(json((i == 0 ? ",'" + list + "':[" : ",") + before));
             template.markup(trackers.get(i), true);
-            text.raw(json(after + (i == trackers.size() - 1 ? "]" : "")));
+            text.raw(json(after));
         }
+        template.gap(trackers.isEmpty() ? only : next);
+        text.raw(trackers.isEmpty() ? "" : "]");
         template.close();
     }
 

@@ -6,15 +6,10 @@ import org.tamberlane.auction.text.Output;
 import org.tamberlane.campaign.Creative;
 
 /**
- * Text of a bid that is written ahead, with gaps for the billing URL. It is one of a row's {@link Clauses}, whose body has
+ * Text of a bid that is written ahead, with {@link Gaps}. It is one of a row's {@link Clauses}, whose body has
  * a word for each gap and for each piece of the row's {@link TextPool}. An instance writes templates, for one thread.
  */
 final class Template {
-    private static final String MACRO = Creative.BILLING_MACRO;
-    private static final long GAP = -1;
-
-    /** About the longest notice URL, which holds the longest ids. */
-    private static final int URL_BYTES = 1024;
 
     /** These end the billing URL or start another term of it. Any other text would run into its last number, so a semicolon goes between. */
     private static final String AFTER_URL = "\"'`<]) \t\r\n\\&;?#";
@@ -25,6 +20,9 @@ final class Template {
     private final TextPool pool;
     private int clause;
 
+    /** Whether the creative has a page for its clicks. Without one, the click macro is text. */
+    boolean clicks;
+
     Template(Clauses out, TextPool pool) {
         this.out = out;
         this.pool = pool;
@@ -34,13 +32,12 @@ final class Template {
      * Appends the template at {@code clause} to a response, and returns where the next clause starts.
      *
      * @param pool where the row's pool starts
-     * @param url the billing URL's start in the response, above its length
      */
-    static int fill(long[] words, int clause, int pool, long url, Output<?> out) {
+    static int fill(long[] words, int clause, int pool, Gaps gaps, Output<?> out) {
         int end = Clauses.end(words, clause);
         for (int at = clause + 1; at < end; at++) {
-            if (words[at] == GAP) {
-                out.raw(out.bytes(), Clauses.high(url), Clauses.low(url));
+            if (words[at] < 0) {
+                gaps.fill(words[at], out);
             } else {
                 out.raw(words, pool, Clauses.high(words[at]), Clauses.low(words[at]));
             }
@@ -49,34 +46,46 @@ final class Template {
     }
 
     /** The most bytes that {@link #fill} appends. */
-    static long size(long[] words, int clause) {
+    static long size(long[] words, int clause, boolean withTracker) {
         long bytes = 0;
         for (int at = clause + 1, end = Clauses.end(words, clause); at < end; at++) {
-            bytes += words[at] == GAP ? URL_BYTES : Clauses.low(words[at]);
+            bytes += words[at] < 0 ? Gaps.mostBytes(words[at], withTracker) : Clauses.low(words[at]);
         }
         return bytes;
     }
 
     /** Returns the text, to append to. */
     JsonOutput open() {
-        clause = out.open(0, 0);
+        return open(0, 0);
+    }
+
+    JsonOutput open(int code, int operand) {
+        clause = out.open(code, operand);
         text.clear();
         return text;
     }
 
-    /** Appends the inside of a string, in which the billing macro leaves a gap. A native ad's JSON lies in a string of its own. */
+    /** Appends the inside of a string, in which each of our macros leaves a gap. A native ad's JSON lies in a string of its own. */
     void markup(String markup, boolean escapedTwice) {
         int from = 0;
-        for (int macro = markup.indexOf(MACRO); macro >= 0; macro = markup.indexOf(MACRO, from)) {
+        for (int macro = markup.indexOf("${"); macro >= 0; macro = markup.indexOf("${", macro + 1)) {
+            boolean bills = markup.startsWith(Creative.BILLING_MACRO, macro);
+            if (!bills && !(clicks && markup.startsWith(Creative.CLICK_MACRO, macro))) {
+                continue;
+            }
             escaped(markup.substring(from, macro), escapedTwice);
-            endText();
-            out.add(GAP);
-            from = macro + MACRO.length();
+            gap(bills ? Gaps.Gap.BILLING : Gaps.Gap.CLICK);
+            from = markup.indexOf('}', macro) + 1;
             if (from < markup.length() && AFTER_URL.indexOf(markup.charAt(from)) < 0) {
                 text.raw(';');
             }
         }
         escaped(markup.substring(from), escapedTwice);
+    }
+
+    void gap(Gaps.Gap gap) {
+        endText();
+        out.add(gap.word());
     }
 
     void escaped(String part, boolean twice) {

@@ -19,6 +19,7 @@ import org.tamberlane.campaign.meaning.Durations;
 import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.HttpLoads;
 import org.tamberlane.campaign.meaning.PropertyNames;
+import org.tamberlane.campaign.meaning.TrackerPlaces;
 
 /**
  * The rules for one creative, as one of the {@link Clauses}. Its code is the format and its operand the duration in
@@ -60,9 +61,14 @@ final class Ad {
     /** The versions of a framework that its markup needs, where it declares none of them. */
     private static final int ANY_API = 9;
 
+    private static final int SERVING = 10;
+
+    /** Its markup has no billing macro, and no place for a tracker. */
+    private static final int UNTRACKABLE = 11;
+
     private Ad() {}
 
-    static void write(Creative creative, Clauses out) {
+    static void write(Creative creative, String crid, Clauses out) {
         Declarations declared = Declarations.of(creative);
         int ad = switch (creative.format()) {
             case Creative.Banner _ -> out.open(BANNER, 0);
@@ -78,6 +84,7 @@ final class Ad {
             case Creative.Native parts -> NativeAssets.write(parts, out);
         }
         out.close(ofFormat);
+        ServingRules.write(SERVING, creative.serving(), crid, out);
         writeShared(creative, declared, out);
         out.close(ad);
     }
@@ -153,6 +160,9 @@ final class Ad {
         if (!creative.secure() || HttpLoads.first(creative).isPresent()) {
             out.open(INSECURE, 0);
         }
+        if (!TrackerPlaces.canReportShowing(creative)) {
+            out.open(UNTRACKABLE, 0);
+        }
         out.codes(ATTRIBUTES, declared.attributes());
         out.codes(APIS, declared.apis());
         if (creative.format() instanceof Creative.Banner banner && BannerMarkup.hidesMraid(banner)) {
@@ -179,6 +189,8 @@ final class Ad {
             int from = clause + 1;
             to = Clauses.end(words, clause);
             boolean holds = switch (Clauses.code(words[clause])) {
+                case SERVING -> ServingRules.hold(words, clause, opportunity);
+                case UNTRACKABLE -> !opportunity.billsByMarkup();
                 case INSECURE -> !opportunity.imp.secure;
                 case ATTRIBUTES -> !slot.blockedAttributes.containsAny(words, from, to);
                 case APIS -> slot.apis.containsAll(words, from, to);

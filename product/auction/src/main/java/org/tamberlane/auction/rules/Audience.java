@@ -113,6 +113,7 @@ public final class Audience {
             to = Clauses.end(words, clause);
             boolean holds = switch (Clauses.code(words[clause])) {
                 case DEALS -> true; // Matched along with their terms, for each creative.
+                case Seats.CODE -> true;
                 case PROPERTIES -> context.properties.containsAny(words, from, to);
                 case SEGMENTS -> context.segments.ids.containsAny(words, from, to);
                 case PROVIDERS_SEGMENTS -> context.segments.withProviders().containsAny(words, from, to);

@@ -2,10 +2,10 @@ package org.tamberlane.auction.rules;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.tamberlane.auction.request.Deal;
 import org.tamberlane.auction.request.Floor;
-import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Offer;
 
 /**
@@ -26,16 +26,17 @@ public final class CampaignRules {
     private CampaignRules() {}
 
     /** Starts a row at word 0, and writes all but its texts. */
-    public static void write(Offer offer, long revision, Clauses out) {
+    public static void write(Offer offer, List<String> crids, long revision, Clauses out) {
         out.clear();
         for (int i = 0; i < HEADER_WORDS; i++) {
             out.add(0);
         }
         revise(out.words(), 0, revision, offer);
         Audience.write(offer, out);
+        Seats.write(offer, out);
         int firstAd = out.size();
-        for (Creative creative : offer.creatives()) {
-            Ad.write(creative, out);
+        for (int i = 0; i < crids.size(); i++) {
+            Ad.write(offer.creatives().get(i), crids.get(i), out);
         }
         out.words()[1] = Clauses.pack(firstAd, out.size());
     }
@@ -87,16 +88,17 @@ public final class CampaignRules {
                 + (ofAudience + (1L + opportunity.listed) * (texts(words, row) - firstAd)) / 64;
     }
 
-    /** Whether the campaign may bid, and if so how, at no more than a ceiling. Each creative that fits has the same chance. */
+    /** Whether the campaign may bid, and if so how, at no more than a ceiling. The creatives that fit share by their weights. */
     public static boolean match(
             long[] words, int row, Opportunity opportunity, long cpmNanoUsd, SplittableRandom random, Fit fit) {
         int firstAd = firstAd(words, row);
         fit.revision = (long) WORDS.getAcquire(words, row);
         if (!Schedule.isInFlight(words, flight(row), opportunity.wallMillis, opportunity.latestShowingMillis)
-                || !Audience.includes(words, audience(row), firstAd, opportunity)) {
+                || !Audience.includes(words, audience(row), firstAd, opportunity)
+                || !opportunity.request.isOpenTo(Seats.key(words, row, opportunity))) {
             return false;
         }
-        int fitting = 0;
+        int weights = 0;
         int index = 0;
         Fit trial = opportunity.trial;
         opportunity.pricer.startCampaign();
@@ -104,12 +106,15 @@ public final class CampaignRules {
             trial.cpmNanoUsd = cpmNanoUsd;
             if (Ad.fits(words, ad, opportunity, trial)
                     && opportunity.pods.admit(words, ad)
-                    && meetsTerms(words, row, ad, opportunity, trial)
-                    && (++fitting == 1 || random.nextInt(fitting) == 0)) {
-                fit.setCreative(index, ad, trial);
+                    && meetsTerms(words, row, ad, opportunity, trial)) {
+                int weight = ServingRules.weight(words, ad);
+                weights += weight;
+                if (weights == weight || random.nextInt(weights) < weight) {
+                    fit.setCreative(index, ad, trial);
+                }
             }
         }
-        return fitting > 0;
+        return weights > 0;
     }
 
     /** A campaign that names deals bids only through them, and one that names none only in the open auction. */
@@ -135,7 +140,9 @@ public final class CampaignRules {
 
     /** A deal's floor takes the place of the imp's, which still holds for a deal that states none. */
     private static boolean meetsDeal(Deal deal, long[] words, int row, int ad, Opportunity opportunity, Fit fit) {
-        if (!deal.isOpenTo(opportunity.seat) || !Ad.isAmong(words, ad, deal.allowedAdvertisers)) {
+        if (!opportunity.canPay(deal)
+                || !deal.allowedSeats.allows(Seats.key(words, row, opportunity))
+                || !Ad.isAmong(words, ad, deal.allowedAdvertisers)) {
             return false;
         }
         long floor = deal.floor.cpmNanoUsd(fit.durationSeconds);
@@ -146,19 +153,19 @@ public final class CampaignRules {
         if (opportunity.request.auctionType(deal) != Deal.FIXED_PRICE) {
             return meets(floor, words, row, opportunity, fit);
         }
-        fit.priceIsAgreed = floor <= fit.cpmNanoUsd && setPrice(floor, floor, fit);
+        fit.priceIsAgreed = floor <= fit.cpmNanoUsd && setPrice(floor, floor, opportunity, fit);
         return fit.priceIsAgreed;
     }
 
     /** Whether the campaign's own price meets a floor. Until it does, the fit keeps the ceiling. */
     private static boolean meets(long floorCpmNanoUsd, long[] words, int row, Opportunity opportunity, Fit fit) {
         return fit.cpmNanoUsd >= floorCpmNanoUsd
-                && setPrice(opportunity.pricer.cpmNanoUsd(words, row, fit), floorCpmNanoUsd, fit);
+                && setPrice(opportunity.pricer.cpmNanoUsd(words, row, fit), floorCpmNanoUsd, opportunity, fit);
     }
 
-    private static boolean setPrice(long cpmNanoUsd, long floorCpmNanoUsd, Fit fit) {
+    private static boolean setPrice(long cpmNanoUsd, long floorCpmNanoUsd, Opportunity opportunity, Fit fit) {
         // A bid of nothing would reserve nothing, and no budget would limit it.
-        if (cpmNanoUsd == 0 || cpmNanoUsd < floorCpmNanoUsd) {
+        if (!opportunity.conversion.canBid(cpmNanoUsd) || cpmNanoUsd < floorCpmNanoUsd) {
             return false;
         }
         fit.cpmNanoUsd = cpmNanoUsd;

@@ -1,10 +1,17 @@
 package org.tamberlane.auction.rules;
 
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.key.CategoryList;
+import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.request.BidRequest;
+import org.tamberlane.auction.request.BillingIds;
+import org.tamberlane.auction.request.Conversion;
+import org.tamberlane.auction.request.Deal;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Marketplace;
 import org.tamberlane.auction.settings.ExchangeSettings;
+import org.tamberlane.campaign.ExchangeRules;
+import org.tamberlane.campaign.Rates;
 
 /** One imp with all that bears on it: its request, the exchange and the time. Reused by one thread. */
 public final class Opportunity {
@@ -13,7 +20,16 @@ public final class Opportunity {
     public Imp imp = new Imp();
     public Marketplace marketplace = new Marketplace();
     public long exchange;
-    public long seat;
+
+    /** The exchange's, which a campaign's own replaces. */
+    long seat;
+
+    /** Whether some campaign may have a seat of its own at the exchange. */
+    boolean hasOwnSeats;
+
+    ExchangeRules rules = ExchangeRules.STANDARD;
+    private Traits traits = new Traits();
+    public final Conversion conversion = new Conversion();
     public long wallMillis;
     long latestShowingMillis;
 
@@ -35,16 +51,26 @@ public final class Opportunity {
         this.request = request;
     }
 
-    /** Starts on the request last read. */
-    public void open(ExchangeSettings settings, long nowMillis) {
+    /** Starts on the request last read. False if no bid can be made in the exchange's currency. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean open(ExchangeSettings settings, Traits ofCampaigns, Rates rates, long nowMillis) {
+        if (rules != settings.rules() || traits != ofCampaigns) {
+            rules = settings.rules();
+            traits = ofCampaigns;
+        }
+        if (!request.takes(rules.currency()) || !conversion.start(rates, rules.currency())) {
+            return false;
+        }
         exchange = settings.nameKey();
         seat = settings.seatKey();
+        hasOwnSeats = traits.hasSeat(exchange);
         wallMillis = nowMillis;
         comparisons = 0;
         pods.clear();
-        request.convertFloors();
+        request.convertFloors(conversion);
         request.setOwnCodes(settings.ownCodes());
         request.context.applyPrivacy(settings.privacy());
+        return true;
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -67,16 +93,40 @@ public final class Opportunity {
 
     /** Whether bids outside any deal are taken. */
     public boolean hasOpenAuction() {
-        return !marketplace.dealsOnly && imp.floor.inDollars();
+        return !marketplace.dealsOnly && imp.floor.inDollars() && billingId(imp, null) != BillingIds.NONE_SHARED;
+    }
+
+    /** Whether the request takes the exchange's seat. */
+    public boolean takesUsualSeat() {
+        return request.isOpenTo(seat);
+    }
+
+    /** Whether a list of allowed seats may have some campaign's own. */
+    public boolean mayTakeOwnSeat(KeySet allowed) {
+        return hasOwnSeats && traits.hasSeat(exchange, allowed);
     }
 
     public boolean hasOpenDeal() {
         for (int i = 0; i < marketplace.deals.size(); i++) {
-            if (marketplace.deals.get(i).isOpenTo(seat)) {
+            Deal deal = marketplace.deals.get(i);
+            if (canPay(deal) && (deal.allowedSeats.allows(seat) || mayTakeOwnSeat(deal.allowedSeats))) {
                 return true;
             }
         }
         return false;
+    }
+
+    public boolean billsByMarkup() {
+        return rules.billingNotice() == ExchangeRules.BillingNotice.MARKUP;
+    }
+
+    boolean canPay(Deal deal) {
+        return deal.floor.inDollars() && billingId(imp, deal) != BillingIds.NONE_SHARED;
+    }
+
+    /** See {@link BillingIds#choose}. A deal's list takes the place of its imp's. */
+    public long billingId(Imp of, @Nullable Deal deal) {
+        return (deal == null || deal.billingIds.isEmpty() ? of.billingIds : deal.billingIds).choose(rules.billingIds());
     }
 
     /** A price below which no bid is taken. */

@@ -4,12 +4,15 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.key.OwnCodes;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.privacy.PrivacyTerms;
 import org.tamberlane.auction.text.Text;
+import org.tamberlane.campaign.Currencies;
+import org.tamberlane.campaign.ExchangeRules;
 
 /** How one exchange differs from another in what it sends and expects. Immutable. */
 public final class ExchangeSettings {
@@ -25,13 +28,15 @@ public final class ExchangeSettings {
     private final PriceFormat price;
     private final PrivacyTerms privacy;
     private final OwnCodes ownCodes;
+    private final ExchangeRules rules;
 
     // Worked out once, as every request or bid needs them.
     private final long nameKey;
     private final long seatKey;
+    private final String currencyCode;
     private final Text nameText;
     private final @Nullable Text seatText;
-    private final @Nullable Text bidExtText;
+    private final List<ExtMember> extMembers;
 
     /**
      * Throws {@link IllegalArgumentException} for settings that no bid could be made under.
@@ -50,7 +55,8 @@ public final class ExchangeSettings {
             boolean finalLosses,
             PriceFormat price,
             PrivacyTerms privacy,
-            OwnCodes ownCodes) {
+            OwnCodes ownCodes,
+            ExchangeRules rules) {
         if (defaultTmaxMillis <= 0) {
             throw new IllegalArgumentException("the default tmax must be positive");
         }
@@ -65,11 +71,13 @@ public final class ExchangeSettings {
         this.price = price;
         this.privacy = privacy;
         this.ownCodes = ownCodes;
+        this.rules = rules;
         nameKey = Kind.EXCHANGE.key(name);
         seatKey = seat == null ? Kind.NO_KEY : Kind.SEAT.key(seat);
+        currencyCode = Currencies.code(rules.currency());
         nameText = Text.of(name);
         seatText = seat == null ? null : Text.of(seat);
-        bidExtText = bidExt == null ? null : Text.of(bidExt);
+        extMembers = ExtMember.allOf(bidExt == null ? "" : bidExt);
     }
 
     /** An exchange that follows the specification and needs no seat. */
@@ -82,15 +90,25 @@ public final class ExchangeSettings {
                 finalLosses,
                 PriceFormat.STANDARD,
                 PrivacyTerms.DEFAULT,
-                OwnCodes.NONE);
+                OwnCodes.NONE,
+                ExchangeRules.STANDARD);
     }
 
     public ExchangeSettings withPrivacy(PrivacyTerms terms) {
-        return new ExchangeSettings(name, seat, bidExt, defaultTmaxMillis, finalLosses, price, terms, ownCodes);
+        return new ExchangeSettings(name, seat, bidExt, defaultTmaxMillis, finalLosses, price, terms, ownCodes, rules);
     }
 
     public ExchangeSettings withOwnCodes(OwnCodes codes) {
-        return new ExchangeSettings(name, seat, bidExt, defaultTmaxMillis, finalLosses, price, privacy, codes);
+        return new ExchangeSettings(name, seat, bidExt, defaultTmaxMillis, finalLosses, price, privacy, codes, rules);
+    }
+
+    public ExchangeSettings withRules(ExchangeRules others) {
+        return new ExchangeSettings(
+                name, seat, bidExt, defaultTmaxMillis, finalLosses, price, privacy, ownCodes, others);
+    }
+
+    public ExchangeRules rules() {
+        return rules;
     }
 
     public String name() {
@@ -117,6 +135,10 @@ public final class ExchangeSettings {
         return ownCodes;
     }
 
+    public String currencyCode() {
+        return currencyCode;
+    }
+
     public long nameKey() {
         return nameKey;
     }
@@ -134,9 +156,8 @@ public final class ExchangeSettings {
         return seatText;
     }
 
-    /** A JSON object. */
-    public @Nullable Text bidExt() {
-        return bidExtText;
+    public List<ExtMember> bidExt() {
+        return extMembers;
     }
 
     private static void requireObject(String bidExt) {

@@ -61,7 +61,8 @@ public final class Exchange {
                             cipher,
                             config.verificationMacro()),
                     new PrivacyTerms(tcfVendorId, config.statesGdpr()),
-                    new OwnCodes(config.categoryMap()));
+                    new OwnCodes(config.categoryMap()),
+                    config.rules());
             return new Exchange(
                     auction,
                     config.networkAllowance().toNanos(),

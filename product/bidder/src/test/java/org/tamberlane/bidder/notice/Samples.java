@@ -10,6 +10,7 @@ import org.tamberlane.auction.privacy.PrivacyTerms;
 import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.settings.Settings;
+import org.tamberlane.campaign.ExchangeRules;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 
@@ -36,7 +37,8 @@ final class Samples {
                                         true,
                                         ENCRYPTED,
                                         PrivacyTerms.DEFAULT,
-                                        OwnCodes.NONE),
+                                        OwnCodes.NONE,
+                                        ExchangeRules.STANDARD),
                                 0,
                                 "key",
                                 List.of(),

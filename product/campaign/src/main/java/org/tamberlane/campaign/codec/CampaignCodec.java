@@ -3,6 +3,9 @@ package org.tamberlane.campaign.codec;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Factor;
@@ -29,6 +32,7 @@ public final class CampaignCodec {
     private static final int MIN_CPM = 21;
     private static final int MODEL = 22;
     private static final int MODIFIERS = 23;
+    private static final int SEATS = 46;
 
     private CampaignCodec() {}
 
@@ -56,6 +60,7 @@ public final class CampaignCodec {
                 offer.pricing().modifiers(),
                 List.<Pricing.Modifier>of(),
                 (sink, all) -> sink.putList(all, CampaignCodec::putModifier));
+        out.putAdded(SEATS, offer.seats(), Offer.NO_SEATS, CampaignCodec::putSeats);
         return out.toBytes();
     }
 
@@ -177,13 +182,29 @@ public final class CampaignCodec {
                                 STRATEGY, Pricing.Strategy.FIXED, source -> source.getEnum(Pricing.Strategy.values())),
                         new Money(in.getAdded(MIN_CPM, 0L, ByteSource::getLong)),
                         in.getAdded(MODEL, "", ByteSource::getText),
-                        List.of()));
+                        List.of()),
+                Offer.NO_SEATS);
     }
 
     private static Offer getDetails(ByteSource in, Offer outline) {
         Offer offer = outline.withDetails(getTargeting(in), in.getList(CreativeCodec::get));
         return offer.withModifiers(
-                in.getAdded(MODIFIERS, List.of(), source -> source.getList(CampaignCodec::getModifier)));
+                        in.getAdded(MODIFIERS, List.of(), source -> source.getList(CampaignCodec::getModifier)))
+                .withSeats(in.getAdded(SEATS, Offer.NO_SEATS, CampaignCodec::getSeats));
+    }
+
+    private static void putSeats(ByteSink out, SortedMap<String, String> seats) {
+        out.putList(List.copyOf(seats.entrySet()), (sink, seat) -> {
+            sink.putText(seat.getKey());
+            sink.putText(seat.getValue());
+        });
+    }
+
+    private static SortedMap<String, String> getSeats(ByteSource in) {
+        SortedMap<String, String> seats = new TreeMap<>();
+        in.getList(source -> Map.entry(source.getText(), source.getText()))
+                .forEach(seat -> seats.put(seat.getKey(), seat.getValue()));
+        return seats;
     }
 
     private static void putModifier(ByteSink out, Pricing.Modifier modifier) {

@@ -1,5 +1,6 @@
 package org.tamberlane.campaign.codec;
 
+import java.util.List;
 import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Creative.Asset;
 import org.tamberlane.campaign.Creative.Audio;
@@ -12,6 +13,7 @@ import org.tamberlane.campaign.Creative.Native;
 import org.tamberlane.campaign.Creative.Size;
 import org.tamberlane.campaign.Creative.Title;
 import org.tamberlane.campaign.Creative.Video;
+import org.tamberlane.campaign.Serving;
 
 /** The creatives within {@link CampaignCodec}'s format. */
 final class CreativeCodec {
@@ -23,6 +25,14 @@ final class CreativeCodec {
     private static final int TITLE = 1;
     private static final int IMAGE = 2;
     private static final int DATA = 3;
+
+    // The numbers of added fields.
+    private static final int EXCHANGES = 40;
+    private static final int DSA = 41;
+    private static final int WEIGHT = 42;
+    private static final int VAST_URL = 43;
+    private static final int CLICK_URL = 44;
+    private static final int PREVIEW_URL = 45;
 
     private CreativeCodec() {}
 
@@ -36,6 +46,7 @@ final class CreativeCodec {
         out.putFlag(creative.secure());
         out.putOptional(creative.language(), ByteSink::putText);
         out.putOptional(creative.appBundle(), ByteSink::putText);
+        putServing(out, creative.serving());
     }
 
     static Creative get(ByteSource in) {
@@ -48,7 +59,51 @@ final class CreativeCodec {
                 in.getInts(),
                 in.getFlag(),
                 in.getOptional(ByteSource::getText),
-                in.getOptional(ByteSource::getText));
+                in.getOptional(ByteSource::getText),
+                getServing(in));
+    }
+
+    private static void putServing(ByteSink out, Serving serving) {
+        out.putAdded(
+                EXCHANGES,
+                serving.exchanges(),
+                List.<Serving.Registration>of(),
+                (sink, all) -> sink.putList(all, CreativeCodec::putRegistration));
+        out.putAdded(DSA, serving.dsa(), Serving.Disclosure.NONE, (sink, dsa) -> {
+            sink.putText(dsa.behalf());
+            sink.putText(dsa.paid());
+            sink.putFlag(dsa.renders());
+        });
+        out.putAdded(WEIGHT, serving.weight(), 1, ByteSink::putInt);
+        out.putAdded(VAST_URL, serving.vastUrl(), "", ByteSink::putText);
+        out.putAdded(CLICK_URL, serving.clickUrl(), "", ByteSink::putText);
+        out.putAdded(PREVIEW_URL, serving.previewUrl(), "", ByteSink::putText);
+    }
+
+    private static Serving getServing(ByteSource in) {
+        return new Serving(
+                in.getAdded(EXCHANGES, List.of(), source -> source.getList(CreativeCodec::getRegistration)),
+                in.getAdded(
+                        DSA,
+                        Serving.Disclosure.NONE,
+                        source -> new Serving.Disclosure(source.getText(), source.getText(), source.getFlag())),
+                in.getAdded(WEIGHT, 1, ByteSource::getInt),
+                in.getAdded(VAST_URL, "", ByteSource::getText),
+                in.getAdded(CLICK_URL, "", ByteSource::getText),
+                in.getAdded(PREVIEW_URL, "", ByteSource::getText));
+    }
+
+    private static void putRegistration(ByteSink out, Serving.Registration registration) {
+        out.putText(registration.exchange());
+        out.putByte(registration.status().ordinal());
+        out.putText(registration.adId());
+        out.putText(registration.ext());
+        out.putText(registration.resetBy());
+    }
+
+    private static Serving.Registration getRegistration(ByteSource in) {
+        return new Serving.Registration(
+                in.getText(), in.getEnum(Serving.Approval.values()), in.getText(), in.getText(), in.getText());
     }
 
     private static void putFormat(ByteSink out, Format format) {

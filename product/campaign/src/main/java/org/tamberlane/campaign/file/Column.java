@@ -68,7 +68,8 @@ record Column(String field, Kind kind, boolean optional) {
             new Column("bid_strategy", Kind.WORD, true),
             new Column("min_bid_cpm", Kind.MONEY, true),
             new Column("bid_model", Kind.TEXT, true),
-            new Column("bid_modifiers", Kind.JSON, true));
+            new Column("bid_modifiers", Kind.JSON, true),
+            new Column("seats", Kind.JSON, true));
 
     private static final Pattern PUNCTUATION = Pattern.compile("[\\h._-]");
     private static final Map<String, Column> BY_HEADING = byHeading();

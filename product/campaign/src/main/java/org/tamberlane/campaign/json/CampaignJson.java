@@ -52,7 +52,10 @@ public final class CampaignJson {
         if (onlyBrakes(stored, patch)) {
             return stored.withOutline(new Value(patch, "").object(fields -> withBrakes(stored.outline(), fields)));
         }
-        if (!patch.has("targeting") && !patch.has("creatives") && !patch.has(PricingJson.MODIFIERS)) {
+        if (!patch.has("targeting")
+                && !patch.has("creatives")
+                && !patch.has(PricingJson.MODIFIERS)
+                && !patch.has("seats")) {
             return stored.withOutline(new Value(Json.merge(write(stored.outline()), patch), "")
                     .object(fields -> campaign(fields, outline(fields), stored)));
         }
@@ -85,6 +88,8 @@ public final class CampaignJson {
             json.put("end_time", offer.endTime().toString());
         }
         PricingJson.write(offer.pricing(), json);
+        offer.seats()
+                .forEach((exchange, seat) -> json.withObjectProperty("seats").put(exchange, seat));
         TargetingJson.write(offer.targeting(), json.putObject("targeting"));
         ArrayNode creatives = json.putArray("creatives");
         offer.creatives().forEach(creative -> CreativeWriter.write(creative, creatives.addObject()));
@@ -138,7 +143,9 @@ public final class CampaignJson {
                 .withDetails(
                         fields.optional("targeting", Targeting.EVERYTHING, value -> value.object(TargetingJson::read)),
                         creatives(fields))
-                .withModifiers(PricingJson.readModifiers(fields));
+                .withModifiers(PricingJson.readModifiers(fields))
+                .withSeats(fields.optional(
+                        "seats", Offer.NO_SEATS, value -> value.byExchange((_, seat) -> seat.lineOrNumber())));
     }
 
     private static Offer outline(Fields fields) {
@@ -164,7 +171,8 @@ public final class CampaignJson {
                 end,
                 Targeting.EVERYTHING,
                 List.of(),
-                PricingJson.readWithoutModifiers(fields));
+                PricingJson.readWithoutModifiers(fields),
+                Offer.NO_SEATS);
     }
 
     private static Money bidCpm(Value value) {

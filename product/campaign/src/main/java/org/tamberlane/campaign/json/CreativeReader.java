@@ -15,6 +15,7 @@ import org.tamberlane.campaign.Creative.Native;
 import org.tamberlane.campaign.Creative.Size;
 import org.tamberlane.campaign.Creative.Title;
 import org.tamberlane.campaign.Creative.Video;
+import org.tamberlane.campaign.meaning.Protocols;
 
 /** Reads and validates one creative. */
 final class CreativeReader {
@@ -50,10 +51,13 @@ final class CreativeReader {
         Type type = fields.required("type").oneOf(Type.values());
         String domain = fields.required("domain").matching(DOMAIN, "a domain such as acme.example");
         boolean secure = fields.optional("secure", true, Value::flag);
+        String vastUrl = type == Type.VIDEO || type == Type.AUDIO
+                ? fields.optional("vast_url", "", value -> url(value, secure))
+                : "";
         Format format = switch (type) {
             case BANNER -> banner(fields);
-            case VIDEO -> video(fields);
-            case AUDIO -> audio(fields);
+            case VIDEO -> video(fields, vastUrl);
+            case AUDIO -> audio(fields, vastUrl);
             case NATIVE -> nativeAd(fields, domain, secure);
         };
         return new Creative(
@@ -65,7 +69,8 @@ final class CreativeReader {
                 fields.list("attributes", MAX_ENTRIES, CreativeReader::code),
                 secure,
                 fields.optional("language", CreativeReader::language),
-                fields.optional("app_bundle", Value::line));
+                fields.optional("app_bundle", Value::line),
+                ServingJson.read(fields, vastUrl));
     }
 
     private static Banner banner(Fields fields) {
@@ -77,26 +82,38 @@ final class CreativeReader {
                 fields.optional("banner_type", 0, value -> value.integer(1, 4)));
     }
 
-    private static Video video(Fields fields) {
+    private static Video video(Fields fields, String vastUrl) {
         return new Video(
-                media(fields),
+                media(fields, vastUrl),
                 fields.list("sizes", MAX_ENTRIES, CreativeReader::size),
                 fields.optional("linear", true, Value::flag),
                 fields.optional("skippable", false, Value::flag));
     }
 
-    private static Audio audio(Fields fields) {
+    private static Audio audio(Fields fields, String vastUrl) {
         // Sound has no size, but a creative copied from a video may name one.
         fields.list("sizes", MAX_ENTRIES, CreativeReader::size);
-        return new Audio(media(fields));
+        return new Audio(media(fields, vastUrl));
     }
 
-    private static Media media(Fields fields) {
+    private static Media media(Fields fields, String vastUrl) {
+        String markup = vastUrl.isEmpty()
+                ? fields.required("markup").text(MAX_MARKUP_LENGTH)
+                : fields.optional("markup", "", value -> {
+                    throw value.invalid("can't be given beside vast_url");
+                });
+        List<String> mimes = fields.requiredList("mimes", MAX_ENTRIES, CreativeReader::mime);
+        int seconds = fields.required("duration").integer(1, 86_400);
+        Value protocol = fields.required("protocol");
         return new Media(
-                fields.required("markup").text(MAX_MARKUP_LENGTH),
-                fields.requiredList("mimes", MAX_ENTRIES, CreativeReader::mime),
-                fields.required("duration").integer(1, 86_400),
-                code(fields.required("protocol")),
+                vastUrl.isEmpty()
+                        ? markup
+                        : Protocols.wrapper(vastUrl, code(protocol))
+                                .orElseThrow(() ->
+                                        protocol.mustBe("the code of VAST 2.0 or later, such as 3, beside vast_url")),
+                mimes,
+                seconds,
+                code(protocol),
                 fields.optional("bitrate", 0, value -> value.integer(1, 1_000_000)),
                 fields.list("apis", MAX_ENTRIES, CreativeReader::code));
     }
@@ -106,7 +123,7 @@ final class CreativeReader {
                 fields.requiredList("assets", MAX_ENTRIES, value -> value.object(asset -> asset(asset, secure)));
         return new Native(
                 assets,
-                fields.optional("link", "https://" + domain, value -> url(value, false)),
+                fields.optional("link", "https://" + domain, CreativeReader::link),
                 fields.list("impression_trackers", MAX_ENTRIES, value -> tracker(value, secure)));
     }
 
@@ -132,6 +149,10 @@ final class CreativeReader {
                 .toLowerCase(Locale.ROOT)
                 .split("x");
         return new Size(Integer.parseInt(sides[0]), Integer.parseInt(sides[1]));
+    }
+
+    private static String link(Value value) {
+        return Creative.CLICK_MACRO.equals(value.node().textValue()) ? Creative.CLICK_MACRO : url(value, false);
     }
 
     private static String tracker(Value value, boolean secure) {

@@ -42,6 +42,7 @@ final class CreativeWriter {
         if (creative.appBundle() != null) {
             json.put("app_bundle", creative.appBundle());
         }
+        ServingJson.write(creative.serving(), json);
     }
 
     private static void writeBanner(Banner banner, ObjectNode json) {

@@ -3,6 +3,7 @@ package org.tamberlane.campaign.json;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.text.Normalizer;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -12,7 +13,14 @@ import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +32,7 @@ public record Value(JsonNode node, String path) {
     private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._~:-]{0,63}");
     private static final Instant YEAR_10000 = Instant.parse("+10000-01-01T00:00:00Z");
     private static final int MAX_LINE_LENGTH = 255;
+    private static final int MAX_EXCHANGES = 100;
     private static final int MAX_SHOWN_LENGTH = 60;
 
     public InvalidFieldException invalid(String reason) {
@@ -78,6 +87,11 @@ public record Value(JsonNode node, String path) {
             }
         }
         return text;
+    }
+
+    /** An exchange's id for something, which may be written as a whole number. */
+    public String lineOrNumber() {
+        return node.isIntegralNumber() ? node.asText() : line();
     }
 
     public String matching(Pattern pattern, String expected) {
@@ -173,6 +187,32 @@ public record Value(JsonNode node, String path) {
             }
         }
         return List.copyOf(values);
+    }
+
+    /** Reads an object whose names are those of exchanges, in their order. A null is the same as an absent entry. */
+    public <T> SortedMap<String, T> byExchange(BiFunction<String, Value, T> read) {
+        if (!node.isObject()) {
+            throw mustBe("an object with an entry for each exchange");
+        }
+        SortedMap<String, T> entries = new TreeMap<>();
+        Set<String> names = new HashSet<>();
+        for (Map.Entry<String, JsonNode> entry : node.properties()) {
+            var value = new Value(entry.getValue(), path + "." + entry.getKey());
+            if (value.node.isNull()) {
+                continue;
+            }
+            if (!isId(entry.getKey())) {
+                throw new Value(TextNode.valueOf(entry.getKey()), path).mustBe("keyed by the names of exchanges");
+            }
+            if (!names.add(entry.getKey().toLowerCase(Locale.ROOT))) {
+                throw value.invalid("differs from another entry only in letter case");
+            }
+            if (names.size() > MAX_EXCHANGES) {
+                throw invalid("has more than " + MAX_EXCHANGES + " entries");
+            }
+            entries.put(entry.getKey(), read.apply(entry.getKey(), value));
+        }
+        return entries;
     }
 
     /** Reads an object, and refuses any field that {@code read} did not ask for. */

@@ -13,6 +13,7 @@ import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Pricing;
 import org.tamberlane.campaign.Segment;
+import org.tamberlane.campaign.Serving;
 import org.tamberlane.campaign.Targeting;
 
 /** Finds the {@link Flaw}s of a campaign. */
@@ -22,6 +23,9 @@ public final class Flaws {
             "TAMBERLANE_|(?:[{\\[]|%7[Bb]|%%)\\s{0,9}+(?i:t[ambe]{2}[amberlni]{5,9}[_ -]\\w{0,12}[_ -]?(?:url|bil)|(?:t\\w{0,12}_)?billing_url\\s{0,9}+(?:}|%7D))");
 
     private final List<Flaw> found = new ArrayList<>();
+
+    /** Of the creative that is being checked. */
+    private Serving serving = Serving.USUAL;
 
     private Flaws() {}
 
@@ -69,6 +73,7 @@ public final class Flaws {
     }
 
     private void checkCreative(String path, Creative creative) {
+        serving = creative.serving();
         add(
                 path + "domain",
                 creative.domain(),
@@ -155,7 +160,7 @@ public final class Flaws {
     }
 
     private Vast checkMedia(String path, Creative.Media media) {
-        checkMarkup(path + "markup", media.markup());
+        checkMarkup(path + (serving.vastUrl().isEmpty() ? "markup" : "vast_url"), media.markup());
         Vast vast = Vast.of(media);
         if (!vast.hasAd()) {
             warn(
@@ -170,7 +175,7 @@ public final class Flaws {
         }
         checkFiles(path, media, vast);
         int protocol = Protocols.needed(media, vast);
-        if (protocol != media.protocol()) {
+        if (protocol != media.protocol() && serving.vastUrl().isEmpty()) {
             warn(
                     path + "protocol",
                     Integer.toString(media.protocol()),

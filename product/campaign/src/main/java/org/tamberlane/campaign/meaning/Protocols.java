@@ -1,6 +1,7 @@
 package org.tamberlane.campaign.meaning;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.tamberlane.campaign.Creative;
@@ -40,5 +41,17 @@ public final class Protocols {
         }
         boolean wrapped = WRAPPED.contains(media.protocol()) || vast.wrapper;
         return (wrapped ? WRAPPED : INLINE).get(version);
+    }
+
+    /** A VAST document that leads to an address, in the protocol's version. Empty unless that is VAST 2.0 or later. */
+    public static Optional<String> wrapper(String url, int protocol) {
+        int version = Math.max(INLINE.indexOf(protocol), WRAPPED.indexOf(protocol));
+        return version < 1
+                ? Optional.empty()
+                : Optional.of(
+                        "<VAST version=\"" + VERSIONS.get(version)
+                                + "\"><Ad id=\"1\"><Wrapper><AdSystem>Tamberlane</AdSystem>"
+                                + "<VASTAdTagURI><![CDATA[" + url.replace(">", "%3E") + "]]></VASTAdTagURI>"
+                                + "<Impression><![CDATA[about:blank]]></Impression><Creatives></Creatives></Wrapper></Ad></VAST>");
     }
 }

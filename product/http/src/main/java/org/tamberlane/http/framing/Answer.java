@@ -4,10 +4,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.regex.Pattern;
 
-/** A response without a body, encoded once. */
+/** A fixed response, encoded once. */
 public final class Answer {
     public static final Answer CONTINUE = new Answer(100, "Continue", "");
     public static final Answer NO_CONTENT = new Answer(204, "No Content", "");
+
+    // A readiness page. Xandr looks for a 1 in its body.
+    public static final Answer READY = new Answer(200, "OK", "Content-Type: text/plain\r\nContent-Length: 1\r\n", "1");
+    public static final Answer UNREADY = new Answer(503, "Service Unavailable", "Content-Length: 0\r\n");
 
     private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~]");
 
@@ -15,9 +19,13 @@ public final class Answer {
     private final byte[] closing;
 
     private Answer(int status, String phrase, String headers) {
+        this(status, phrase, headers, "");
+    }
+
+    private Answer(int status, String phrase, String headers, String body) {
         String head = "HTTP/1.1 " + status + " " + phrase + "\r\n" + headers;
-        keepingAlive = (head + "\r\n").getBytes(US_ASCII);
-        closing = (head + "Connection: close\r\n\r\n").getBytes(US_ASCII);
+        keepingAlive = (head + "\r\n" + body).getBytes(US_ASCII);
+        closing = (head + "Connection: close\r\n\r\n" + body).getBytes(US_ASCII);
     }
 
     /** An error whose cause travels in a header, because OpenRTB wants error bodies empty. */

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.campaign.ExchangeRules;
 
 /**
  * An exchange, which posts to {@code /bid/NAME}.
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param priceMacro written as it is into notice URLs, such as {@code ${AUCTION_PRICE}}
  * @param verificationMacro written into notice URLs too, for the exchange to mark its scanner's calls
  * @param categoryMap the public categories that each of its own codes stands for
+ * @param readyPath where the bid port says whether this bidder is ready
  */
 public record ExchangeConfig(
         String name,
@@ -31,7 +33,9 @@ public record ExchangeConfig(
         PriceUnit priceUnit,
         @Nullable PriceEncryption priceEncryption,
         @Nullable String verificationMacro,
-        Map<String, List<String>> categoryMap) {
+        Map<String, List<String>> categoryMap,
+        ExchangeRules rules,
+        @Nullable String readyPath) {
 
     /** What the number that replaces the price macro means. */
     public enum PriceUnit {

@@ -4,6 +4,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.tamberlane.campaign.Currencies;
+import org.tamberlane.campaign.ExchangeRules;
+import org.tamberlane.campaign.ExchangeRules.BillingNotice;
 import org.tamberlane.node.config.ExchangeConfig.PriceEncryption;
 import org.tamberlane.node.config.ExchangeConfig.PriceUnit;
 
@@ -29,7 +32,10 @@ final class ExchangeReader {
                 "price_unit",
                 "price_encryption",
                 "verification_macro",
-                "category_map");
+                "category_map",
+                "billing_ids",
+                "requires_approval",
+                "billing_notice");
         Duration allowance = exchange.get("network_allowance").or(Duration.ofMillis(10), s -> s.duration("0ms", "10s"));
         Duration defaultTmax = exchange.get("default_tmax").or(Duration.ofMillis(80), s -> s.duration("1ms", "60s"));
         exchange.get("network_allowance")
@@ -54,7 +60,31 @@ final class ExchangeReader {
                 exchange.get("price_unit").or(PriceUnit.CPM, s -> s.choice(PriceUnit.class)),
                 encryption,
                 exchange.get("verification_macro").optional(s -> macro(s, "%%?VERIFICATION:1:0%%")),
-                exchange.get("category_map").or(Map.of(), ExchangeReader::categoryMap));
+                exchange.get("category_map").or(Map.of(), ExchangeReader::categoryMap),
+                rules(exchange),
+                exchange.get("ready_path").optional(ExchangeReader::readyPath));
+    }
+
+    private static ExchangeRules rules(Setting exchange) {
+        return new ExchangeRules(
+                Currencies.USD,
+                exchange.get("billing_ids")
+                        .or(
+                                List.of(),
+                                ids -> ids.list(id ->
+                                        Long.parseLong(id.matching("[1-9][0-9]{0,17}", "a whole number above 0")))),
+                exchange.get("requires_approval").or(false, Setting::flag),
+                exchange.get("billing_notice").or(BillingNotice.BURL, s -> s.choice(BillingNotice.class)),
+                "",
+                false);
+    }
+
+    private static String readyPath(Setting path) {
+        path.matching("(/[A-Za-z0-9._~-]{1,64}){1,8}", "a path such as /ready");
+        path.require(
+                !path.text().matches("(?i).*/(bid|win|loss|click)/.*"),
+                "must not lie under /bid, /win, /loss or /click");
+        return path.text();
     }
 
     private static Map<String, List<String>> categoryMap(Setting map) {

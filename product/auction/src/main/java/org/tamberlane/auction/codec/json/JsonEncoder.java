@@ -7,17 +7,18 @@ import org.tamberlane.auction.Reservation;
 import org.tamberlane.auction.ResponseEncoder;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.request.Deal;
-import org.tamberlane.auction.response.AdTexts;
-import org.tamberlane.auction.rules.Clauses;
+import org.tamberlane.auction.request.Limits;
+import org.tamberlane.auction.response.AdView;
 import org.tamberlane.auction.rules.Fit;
 import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.auction.text.Text;
+import org.tamberlane.campaign.ExchangeRules.BillingNotice;
 
 /** Encodes responses in JSON. Belongs to one thread. */
 public final class JsonEncoder implements ResponseEncoder {
     private static final byte[] START = ascii("{\"id\":");
-    private static final byte[] FIRST_BID_ID = ascii(",\"cur\":\"USD\",\"seatbid\":[{\"bid\":[{\"id\":\"");
+    private static final byte[] FIRST_BID_ID = ascii("{\"bid\":[{\"id\":\"");
     private static final byte[] NEXT_BID_ID = ascii(",{\"id\":\"");
     private static final byte[] IMP_ID = ascii("\",\"impid\":");
     private static final byte[] PRICE = ascii(",\"price\":");
@@ -28,22 +29,53 @@ public final class JsonEncoder implements ResponseEncoder {
     private static final byte[] WIN_URL = ascii(",\"burl\":\"");
     private static final byte[] LOSS_URL = ascii("\",\"lurl\":\"");
 
+    private static final byte[] SEAT = ascii(",\"seat\":");
+
     private final JsonOutput out = new JsonOutput();
+    private final BidExt ext = new BidExt(out);
+    private final long[] seats = new long[Limits.IMPS];
 
     @Override
     public Output<?> encode(Bid[] bids, int count, ExchangeSettings exchange) {
         out.clear();
         out.raw(START).quoted(bids[0].requestId());
+        out.raw(",\"cur\":\"").raw(exchange.currencyCode()).raw("\",\"seatbid\":");
         for (int i = 0; i < count; i++) {
-            out.raw(i == 0 ? FIRST_BID_ID : NEXT_BID_ID);
-            write(bids[i], exchange);
+            seats[i] = bids[i].seatKey();
+        }
+        for (int i = 0; i < count; i++) {
+            if (isFirstOfSeat(i)) {
+                out.raw(i == 0 ? '[' : ',');
+                writeSeat(bids, i, count, exchange);
+            }
+        }
+        return out.raw(']').raw('}');
+    }
+
+    private boolean isFirstOfSeat(int bid) {
+        int first = 0;
+        while (seats[first] != seats[bid]) {
+            first++;
+        }
+        return first == bid;
+    }
+
+    private void writeSeat(Bid[] bids, int first, int count, ExchangeSettings exchange) {
+        for (int i = first; i < count; i++) {
+            if (seats[i] == seats[first]) {
+                out.raw(i == first ? FIRST_BID_ID : NEXT_BID_ID);
+                write(bids[i], exchange);
+            }
         }
         out.raw(']');
-        Text seat = exchange.seat();
-        if (seat != null) {
-            out.raw(",\"seat\":").quoted(seat);
+        int own = bids[first].ownSeat();
+        Text usual = exchange.seat();
+        if (own != AdView.NONE) {
+            bids[first].ad().write(own, out.raw(SEAT));
+        } else if (usual != null) {
+            out.raw(SEAT).quoted(usual);
         }
-        return out.raw('}').raw(']').raw('}');
+        out.raw('}');
     }
 
     private void write(Bid bid, ExchangeSettings exchange) {
@@ -62,16 +94,22 @@ public final class JsonEncoder implements ResponseEncoder {
         }
         int urlFrom = out.raw(WIN_URL).length();
         reservation.writeWinUrl(bid, out);
-        long url = Clauses.pack(urlFrom, out.length() - urlFrom);
+        AdView ad = bid.ad();
+        BillingNotice notice = exchange.rules().billingNotice();
+        ad.gaps.start(urlFrom, out.length(), notice == BillingNotice.MARKUP);
+        if (notice == BillingNotice.NURL) {
+            ad.gaps.repeatBillingUrl(out.raw("\",\"nurl\":\""));
+        }
         if (exchange.finalLosses()) {
             reservation.writeLossUrl(bid, out.raw(LOSS_URL));
         }
-        AdTexts.fill(bid.page(), bid.row(), fit, bid.imp().nativeSlot, url, out);
+        ad.writeAd(bid.imp().nativeSlot, out);
         out.raw('"');
-        Text ext = exchange.bidExt();
-        if (ext != null) {
-            out.raw(",\"ext\":").raw(ext.bytes(), ext.offset(), ext.length());
+        int registration = bid.registration();
+        if (ad.adId(registration) != AdView.NONE) {
+            ad.write(ad.adId(registration), out.raw(",\"adid\":"));
         }
+        ext.write(bid, ad, registration, exchange);
         out.raw('}');
     }
 

@@ -1,4 +1,4 @@
-package org.tamberlane.auction.response;
+package org.tamberlane.campaign;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -6,18 +6,17 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
-import org.tamberlane.campaign.Creative;
 
 /**
  * The id under which exchanges review, cache and block an ad: the user's id, a dash, and a digest of the ad and its
  * campaign. What is digested must never change, or every ad would go back into review. For one thread.
  */
-final class Crid {
+public final class Crid {
     private static final int DIGEST_BYTES = 8;
 
     private final MessageDigest digest = sha256();
 
-    String of(String campaignId, Creative creative) {
+    public String of(String campaignId, Creative creative) {
         add(campaignId, creative.domain(), creative.categories(), creative.categoryTaxonomy());
         add(creative.attributes(), String.valueOf(creative.language()), String.valueOf(creative.appBundle()));
         switch (creative.format()) {
@@ -30,10 +29,13 @@ final class Crid {
                 ad.assets().forEach(this::add);
             }
         }
+        if (!creative.serving().clickUrl().isEmpty()) {
+            add(creative.serving().clickUrl());
+        }
         return creative.id() + "-" + HexFormat.of().formatHex(digest.digest(), 0, DIGEST_BYTES);
     }
 
-    private static MessageDigest sha256() {
+    public static MessageDigest sha256() {
         try {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {

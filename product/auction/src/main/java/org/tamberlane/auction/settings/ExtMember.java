@@ -1,0 +1,27 @@
+package org.tamberlane.auction.settings;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.List;
+import org.tamberlane.auction.key.Kind;
+import org.tamberlane.campaign.json.Json;
+
+/**
+ * One member of a bid's {@code ext}, which is put together from the exchange's, the creative's and the bid's own.
+ *
+ * @param json its name and its value
+ */
+public record ExtMember(long nameKey, byte[] json) {
+    /** Of a JSON object, or of empty text. */
+    public static List<ExtMember> allOf(String ext) {
+        return ext.isEmpty()
+                ? List.of()
+                : Json.parse(ext, "ext")
+                        .propertyStream()
+                        .map(member -> new ExtMember(
+                                Kind.EXT_NAME.key(member.getKey()),
+                                (TextNode.valueOf(member.getKey()) + ":" + member.getValue()).getBytes(UTF_8)))
+                        .toList();
+    }
+}

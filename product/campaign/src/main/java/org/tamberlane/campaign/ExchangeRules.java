@@ -1,0 +1,30 @@
+package org.tamberlane.campaign;
+
+import java.util.List;
+
+/**
+ * What one exchange asks of bids, beyond OpenRTB.
+ *
+ * @param currency one of {@link Currencies}, which we bid in there
+ * @param billingIds our accounts there, the preferred first
+ * @param requiresApproval whether only creatives that it has approved may bid
+ * @param clickMacro what goes before a click's address, or nothing
+ * @param reportsLosses whether bids ask for loss notices even though those are not final
+ */
+public record ExchangeRules(
+        int currency,
+        List<Long> billingIds,
+        boolean requiresApproval,
+        BillingNotice billingNotice,
+        String clickMacro,
+        boolean reportsLosses) {
+    public static final ExchangeRules STANDARD =
+            new ExchangeRules(Currencies.USD, List.of(), false, BillingNotice.BURL, "", false);
+
+    /** Where a bid needs its billing URL. It always has it in {@code burl} too. */
+    public enum BillingNotice {
+        BURL,
+        NURL,
+        MARKUP
+    }
+}

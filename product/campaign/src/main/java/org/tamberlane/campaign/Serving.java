@@ -1,0 +1,54 @@
+package org.tamberlane.campaign;
+
+import java.util.List;
+
+/**
+ * Where and how a creative is served, beside what it shows. An empty text stands for none.
+ *
+ * @param exchanges in the order of their names
+ * @param weight its share among those of its campaign's creatives that fit an imp
+ * @param vastUrl the address that its markup wraps
+ * @param clickUrl where {@link Creative#CLICK_MACRO} leads
+ * @param previewUrl an image of it, for the exchange's reviewers
+ */
+public record Serving(
+        List<Registration> exchanges, Disclosure dsa, int weight, String vastUrl, String clickUrl, String previewUrl) {
+    public static final Serving USUAL = new Serving(List.of(), Disclosure.NONE, 1, "", "", "");
+
+    /** The order is part of the stored format. */
+    public enum Approval {
+        PENDING,
+        APPROVED,
+        REJECTED
+    }
+
+    /**
+     * The creative's standing at one exchange.
+     *
+     * @param adId the exchange's own id for it
+     * @param ext a JSON object, for the {@code ext} of its bids
+     * @param resetBy a digest of the write that left it pending by changing the ad
+     */
+    public record Registration(String exchange, Approval status, String adId, String ext, String resetBy) {
+        public Registration pendingAfter(String write) {
+            return new Registration(exchange, Approval.PENDING, adId, ext, write);
+        }
+    }
+
+    /**
+     * What the Digital Services Act has an ad tell its viewer.
+     *
+     * @param renders whether the ad can show this itself
+     */
+    public record Disclosure(String behalf, String paid, boolean renders) {
+        public static final Disclosure NONE = new Disclosure("", "", false);
+
+        public boolean isStated() {
+            return !paid.isEmpty();
+        }
+    }
+
+    public Serving withExchanges(List<Registration> others) {
+        return new Serving(others, dsa, weight, vastUrl, clickUrl, previewUrl);
+    }
+}
