@@ -1,7 +1,11 @@
 package org.tamberlane.auction.json;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.Arrays;
+
 /**
- * Every JSON field name that some request reader acts on. The rest are skipped unseen. They are numbered from 0,
+ * Every field name that some request reader acts on. The rest are skipped unseen. They are numbered from 0,
  * with no gap, because a switch on an enum takes three more dependent loads for each field that is read.
  */
 public final class Field {
@@ -130,4 +134,9 @@ public final class Field {
     public static final int PUBRENDER = 120;
 
     private Field() {}
+
+    /** {@link #NONE} if no reader acts on that name. */
+    public static int named(String name) {
+        return FieldNames.find(Arrays.copyOf(name.getBytes(US_ASCII), name.length() + Long.BYTES), 0, name.length());
+    }
 }

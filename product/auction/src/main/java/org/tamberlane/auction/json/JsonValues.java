@@ -1,18 +1,18 @@
 package org.tamberlane.auction.json;
 
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.text.Decimals;
 import org.tamberlane.auction.text.Effort;
+import org.tamberlane.auction.text.MalformedRequest;
 import org.tamberlane.auction.text.Text;
+import org.tamberlane.auction.text.Values;
 import org.tamberlane.auction.text.Words;
 
 /**
- * Walks the known fields of one JSON object, and reads values as exchanges really write them: null or "" is absent, a number may be quoted, a flag may be a boolean,
- * and a lone value is a list of one. A value that still makes no sense is skipped and raises a doubt, and the caller
- * decides whether that matters.
+ * Reads JSON as exchanges really write it: null or "" is absent, a number may be quoted, a flag may be a boolean, and a
+ * lone value is a list of one.
  */
-public final class JsonValues {
-    /** Stands for a value that is neither true nor false. */
-    public static final int OTHER = 2;
+public final class JsonValues extends Values {
 
     /** A document is read in place if its array has this many bytes after it, and otherwise from a copy. */
     public static final int PADDING_BYTES = Sweeps.BLOCK;
@@ -37,12 +37,16 @@ public final class JsonValues {
     private int at;
 
     private long openLists;
-    private boolean doubt;
-
-    public final Effort effort;
 
     public JsonValues(Effort effort) {
-        this.effort = effort;
+        super(effort);
+    }
+
+    @Override
+    public void open(byte[] bytes, int offset, int length) {
+        if (!openObject(bytes, offset, length)) {
+            throw new MalformedRequest("the body is not a JSON object");
+        }
     }
 
     /**
@@ -73,12 +77,13 @@ public final class JsonValues {
         return true;
     }
 
-    /** Strings, numbers and booleans are all scalars, since exchanges send one in place of another. */
+    @Override
     public boolean atScalar() {
         int mark = outline.marks[at];
         return (mark | Sweeps.BRACE_BIT) != '{' && mark != 'n';
     }
 
+    @Override
     public boolean atObject() {
         return outline.marks[at] == '{';
     }
@@ -87,6 +92,7 @@ public final class JsonValues {
         return outline.marks[at] == '[';
     }
 
+    @Override
     public void skip() {
         at = after(at, outline.marks[at]);
     }
@@ -98,39 +104,22 @@ public final class JsonValues {
         return (mark | Sweeps.BRACE_BIT) == '{' ? grammar.afterContainer(value) : grammar.afterLiteral(value);
     }
 
-    /** Of the value ahead, for {@link #returnTo}. */
+    @Override
     public int position() {
         return at;
     }
 
+    @Override
     public void returnTo(int position) {
         at = position;
     }
 
-    /** The bytes of the document between an earlier position and this one. */
+    @Override
     public int bytesSince(int position) {
         return outline.places[at] - outline.places[position];
     }
 
-    public void raiseDoubt() {
-        doubt = true;
-    }
-
-    /** Starts a part of the document whose doubts are its own. Pass the result to {@link #endPart}. */
-    public boolean beginPart() {
-        boolean outerDoubt = doubt;
-        doubt = false;
-        return outerDoubt;
-    }
-
-    /** Whether everything since {@link #beginPart} made sense. */
-    public boolean endPart(boolean outerDoubt) {
-        boolean understood = !doubt;
-        doubt = outerDoubt;
-        return understood;
-    }
-
-    /** Enters an object and moves to its first field. {@link Field#NONE} if it has none, or is no object. */
+    @Override
     public int firstField() {
         int mark = outline.marks[at];
         if (mark == '{') {
@@ -141,7 +130,7 @@ public final class JsonValues {
         return Field.NONE;
     }
 
-    /** Whether the value ahead, which should be an object, is something else that is not empty. */
+    @Override
     public boolean atMisshapenObject() {
         int mark = outline.marks[at];
         // PHP writes an empty object as [].
@@ -150,7 +139,7 @@ public final class JsonValues {
                 : mark != '{' && (mark != '"' || outline.places[at] + 1 != outline.places[at + 1]);
     }
 
-    /** As {@link #firstField}, for a value such as an {@code ext} that may be anything. Only an object in a list or a string raises a doubt. */
+    @Override
     public int firstFieldIfObject() {
         if (atObject()) {
             return nextField();
@@ -162,7 +151,7 @@ public final class JsonValues {
         return Field.NONE;
     }
 
-    /** Moves to the value of the next known field, which the caller must then read or skip, or leaves the object. */
+    @Override
     public int nextField() {
         effort.spend(1);
         byte[] marks = outline.marks;
@@ -189,12 +178,25 @@ public final class JsonValues {
         return Field.NONE;
     }
 
-    /** Starts a list, and moves to its first item if it has one. */
+    /** As {@link #nextField}, also at an object's start, for fields of any name. Null at its end. */
+    public @Nullable Text nextName() {
+        if (outline.marks[at + 1] != '"') {
+            at += outline.marks[at] == '{' ? 2 : 1;
+            return null;
+        }
+        int from = outline.places[at + 1] + 1;
+        text.view(outline.bytes, from, outline.places[at + 2] - from);
+        at += 4;
+        return text;
+    }
+
+    @Override
     public boolean firstItem() {
         openLists = openLists << 2 | (atArray() ? IN_ARRAY : BEFORE_LONE_VALUE);
         return nextItem();
     }
 
+    @Override
     public boolean nextItem() {
         effort.spend(2);
         long state = openLists & 3;
@@ -217,6 +219,7 @@ public final class JsonValues {
     }
 
     /** As {@link #scalar}, but a whole number is its digits, since some libraries write the id 7 as 7.0. */
+    @Override
     public Text text() {
         int first = outline.marks[at];
         Text value = scalar();
@@ -264,33 +267,23 @@ public final class JsonValues {
         return (int) Words.decimal(word, digits);
     }
 
-    /** A flag that makes no sense reads as set, which for every flag we read is the careful choice. */
-    public boolean flag() {
-        return flagOrOther(0) != 0;
-    }
-
-    /** 0 or 1 for a flag, and {@link #OTHER} for anything else that is present. */
+    @Override
     public int flagOrOther(int ifAbsent) {
         int digits = shortInteger();
         return digits >= 0 ? Math.min(digits, OTHER) : anyFlag(ifAbsent);
     }
 
     private int anyFlag(int ifAbsent) {
-        boolean scalar = atScalar();
-        Text value = scalar();
-        if (scalar && value.isEmpty()) {
-            return ifAbsent;
-        }
-        long tenths = value.is("true") ? 10 : value.is("false") ? 0 : number(value, 1, true, -1, -1);
-        return tenths == 0 ? 0 : tenths == 10 ? 1 : OTHER;
+        int ifEmpty = atScalar() ? ifAbsent : OTHER;
+        return flagOf(scalar(), ifEmpty);
     }
 
-    /** The value times ten to the power of {@code decimals}, rounded up. */
+    @Override
     public long decimal(int decimals, long ifAbsent) {
         return number(scalar(), decimals, true, ifAbsent, ifAbsent);
     }
 
-    /** A whole number, rounded down. */
+    @Override
     public int integer(int ifAbsent) {
         int digits = shortInteger();
         return digits >= 0 ? digits : anyInteger(ifAbsent);
@@ -298,28 +291,5 @@ public final class JsonValues {
 
     private int anyInteger(int ifAbsent) {
         return Math.clamp(number(scalar(), 0, false, ifAbsent, ifAbsent), Integer.MIN_VALUE, Integer.MAX_VALUE);
-    }
-
-    /** A whole number, rounded up, or 0. */
-    public int minimum() {
-        return Math.clamp(decimal(0, 0), 0, Integer.MAX_VALUE);
-    }
-
-    /** A whole number, rounded down. Exchanges write 0 for no maximum, which reads as the largest int. */
-    public int maximum() {
-        int maximum = integer(0);
-        return maximum > 0 ? maximum : Integer.MAX_VALUE;
-    }
-
-    private long number(Text text, int decimals, boolean roundUp, long ifAbsent, long ifUnreadable) {
-        if (text.isEmpty()) {
-            return ifAbsent;
-        }
-        long value = Decimals.scaled(text, decimals, roundUp);
-        if (value == Decimals.NOT_A_NUMBER) {
-            doubt = true;
-            return ifUnreadable;
-        }
-        return value;
     }
 }

@@ -43,6 +43,13 @@ public final class Decimals {
         return scaledDigitByDigit(text, decimals, roundUp);
     }
 
+    /** As {@link #scaled} does for the double's shortest spelling, so that 0.1, which is a little more, does not round up. */
+    public static long scaledUp(double value, int decimals) {
+        double scale = (double) POWERS_OF_TEN[decimals];
+        long nearest = Math.clamp(Math.round(value * scale), -MAX, MAX - 1);
+        return nearest / scale < value ? nearest + 1 : nearest;
+    }
+
     private static long scaledDigitByDigit(Text text, int decimals, boolean roundUp) {
         int first = !text.isEmpty() && text.at(0) == '-' ? 1 : 0;
         int point = text.find('.', 0);

@@ -1,14 +1,14 @@
 package org.tamberlane.auction.codec.json;
 
 import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.request.PageCategories;
+import org.tamberlane.auction.text.Values;
 
 /** Reads the categories of a site, an app or a screen, and of its content. */
 final class CategoryReader {
     private CategoryReader() {}
 
-    static void read(JsonValues in, PageCategories categories) {
+    static void read(Values in, PageCategories categories) {
         boolean outer = in.beginPart();
         int first = categories.list.size();
         int taxonomy = 0;
@@ -24,13 +24,13 @@ final class CategoryReader {
         categories.unreadable |= !in.endPart(outer);
     }
 
-    private static void readList(JsonValues in, PageCategories categories) {
+    private static void readList(Values in, PageCategories categories) {
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {
             categories.add(in.text(), in.effort);
         }
     }
 
-    private static void readContent(JsonValues in, PageCategories categories) {
+    private static void readContent(Values in, PageCategories categories) {
         int first = categories.list.size();
         int taxonomy = 0;
         int genreTaxonomy = PageCategories.DEFAULT_GENRE_TAXONOMY;
@@ -60,11 +60,11 @@ final class CategoryReader {
         categories.list.setTaxonomy(first, categories.list.size(), taxonomy);
     }
 
-    private static int readTaxonomy(JsonValues in) {
+    private static int readTaxonomy(Values in) {
         return Math.max(0, in.integer(0));
     }
 
-    private static void readData(JsonValues in, PageCategories categories) {
+    private static void readData(Values in, PageCategories categories) {
         int first = categories.list.size();
         int taxonomy = 0;
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
@@ -82,7 +82,7 @@ final class CategoryReader {
         categories.list.setTaxonomy(first, categories.list.size(), PageCategories.ofIds(taxonomy));
     }
 
-    private static void readSegment(JsonValues in, PageCategories categories) {
+    private static void readSegment(Values in, PageCategories categories) {
         int first = categories.list.size();
         int taxonomy = 0;
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
@@ -95,7 +95,7 @@ final class CategoryReader {
         categories.list.setTaxonomy(first, categories.list.size(), taxonomy == 0 ? 0 : PageCategories.ofIds(taxonomy));
     }
 
-    private static int readSegmentTaxonomy(JsonValues in) {
+    private static int readSegmentTaxonomy(Values in) {
         int taxonomy = 0;
         for (int field = in.firstFieldIfObject(); field != Field.NONE; field = in.nextField()) {
             if (field == Field.SEGTAX) {

@@ -1,9 +1,9 @@
 package org.tamberlane.auction.codec.json;
 
-import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.text.Text;
+import org.tamberlane.auction.text.Values;
 
 /** Reads the kinds of value that several request objects have. */
 final class CommonValues {
@@ -11,7 +11,7 @@ final class CommonValues {
 
     private CommonValues() {}
 
-    static void readKeys(JsonValues in, Kind kind, KeySet keys) {
+    static void readKeys(Values in, Kind kind, KeySet keys) {
         boolean loneValue = in.atScalar();
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {
             Text value = readName(in, kind);
@@ -23,18 +23,18 @@ final class CommonValues {
     }
 
     /** Reads a value whose key is about to be made, and allows for any parsing that takes. */
-    static Text readName(JsonValues in, Kind kind) {
+    static Text readName(Values in, Kind kind) {
         Text name = in.text();
         kind.spendOnKey(name, in.effort);
         return name;
     }
 
-    static long readKey(JsonValues in, Kind kind) {
+    static long readKey(Values in, Kind kind) {
         return kind.key(readName(in, kind));
     }
 
     /** As {@link #readName}, for an app. Its address is parsed to the end. */
-    static Text readApp(JsonValues in) {
+    static Text readApp(Values in) {
         Text name = in.text();
         if (!Kind.PROPERTY.isPlain(name)) {
             in.effort.spendOnParsing(name, Kind.MAX_UNTIDY_BYTES);
@@ -42,7 +42,7 @@ final class CommonValues {
         return name;
     }
 
-    static void readCodes(JsonValues in, KeySet codes) {
+    static void readCodes(Values in, KeySet codes) {
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {
             int code = in.integer(NO_CODE);
             if (code != NO_CODE) {

@@ -1,19 +1,19 @@
 package org.tamberlane.auction.codec.json;
 
 import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.key.Apps;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.Context;
 import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.request.Place;
 import org.tamberlane.auction.request.Segments;
+import org.tamberlane.auction.text.Values;
 
 /** Reads the device and the user, and the names of the site or app. */
 final class ContextReader {
     private ContextReader() {}
 
-    static void read(int object, JsonValues in, Context context) {
+    static void read(int object, Values in, Context context) {
         boolean outer = in.beginPart();
         switch (object) {
             case Field.DEVICE -> readDevice(in, context);
@@ -24,7 +24,7 @@ final class ContextReader {
         in.endPart(outer);
     }
 
-    private static void readProperty(JsonValues in, Context context, boolean isApp) {
+    private static void readProperty(Values in, Context context, boolean isApp) {
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             if (field == Field.DOMAIN || field == Field.PAGE) {
                 in.effort.spend(Limits.PAGE_EFFORT);
@@ -39,7 +39,7 @@ final class ContextReader {
         }
     }
 
-    private static void readDevice(JsonValues in, Context context) {
+    private static void readDevice(Values in, Context context) {
         if (in.atMisshapenObject()) {
             context.devicePlace.obscure();
             context.privacy.forbid();
@@ -56,7 +56,7 @@ final class ContextReader {
         }
     }
 
-    private static void readDeviceExt(JsonValues in, Context context) {
+    private static void readDeviceExt(Values in, Context context) {
         context.privacy.forbidIf(in.atMisshapenObject());
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             if (field == Field.ATTS) {
@@ -67,7 +67,7 @@ final class ContextReader {
         }
     }
 
-    private static void readUser(JsonValues in, Context context) {
+    private static void readUser(Values in, Context context) {
         if (in.atMisshapenObject()) {
             context.homePlace.obscure();
             context.privacy.forbid();
@@ -83,7 +83,7 @@ final class ContextReader {
         }
     }
 
-    private static void readPlace(JsonValues in, Place place) {
+    private static void readPlace(Values in, Place place) {
         if (in.atMisshapenObject()) {
             place.obscure();
         }
@@ -103,7 +103,7 @@ final class ContextReader {
         }
     }
 
-    private static void readSegments(JsonValues in, Segments segments) {
+    private static void readSegments(Values in, Segments segments) {
         boolean outer = in.beginPart();
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {
             readProvider(in, segments);
@@ -111,7 +111,7 @@ final class ContextReader {
         segments.complete &= in.endPart(outer);
     }
 
-    private static void readProvider(JsonValues in, Segments segments) {
+    private static void readProvider(Values in, Segments segments) {
         long providerId = Kind.NO_KEY;
         long name = Kind.NO_KEY;
         segments.startProvider();
@@ -130,7 +130,7 @@ final class ContextReader {
         segments.endProvider(providerId, name);
     }
 
-    private static void readSegment(JsonValues in, Segments segments) {
+    private static void readSegment(Values in, Segments segments) {
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             if (field == Field.ID) {
                 segments.add(CommonValues.readKey(in, Kind.SEGMENT));

@@ -1,12 +1,12 @@
 package org.tamberlane.auction.codec.json;
 
 import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.text.Effort;
+import org.tamberlane.auction.text.Values;
 
 /** Reads an imp. */
 final class ImpReader {
@@ -16,7 +16,7 @@ final class ImpReader {
         natives = new NativeReader(effort);
     }
 
-    void read(JsonValues in, Imp imp) {
+    void read(Values in, Imp imp) {
         imp.clear();
         boolean outer = in.beginPart();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
@@ -37,7 +37,7 @@ final class ImpReader {
         imp.understood = in.endPart(outer) && imp.quantity.understood;
     }
 
-    private static void readExt(JsonValues in, Imp imp) {
+    private static void readExt(Values in, Imp imp) {
         for (int field = in.firstFieldIfObject(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
                 case Field.BIDFLOOR, Field.BIDFLOORCUR -> TermsReader.readFloor(field, in, imp.extFloor);
@@ -52,7 +52,7 @@ final class ImpReader {
         }
     }
 
-    private static void readExcludedCreative(JsonValues in, KeySet crids) {
+    private static void readExcludedCreative(Values in, KeySet crids) {
         if (!in.atObject()) {
             crids.add(CommonValues.readKey(in, Kind.CRID));
             return;
@@ -67,7 +67,7 @@ final class ImpReader {
     }
 
     /** These may stand in {@code ext} too. */
-    private static void readBillingTerm(int field, JsonValues in, Imp imp) {
+    private static void readBillingTerm(int field, Values in, Imp imp) {
         switch (field) {
             case Field.DT, Field.DISPLAYTIME -> imp.addDisplayTime(in.decimal(0, 0));
             default -> QuantityReader.readInImp(field, in, imp.quantity);

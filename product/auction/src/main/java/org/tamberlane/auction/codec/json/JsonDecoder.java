@@ -11,28 +11,40 @@ import org.tamberlane.auction.request.RequestDecoder;
 import org.tamberlane.auction.text.Effort;
 import org.tamberlane.auction.text.MalformedRequest;
 import org.tamberlane.auction.text.Text;
+import org.tamberlane.auction.text.Values;
 import org.tamberlane.campaign.meaning.Categories;
 
-/** Decodes OpenRTB's JSON, as exchanges really write it. */
+/** Decodes OpenRTB's requests, as exchanges really write them. */
 public final class JsonDecoder implements RequestDecoder {
-    private final Effort effort = new Effort();
-    private final JsonValues in = new JsonValues(effort);
-    private final ImpReader imps = new ImpReader(effort);
-    private final PageReader page = new PageReader(in);
+    private final Values in;
+    private final Effort effort;
+    private final ImpReader imps;
+    private final PageReader page;
+
+    /** For JSON. */
+    public JsonDecoder() {
+        this(new JsonValues(new Effort()));
+    }
+
+    public JsonDecoder(Values in) {
+        this.in = in;
+        effort = in.effort;
+        imps = new ImpReader(effort);
+        page = new PageReader(in);
+    }
 
     @Override
     public void decode(byte[] body, int offset, int length, BidRequest request) {
         if (length > Limits.BODY_BYTES) {
             throw new MalformedRequest("the body is longer than " + Limits.BODY_BYTES + " bytes");
         }
-        if (!in.openObject(body, offset, length)) {
-            throw new MalformedRequest("the body is not a JSON object");
-        }
         request.clear();
         page.clear();
         request.context.page.setSource(page);
         effort.allow(Limits.EFFORT);
         try {
+            in.open(body, offset, length);
+            effort.allow(Limits.EFFORT);
             read(request);
         } catch (Effort.Exhausted e) {
             page.clear();
@@ -101,7 +113,7 @@ public final class JsonDecoder implements RequestDecoder {
     private void readTest(BidRequest request) {
         int value = in.flagOrOther(0);
         request.test = value == 1;
-        if (value == JsonValues.OTHER) {
+        if (value == Values.OTHER) {
             in.raiseDoubt();
         }
     }

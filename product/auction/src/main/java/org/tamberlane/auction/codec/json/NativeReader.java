@@ -10,6 +10,7 @@ import org.tamberlane.auction.request.WantedAsset.Sort;
 import org.tamberlane.auction.text.Effort;
 import org.tamberlane.auction.text.MalformedRequest;
 import org.tamberlane.auction.text.Text;
+import org.tamberlane.auction.text.Values;
 
 /** Reads a native object, whose markup request may be an object or JSON in a string. */
 final class NativeReader {
@@ -22,7 +23,7 @@ final class NativeReader {
         embedded = new JsonValues(effort);
     }
 
-    void read(JsonValues in, NativeSlot slot) {
+    void read(Values in, NativeSlot slot) {
         slot.clear();
         boolean outer = in.beginPart();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
@@ -38,7 +39,7 @@ final class NativeReader {
     }
 
     /** A request in a string that is not JSON spoils only this slot. */
-    private void readEmbedded(JsonValues in, NativeSlot slot) {
+    private void readEmbedded(Values in, NativeSlot slot) {
         Text json = in.text();
         if (json.isEmpty()) {
             return;
@@ -59,7 +60,7 @@ final class NativeReader {
         }
     }
 
-    private void readMarkupRequest(JsonValues in, NativeSlot slot) {
+    private void readMarkupRequest(Values in, NativeSlot slot) {
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
                 case Field.NATIVE -> {
@@ -82,7 +83,7 @@ final class NativeReader {
         }
     }
 
-    private void readEventTracker(JsonValues in, NativeSlot slot) {
+    private void readEventTracker(Values in, NativeSlot slot) {
         int event = 0;
         methods.clear();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
@@ -95,7 +96,7 @@ final class NativeReader {
         slot.addEventTracker(event, methods);
     }
 
-    private static void readAsset(JsonValues in, WantedAsset asset) {
+    private static void readAsset(Values in, WantedAsset asset) {
         asset.clear();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
@@ -110,7 +111,7 @@ final class NativeReader {
         asset.finish();
     }
 
-    private static void readDetails(JsonValues in, WantedAsset asset, Sort sortOfDetails) {
+    private static void readDetails(Values in, WantedAsset asset, Sort sortOfDetails) {
         boolean scalar = in.atScalar();
         int first = in.firstField();
         // Some exchanges write every sort, and leave empty those that they don't want.

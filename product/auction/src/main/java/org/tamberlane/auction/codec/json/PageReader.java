@@ -2,23 +2,23 @@ package org.tamberlane.auction.codec.json;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.request.Page;
 import org.tamberlane.auction.request.PageCategories;
 import org.tamberlane.auction.request.PageHosts;
+import org.tamberlane.auction.text.Values;
 
 /** Remembers where the site, app or screen stands in the body, and goes back there when a {@link Page} asks. */
 final class PageReader implements Page.Source {
     /** Only longer objects can pass a limit. */
     private static final int MAX_DEFERRED_BYTES = 2048;
 
-    private final JsonValues in;
+    private final Values in;
     private final IntArrayList positions = new IntArrayList();
     private int bytes;
 
-    PageReader(JsonValues in) {
+    PageReader(Values in) {
         this.in = in;
     }
 

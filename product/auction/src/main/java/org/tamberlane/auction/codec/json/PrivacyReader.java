@@ -1,27 +1,27 @@
 package org.tamberlane.auction.codec.json;
 
 import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.privacy.DsaTerms;
 import org.tamberlane.auction.privacy.PrivacySignals;
+import org.tamberlane.auction.text.Values;
 
 /** Reads the privacy signals. */
 final class PrivacyReader {
     private PrivacyReader() {}
 
-    static void readRegs(JsonValues in, PrivacySignals signals) {
+    static void readRegs(Values in, PrivacySignals signals) {
         boolean outer = in.beginPart();
         readSignals(in, signals, false);
         signals.forbidIf(!in.endPart(outer));
     }
 
-    static void readTrackingStatus(JsonValues in, PrivacySignals signals) {
+    static void readTrackingStatus(Values in, PrivacySignals signals) {
         boolean outer = in.beginPart();
         signals.addTrackingStatus(in.integer(0));
         signals.forbidIf(!in.endPart(outer));
     }
 
-    static void readUserExt(JsonValues in, PrivacySignals signals) {
+    static void readUserExt(Values in, PrivacySignals signals) {
         signals.forbidIf(in.atMisshapenObject());
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             if (field == Field.CONSENT) {
@@ -32,13 +32,13 @@ final class PrivacyReader {
         }
     }
 
-    static void readConsent(JsonValues in, PrivacySignals signals) {
+    static void readConsent(Values in, PrivacySignals signals) {
         signals.forbidIf(!in.atScalar());
         signals.addConsent(in.text(), in.effort);
     }
 
     /** Before OpenRTB 2.6, most signals stood in {@code regs.ext}. */
-    private static void readSignals(JsonValues in, PrivacySignals signals, boolean inExt) {
+    private static void readSignals(Values in, PrivacySignals signals, boolean inExt) {
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
                 case Field.COPPA, Field.GPC -> signals.forbidIf(in.flag());
@@ -66,7 +66,7 @@ final class PrivacyReader {
         }
     }
 
-    private static void readDsa(JsonValues in, DsaTerms dsa) {
+    private static void readDsa(Values in, DsaTerms dsa) {
         boolean outer = in.beginPart();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {

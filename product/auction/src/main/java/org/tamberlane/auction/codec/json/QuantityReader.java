@@ -1,8 +1,8 @@
 package org.tamberlane.auction.codec.json;
 
 import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.request.Quantity;
+import org.tamberlane.auction.text.Values;
 
 /** Reads a {@link Quantity} from any of the places that exchanges have chosen for it. */
 final class QuantityReader {
@@ -11,7 +11,7 @@ final class QuantityReader {
     private QuantityReader() {}
 
     /** As {@link #read}, for a field of an imp or its {@code ext}. Elsewhere these names may mean something else. */
-    static void readInImp(int field, JsonValues in, Quantity quantity) {
+    static void readInImp(int field, Values in, Quantity quantity) {
         switch (field) {
             case Field.QTY -> readQty(in, quantity);
             case Field.TOTALAUD -> read(Field.IMPMULTIPLY, in, quantity);
@@ -20,7 +20,7 @@ final class QuantityReader {
     }
 
     /** Reads a field that may state a quantity or hold one, and skips any other. */
-    static void read(int field, JsonValues in, Quantity quantity) {
+    static void read(int field, Values in, Quantity quantity) {
         switch (field) {
             case Field.IMPMULTIPLY, Field.IMPSPERSPOT ->
                 quantity.largestMillionths =
@@ -37,7 +37,7 @@ final class QuantityReader {
         }
     }
 
-    private static void readQty(JsonValues in, Quantity quantity) {
+    private static void readQty(Values in, Quantity quantity) {
         boolean outer = in.beginPart();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             if (field == Field.MULTIPLIER) {
@@ -51,7 +51,7 @@ final class QuantityReader {
     }
 
     /** 0 if it is absent or makes no sense. */
-    private static long amount(JsonValues in, Quantity quantity, long least, long most) {
+    private static long amount(Values in, Quantity quantity, long least, long most) {
         boolean outer = in.beginPart();
         long millionths = in.decimal(DECIMALS, Long.MIN_VALUE);
         boolean inRange = millionths >= least && millionths <= most;

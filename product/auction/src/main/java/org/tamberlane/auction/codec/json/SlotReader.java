@@ -1,17 +1,17 @@
 package org.tamberlane.auction.codec.json;
 
 import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.BannerSlot;
 import org.tamberlane.auction.request.MediaSlot;
 import org.tamberlane.auction.request.Slot;
+import org.tamberlane.auction.text.Values;
 
 /** Reads banner, video and audio objects, and what they share with native ones. */
 final class SlotReader {
     private SlotReader() {}
 
-    static void readBanner(JsonValues in, BannerSlot slot) {
+    static void readBanner(Values in, BannerSlot slot) {
         slot.clear();
         boolean outer = in.beginPart();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
@@ -34,7 +34,7 @@ final class SlotReader {
         slot.finish(in.endPart(outer));
     }
 
-    private static boolean readFormat(JsonValues in, BannerSlot.Format format) {
+    private static boolean readFormat(Values in, BannerSlot.Format format) {
         format.clear();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
@@ -55,7 +55,7 @@ final class SlotReader {
         return format.statesSize();
     }
 
-    static void readMedia(JsonValues in, MediaSlot slot) {
+    static void readMedia(Values in, MediaSlot slot) {
         slot.clear();
         boolean outer = in.beginPart();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
@@ -88,7 +88,7 @@ final class SlotReader {
         slot.finish(in.endPart(outer));
     }
 
-    static void readShared(int field, JsonValues in, Slot slot) {
+    static void readShared(int field, Values in, Slot slot) {
         switch (field) {
             case Field.BATTR -> CommonValues.readCodes(in, slot.blockedAttributes);
             case Field.API -> CommonValues.readCodes(in, slot.apis);
@@ -101,7 +101,7 @@ final class SlotReader {
         }
     }
 
-    private static void readTerm(int field, JsonValues in, Slot slot) {
+    private static void readTerm(int field, Values in, Slot slot) {
         if (field == Field.BIDFLOOR || field == Field.BIDFLOORCUR) {
             TermsReader.readFloor(field, in, slot.ownFloor);
         } else {

@@ -1,13 +1,13 @@
 package org.tamberlane.auction.codec.json;
 
 import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.BillingIds;
 import org.tamberlane.auction.request.Deal;
 import org.tamberlane.auction.request.Floor;
 import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.request.Marketplace;
+import org.tamberlane.auction.text.Values;
 
 /** Reads the terms of a sale: floors and deals. */
 final class TermsReader {
@@ -16,7 +16,7 @@ final class TermsReader {
     private TermsReader() {}
 
     /** Reads a field that may state a floor, and skips any other. */
-    static void readFloor(int field, JsonValues in, Floor floor) {
+    static void readFloor(int field, Values in, Floor floor) {
         switch (field) {
             case Field.BIDFLOOR ->
                 floor.flatCpmNanoUsd = Math.max(floor.flatCpmNanoUsd, in.decimal(NANO_DECIMALS, Floor.UNSTATED));
@@ -31,7 +31,7 @@ final class TermsReader {
         }
     }
 
-    private static void readRange(JsonValues in, Floor.Range range) {
+    private static void readRange(Values in, Floor.Range range) {
         range.clear();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
@@ -43,7 +43,7 @@ final class TermsReader {
         }
     }
 
-    static void readMarketplace(JsonValues in, Marketplace marketplace) {
+    static void readMarketplace(Values in, Marketplace marketplace) {
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
                 case Field.PRIVATE_AUCTION -> {
@@ -64,7 +64,7 @@ final class TermsReader {
     }
 
     /** Whether it has an id and all its terms could be read. */
-    private static boolean readDeal(JsonValues in, Deal deal) {
+    private static boolean readDeal(Values in, Deal deal) {
         deal.clear();
         boolean outer = in.beginPart();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
@@ -81,7 +81,7 @@ final class TermsReader {
         return in.endPart(outer) && hasId;
     }
 
-    private static void readDealExt(JsonValues in, Deal deal) {
+    private static void readDealExt(Values in, Deal deal) {
         boolean outer = in.beginPart();
         for (int field = in.firstFieldIfObject(); field != Field.NONE; field = in.nextField()) {
             if (field == Field.BILLING_ID) {
@@ -96,7 +96,7 @@ final class TermsReader {
     }
 
     /** They raise no doubt, since they matter only at an exchange where we have billing ids. */
-    static void readBillingIds(JsonValues in, BillingIds ids) {
+    static void readBillingIds(Values in, BillingIds ids) {
         boolean outer = in.beginPart();
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {
             ids.add(in.decimal(0, 0));

@@ -1,0 +1,25 @@
+package org.tamberlane.auction.protobuf;
+
+import org.tamberlane.auction.json.Field;
+import org.tamberlane.auction.text.Text;
+
+/**
+ * A field of a message.
+ *
+ * @param field the {@link Field} of that name, if any reader acts on it
+ * @param shape that of its value, which is empty unless that is a message
+ */
+record Member(Text name, int number, int field, boolean repeated, Type type, Shape shape) {
+    enum Type {
+        INT(WireType.VARINT),
+        DOUBLE(WireType.EIGHT_BYTES),
+        TEXT(WireType.DELIMITED),
+        MESSAGE(WireType.DELIMITED);
+
+        final int wireType;
+
+        Type(int wireType) {
+            this.wireType = wireType;
+        }
+    }
+}
