@@ -18,9 +18,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.tamberlane.auction.codec.json.JsonDecoder;
 import org.tamberlane.auction.codec.json.JsonEncoder;
+import org.tamberlane.auction.codec.json.ProtobufEncoder;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.IndexWriter;
 import org.tamberlane.auction.privacy.PrivacyTerms;
+import org.tamberlane.auction.protobuf.ProtobufValues;
 import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.campaign.Money;
@@ -40,6 +42,7 @@ final class Market implements Buyer, Reservation {
             'type':'native','link':'https://acme.example/?a&b','impression_trackers':['https://acme.example/seen'],
             'assets':[{'type':'title','text':'Say \\'hé\\''},{'type':'data','data_type':1,'text':'Acme'},
              {'type':'image','image_type':3,'url':'https://acme.example/a.png?v=1','width':1200,'height':627}]""";
+    static final String BID = "bid";
     static final String BANNER_IMP = "'banner':{'w':300,'h':250}";
 
     final Auctioneer auctioneer = new Auctioneer(this, 1);
@@ -60,6 +63,9 @@ final class Market implements Buyer, Reservation {
     private final List<String> ids = new ArrayList<>();
     private final JsonDecoder decoder = new JsonDecoder();
     private final JsonEncoder encoder = new JsonEncoder();
+    private final ProtobufValues protobuf = new ProtobufValues();
+    private final JsonDecoder protobufDecoder = new JsonDecoder(protobuf);
+    private final ProtobufEncoder protobufEncoder = new ProtobufEncoder(protobuf);
     Output<?> response = new Output.Plain();
     private int written;
     private final BitSet funded = new BitSet();
@@ -145,6 +151,16 @@ final class Market implements Buyer, Reservation {
     }
 
     String answer(byte[] body) {
+        String answer = answer(body, decoder, encoder);
+        return answer.equals(BID) ? String.join(" ", response().findValuesAsText("cid")) : answer;
+    }
+
+    /** As {@link #answer}, with {@link #BID} for any bids. */
+    String answerProtobuf(byte[] body) {
+        return answer(body, protobufDecoder, protobufEncoder);
+    }
+
+    private String answer(byte[] body, JsonDecoder decoder, ResponseEncoder encoder) {
         if (!auctioneer.read(decoder, body, 0, body.length)) {
             return "400: " + auctioneer.problem();
         }
@@ -153,7 +169,7 @@ final class Market implements Buyer, Reservation {
         }
         written = 0;
         response = auctioneer.writeResponse(encoder, exchange);
-        return String.join(" ", response().findValuesAsText("cid"));
+        return BID;
     }
 
     String answer(String impFields, String requestFields) {

@@ -31,6 +31,10 @@ public final class RequestFuzzer {
         check(body);
     }
 
+    static Market newMarket() {
+        return MARKET.withFreshAuctioneer();
+    }
+
     /** Returns the answer. */
     static String check(byte[] body) {
         boolean isJson = JacksonComparison.check(body);

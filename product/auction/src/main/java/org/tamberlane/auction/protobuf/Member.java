@@ -9,8 +9,8 @@ import org.tamberlane.auction.text.Text;
  * @param field the {@link Field} of that name, if any reader acts on it
  * @param shape that of its value, which is empty unless that is a message
  */
-record Member(Text name, int number, int field, boolean repeated, Type type, Shape shape) {
-    enum Type {
+record Member(Text name, int number, int field, boolean repeated, ValueType type, Shape shape) {
+    enum ValueType {
         INT(WireType.VARINT),
         DOUBLE(WireType.EIGHT_BYTES),
         TEXT(WireType.DELIMITED),
@@ -18,7 +18,7 @@ record Member(Text name, int number, int field, boolean repeated, Type type, Sha
 
         final int wireType;
 
-        Type(int wireType) {
+        ValueType(int wireType) {
             this.wireType = wireType;
         }
     }

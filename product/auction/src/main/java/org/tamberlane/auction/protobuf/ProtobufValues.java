@@ -1,7 +1,7 @@
 package org.tamberlane.auction.protobuf;
 
 import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.protobuf.Member.Type;
+import org.tamberlane.auction.protobuf.Member.ValueType;
 import org.tamberlane.auction.text.Decimals;
 import org.tamberlane.auction.text.Effort;
 import org.tamberlane.auction.text.Text;
@@ -44,12 +44,12 @@ public final class ProtobufValues extends Values {
 
     @Override
     public boolean atScalar() {
-        return !atList && tree.type(at) != Type.MESSAGE;
+        return !atList && tree.type(at) != ValueType.MESSAGE;
     }
 
     @Override
     public boolean atObject() {
-        return !atList && tree.type(at) == Type.MESSAGE;
+        return !atList && tree.type(at) == ValueType.MESSAGE;
     }
 
     @Override
@@ -122,36 +122,36 @@ public final class ProtobufValues extends Values {
 
     @Override
     public Text text() {
-        boolean isText = isAt(Type.TEXT);
+        boolean isText = isAt(ValueType.TEXT);
         effort.spend(tree.length(at) >>> 3);
         return text.view(tree.bytes, isText ? (int) tree.value(at) : 0, isText ? tree.length(at) : 0);
     }
 
     @Override
     public int flagOrOther(int ifAbsent) {
-        if (tree.type(at) == Type.TEXT) {
+        if (tree.type(at) == ValueType.TEXT) {
             return flagOf(text(), ifAbsent);
         }
-        return isAt(Type.INT) && tree.value(at) >>> 1 == 0 ? (int) tree.value(at) : OTHER;
+        return isAt(ValueType.INT) && tree.value(at) >>> 1 == 0 ? (int) tree.value(at) : OTHER;
     }
 
     @Override
     public long decimal(int decimals, long ifAbsent) {
-        if (decimals == 0 && !atList && tree.type(at) == Type.INT) {
+        if (decimals == 0 && !atList && tree.type(at) == ValueType.INT) {
             return Math.clamp(tree.value(at), -Decimals.MAX, Decimals.MAX);
         }
-        double value = isAt(Type.DOUBLE) ? Double.longBitsToDouble(tree.value(at)) : Double.NaN;
+        double value = isAt(ValueType.DOUBLE) ? Double.longBitsToDouble(tree.value(at)) : Double.NaN;
         doubt |= Double.isNaN(value);
         return Double.isNaN(value) ? ifAbsent : Decimals.scaledUp(value, decimals);
     }
 
     @Override
     public int integer(int ifAbsent) {
-        return isAt(Type.INT) ? Math.clamp(tree.value(at), Integer.MIN_VALUE, Integer.MAX_VALUE) : ifAbsent;
+        return isAt(ValueType.INT) ? Math.clamp(tree.value(at), Integer.MIN_VALUE, Integer.MAX_VALUE) : ifAbsent;
     }
 
     /** If not, it raises a doubt. */
-    private boolean isAt(Type type) {
+    private boolean isAt(ValueType type) {
         boolean isAt = !atList && tree.type(at) == type;
         doubt |= !isAt;
         return isAt;

@@ -91,13 +91,14 @@ public final class Shape {
     private static Member parse(String word, Map<String, Shape> shapes) {
         String[] parts = word.replace("*", "").split("[=:]");
         String typeName = parts.length > 2 ? parts[2] : "";
-        Member.Type type = switch (typeName) {
-            case "" -> Member.Type.TEXT;
-            case "int" -> Member.Type.INT;
-            case "double" -> Member.Type.DOUBLE;
-            default -> Member.Type.MESSAGE;
+        Member.ValueType type = switch (typeName) {
+            case "" -> Member.ValueType.TEXT;
+            case "int" -> Member.ValueType.INT;
+            case "double" -> Member.ValueType.DOUBLE;
+            default -> Member.ValueType.MESSAGE;
         };
-        Shape shape = type == Member.Type.MESSAGE ? Objects.requireNonNull(shapes.get(typeName), word) : new Shape();
+        Shape shape =
+                type == Member.ValueType.MESSAGE ? Objects.requireNonNull(shapes.get(typeName), word) : new Shape();
         return new Member(
                 Text.of(parts[0]),
                 Integer.parseInt(parts[1]),

@@ -57,7 +57,7 @@ public final class Transcoder {
 
     @SuppressWarnings("ReferenceEquality")
     private void write(Member member, JsonValues in) {
-        if (member.type() == Member.Type.MESSAGE ? !in.atObject() : !in.atScalar()) {
+        if (member.type() == Member.ValueType.MESSAGE ? !in.atObject() : !in.atScalar()) {
             in.skip();
             return;
         }

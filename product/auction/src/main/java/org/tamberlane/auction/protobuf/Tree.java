@@ -1,7 +1,7 @@
 package org.tamberlane.auction.protobuf;
 
 import java.util.Arrays;
-import org.tamberlane.auction.protobuf.Member.Type;
+import org.tamberlane.auction.protobuf.Member.ValueType;
 import org.tamberlane.auction.text.Effort;
 import org.tamberlane.auction.text.MalformedRequest;
 import org.tamberlane.auction.text.Words;
@@ -16,7 +16,7 @@ final class Tree {
     /** No node refers to the root. */
     static final int NONE = 0;
 
-    private static final Type[] TYPES = Type.values();
+    private static final ValueType[] TYPES = ValueType.values();
     private static final int LONGEST_VARINT = 10;
 
     // A node's ints.
@@ -48,7 +48,7 @@ final class Tree {
         bytes = message;
         at = offset;
         count = 1;
-        nodes[KIND] = Type.MESSAGE.ordinal() << 1;
+        nodes[KIND] = ValueType.MESSAGE.ordinal() << 1;
         nodes[FIRST_FIELD] = NONE;
         readMessage(shape, ROOT, offset + length);
     }
@@ -57,7 +57,7 @@ final class Tree {
         return get(node, FIELD);
     }
 
-    Type type(int node) {
+    ValueType type(int node) {
         return TYPES[get(node, KIND) >> 1];
     }
 
