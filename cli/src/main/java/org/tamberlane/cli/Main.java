@@ -51,7 +51,7 @@ public final class Main {
     /** Asked before the arguments are parsed, which takes most of a second. A node has only options and their values. */
     static boolean runsNode(String... args) {
         return args.length > 1
-                && List.of("ledger", "broker", "bidder").contains(args[0])
+                && List.of("ledger", "broker", "bidder", "profiles").contains(args[0])
                 && IntStream.range(1, args.length)
                         .allMatch(at -> args[at].startsWith("--") || args[at - 1].matches("--[^=]+"));
     }

@@ -51,6 +51,9 @@ final class Blueprint {
                 }
             }
         }
+        for (int region = 0; region < spec.regions() && spec.profiles(); region++) {
+            place(Role.PROFILES, region, 1);
+        }
         for (Place target : places) {
             switch (target.role()) {
                 case LEDGER -> {
@@ -58,7 +61,8 @@ final class Blueprint {
                     routeTo(target, target.raftPort(), role -> role == Role.LEDGER);
                 }
                 case BROKER -> routeTo(target, target.servicePort(), role -> role == Role.BIDDER);
-                case BIDDER -> {}
+                // A look-up has no time for the relay.
+                case BIDDER, PROFILES -> {}
             }
         }
     }
@@ -90,6 +94,8 @@ final class Blueprint {
                 entry("--horizon", Durations.format(spec.horizon())),
                 entry("--exchanges", absolute(spec.exchanges())),
                 entry(OtherBuild.OPTION, absolute(spec.servers())),
+                entry("--profiles", spec.profiles() ? "true" : ""),
+                entry("--profile-store", String.join(",", spec.profileStores())),
                 entry("--https", spec.https() ? "true" : ""),
                 entry("--states-gdpr", spec.statesGdpr() ? "true" : ""));
     }
@@ -155,10 +161,13 @@ final class Blueprint {
                 .put("role", "operate")
                 .put("file", "secrets/admin-token");
         fleet.putArray("exchanges").addAll(LocalExchanges.settings(spec.exchanges(), spec.statesGdpr()));
+        if (spec.profiles()) {
+            fleet.put("user_key_file", "secrets/user-key");
+        }
         fleet.putObject("bidders").put("threads", spec.bidderThreads());
         for (Place place : places) {
             if (place.role() != Role.BIDDER) {
-                ObjectNode node = fleet.withArray(place.role() + "s")
+                ObjectNode node = fleet.withArray(place.role() == Role.PROFILES ? "profiles" : place.role() + "s")
                         .addObject()
                         .put("name", place.name())
                         .put("region", regionName(place.region()))
@@ -180,6 +189,10 @@ final class Blueprint {
                     .addObject()
                     .put("name", region)
                     .put("notice_url", url(firstBidder.servicePort()));
+            int index = spec.regionNames().indexOf(region);
+            if (index < spec.profileStores().size()) {
+                settings.put("profile_store", spec.profileStores().get(index));
+            }
             writeRoutes(region, settings.putObject("routes"));
             ObjectNode byNode = settings.putObject("node_routes");
             places.stream()

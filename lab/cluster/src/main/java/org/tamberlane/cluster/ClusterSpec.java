@@ -2,6 +2,7 @@ package org.tamberlane.cluster;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Option;
  * @param statesGdpr whether the built-in exchanges have {@code states_gdpr} set
  * @param https whether the bidders speak HTTPS
  * @param servers another build, whose nodes run in place of this one's
+ * @param profileStores the address of each of the first regions' Valkey or Redis
  * @param javaOptions further JVM options, separated by spaces
  */
 public record ClusterSpec(
@@ -34,6 +36,8 @@ public record ClusterSpec(
         boolean statesGdpr,
         boolean https,
         @Nullable Path servers,
+        boolean profiles,
+        List<String> profileStores,
         Map<Role, String> javaOptions) {
 
     private static final List<String> REGION_NAMES =
@@ -44,6 +48,9 @@ public record ClusterSpec(
         requireRange("--bidders", bidders, 200);
         requireRange("--brokers", brokers, 8);
         requireRange("--ledgers", ledgers, 9);
+        if (profileStores.size() > regions) {
+            throw new UserError("--profile-store names more stores than there are regions");
+        }
     }
 
     public static Builder builder() {
@@ -126,6 +133,18 @@ public record ClusterSpec(
                 description = "Runs the nodes of another checkout or unpacked release.")
         private @Nullable Path servers;
 
+        @Option(
+                names = "--profiles",
+                description = "Starts a profiles node in each region, for frequency caps and audiences.")
+        private boolean profiles;
+
+        @Option(
+                names = "--profile-store",
+                paramLabel = "HOST:PORT",
+                split = ",",
+                description = "A running Valkey or Redis for each region in turn. It implies --profiles.")
+        private List<String> profileStores = new ArrayList<>();
+
         private final Map<Role, String> javaOptions = new EnumMap<>(Role.class);
 
         public Builder regions(int regions) {
@@ -193,6 +212,12 @@ public record ClusterSpec(
             return this;
         }
 
+        public Builder profiles(List<String> stores) {
+            profiles = true;
+            profileStores = stores;
+            return this;
+        }
+
         public Builder javaOptions(Role role, String options) {
             javaOptions.put(role, options);
             return this;
@@ -213,6 +238,8 @@ public record ClusterSpec(
                     statesGdpr,
                     https,
                     servers,
+                    profiles || !profileStores.isEmpty(),
+                    List.copyOf(profileStores),
                     Map.copyOf(javaOptions));
         }
     }

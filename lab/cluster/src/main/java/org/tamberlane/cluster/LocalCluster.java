@@ -224,7 +224,7 @@ public final class LocalCluster implements AutoCloseable {
             relay.heal();
         }
         ClusterFile file = file();
-        for (String role : List.of("bidder", "broker", "ledger")) {
+        for (String role : List.of("bidder", "profiles", "broker", "ledger")) {
             stopAll(file.withRole(role));
         }
         relay.kill();

@@ -34,7 +34,7 @@ public record ClusterFile(
     /**
      * One process.
      *
-     * @param role {@code ledger}, {@code broker} or {@code bidder}
+     * @param role {@code ledger}, {@code broker}, {@code bidder} or {@code profiles}
      * @param pid that of its latest start, whether or not it still runs
      * @param adminUrl for ledger nodes only
      * @param bidUrls by exchange name, for bidders only

@@ -147,7 +147,7 @@ class CredentialsTest {
                             secrets.resolve("node.pem").toFile(),
                             secrets.resolve("node.key").toFile());
             List<SslContextBuilder> strangers = new ArrayList<>(List.of(SslContextBuilder.forClient(), noRole));
-            for (Role role : Role.values()) {
+            for (Role role : fleet.roles()) {
                 strangers.add(showing(other.tls(), role));
                 if (admittedByPort.get(port).contains(role)) {
                     assertThat(firstByteFrom(port, showing(fleet.tls(), role), authority))

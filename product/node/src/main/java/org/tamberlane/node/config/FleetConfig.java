@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.command.UserError;
 
@@ -17,6 +19,7 @@ import org.tamberlane.command.UserError;
  * @param adminHttps if present, ledger nodes serve HTTPS in place of HTTP
  * @param bidHttps if present, bidders serve HTTPS on their bid port
  * @param dataDir holds a folder for each node on the machine, under the node's name
+ * @param userKey under which users' ids are hashed
  * @param tcfVendorId our id in the IAB's Global Vendor List, or 0
  */
 public record FleetConfig(
@@ -31,6 +34,8 @@ public record FleetConfig(
         List<RegionConfig> regions,
         List<LedgerConfig> ledgers,
         List<BrokerConfig> brokers,
+        List<ProfilesConfig> profiles,
+        @Nullable Secret userKey,
         BidderTemplate bidders,
         List<ExchangeConfig> exchanges,
         int tcfVendorId,
@@ -73,6 +78,21 @@ public record FleetConfig(
         return named("broker", name, brokers);
     }
 
+    public ProfilesConfig profilesNode(String name) {
+        return named("profiles node", name, profiles);
+    }
+
+    public Optional<ProfilesConfig> profilesIn(String region) {
+        return profiles.stream().filter(node -> node.region().equals(region)).findFirst();
+    }
+
+    /** Those that this fleet has nodes in. */
+    public List<Role> roles() {
+        return Stream.of(Role.values())
+                .filter(role -> role != Role.PROFILES || !profiles.isEmpty())
+                .toList();
+    }
+
     public List<BrokerConfig> brokersIn(String region) {
         return brokers.stream().filter(broker -> broker.region().equals(region)).toList();
     }
@@ -90,7 +110,7 @@ public record FleetConfig(
         List<Secret> secrets = new ArrayList<>();
         switch (role) {
             case LEDGER -> adminTokens.forEach(token -> secrets.add(token.secret()));
-            case BROKER -> {}
+            case BROKER, PROFILES -> {}
             case BIDDER -> {
                 signing.keys().forEach(key -> secrets.add(key.secret()));
                 for (ExchangeConfig exchange : exchanges) {
@@ -101,6 +121,9 @@ public record FleetConfig(
                     }
                 }
             }
+        }
+        if (userKey != null && (role == Role.LEDGER || role == Role.BIDDER)) {
+            secrets.add(userKey);
         }
         return secrets;
     }

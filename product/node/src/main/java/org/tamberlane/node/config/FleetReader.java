@@ -42,6 +42,8 @@ final class FleetReader {
                 "regions",
                 "ledgers",
                 "brokers",
+                "profiles",
+                "user_key_file",
                 "bidders",
                 "exchanges",
                 "tcf_vendor_id",
@@ -69,6 +71,8 @@ final class FleetReader {
                 root.get("regions").list(this::region),
                 root.get("ledgers").list(this::ledger),
                 root.get("brokers").list(this::broker),
+                root.get("profiles").or(List.of(), nodes -> nodes.list(this::profiles)),
+                root.get("user_key_file").optional(file -> file.secret(LEAST_SIGNING_KEY_LENGTH)),
                 bidders(root.get("bidders")),
                 root.get("exchanges").list(this::exchange),
                 root.get("tcf_vendor_id").or(0, s -> s.number(1, 65_535)),
@@ -77,7 +81,14 @@ final class FleetReader {
         for (RegionConfig region : fleet.regions()) {
             root.get("brokers")
                     .require(!fleet.brokersIn(region.name()).isEmpty(), "has none in region " + region.name());
+            root.get("profiles")
+                    .require(
+                            region.profileStore() == null
+                                    || fleet.profilesIn(region.name()).isPresent(),
+                            "has none to feed the profile_store of region " + region.name());
         }
+        root.get("user_key_file")
+                .require(fleet.profiles().isEmpty() || fleet.userKey() != null, "is required with profiles");
         return fleet;
     }
 
@@ -98,7 +109,7 @@ final class FleetReader {
     }
 
     private RegionConfig region(Setting region) {
-        region.allowing("name", "notice_url", "routes", "node_routes");
+        region.allowing("name", "notice_url", "routes", "node_routes", "profile_store");
         String name = uniqueName("region", region);
         regionNames.add(name);
         String noticeUrl = region.get("notice_url")
@@ -108,8 +119,12 @@ final class FleetReader {
         for (String node : region.get("node_routes").keys()) {
             routesByNode.put(node, routes(region.get("node_routes").get(node)));
         }
+        StoreConfig store = region.get("profile_store").optional(StoreConfig::read);
+        if (store != null) {
+            store.addresses().forEach(address -> claim("address " + address, region.get("profile_store")));
+        }
         return new RegionConfig(
-                name, noticeUrl.replaceAll("/$", ""), routes(region.get("routes")), Map.copyOf(routesByNode));
+                name, noticeUrl.replaceAll("/$", ""), routes(region.get("routes")), Map.copyOf(routesByNode), store);
     }
 
     private static Map<Address, Address> routes(Setting setting) {
@@ -143,6 +158,19 @@ final class FleetReader {
                 listenOf(node),
                 portOf(node, "http_port", 9002),
                 portOf(node, "link_port", 9202),
+                dataDirOf(node));
+    }
+
+    private ProfilesConfig profiles(Setting node) {
+        node.allowing("name", "region", "host", "listen", "http_port", "link_port", "data_dir");
+        claim("store of region " + regionOf(node), node.get("region"));
+        return new ProfilesConfig(
+                uniqueName("node", node),
+                regionOf(node),
+                node.get("host").host(),
+                listenOf(node),
+                portOf(node, "http_port", 9004),
+                portOf(node, "link_port", 9204),
                 dataDirOf(node));
     }
 

@@ -19,7 +19,7 @@ public record HttpsFiles(String setting, Path certFile, Path keyFile) {
         return Optional.ofNullable(
                 switch (role) {
                     case LEDGER -> fleet.adminHttps();
-                    case BROKER -> null;
+                    case BROKER, PROFILES -> null;
                     case BIDDER -> fleet.bidHttps();
                 });
     }

@@ -3,7 +3,7 @@ package org.tamberlane.node.config;
 import java.nio.file.Path;
 
 /** The settings that every node has. */
-public sealed interface NodeConfig permits LedgerConfig, BrokerConfig, BidderConfig {
+public sealed interface NodeConfig permits LedgerConfig, BrokerConfig, BidderConfig, ProfilesConfig {
     String name();
 
     Role role();

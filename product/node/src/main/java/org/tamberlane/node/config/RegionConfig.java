@@ -1,6 +1,7 @@
 package org.tamberlane.node.config;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A region.
@@ -8,6 +9,11 @@ import java.util.Map;
  * @param noticeUrl what its bids' notice URLs start with; it has no trailing slash
  * @param routes for a node's address, the one that this region dials instead
  * @param routesByNode the same for single nodes of the region, which comes first
+ * @param profileStore null if its profiles node is its store of users
  */
 public record RegionConfig(
-        String name, String noticeUrl, Map<Address, Address> routes, Map<String, Map<Address, Address>> routesByNode) {}
+        String name,
+        String noticeUrl,
+        Map<Address, Address> routes,
+        Map<String, Map<Address, Address>> routesByNode,
+        @Nullable StoreConfig profileStore) {}

@@ -8,20 +8,21 @@ import java.util.Set;
 public enum Role {
     LEDGER,
     BROKER,
-    BIDDER;
+    BIDDER,
+    PROFILES;
 
     /** The roles that may open a link to this one. No other certificate gets past the handshake, at either end. */
     public Set<Role> callers() {
         return switch (this) {
-            case LEDGER -> EnumSet.of(LEDGER, BROKER);
-            case BROKER -> EnumSet.of(BIDDER);
+            case LEDGER -> EnumSet.of(LEDGER, BROKER, PROFILES);
+            case BROKER, PROFILES -> EnumSet.of(BIDDER);
             case BIDDER -> EnumSet.noneOf(Role.class);
         };
     }
 
-    /** The roles that this one opens links to. */
+    /** The roles that this one opens links to. A store of users gets links of its own, so that it can never pose as a broker. */
     public Set<Role> callees() {
-        Set<Role> callees = EnumSet.allOf(Role.class);
+        Set<Role> callees = EnumSet.of(LEDGER, BROKER);
         callees.removeIf(other -> !other.callers().contains(this));
         return callees;
     }

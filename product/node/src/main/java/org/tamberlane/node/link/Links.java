@@ -14,6 +14,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -45,6 +46,11 @@ public final class Links implements AutoCloseable {
     private final EventLoopGroup loop;
 
     public Links(NodeCertificate certificate) {
+        this(certificate, certificate.role().callees());
+    }
+
+    /** Links that dial only nodes in these roles. */
+    public Links(NodeCertificate certificate, Set<Role> callees) {
         Role role = certificate.role();
         try {
             serverTls = finish(
@@ -52,7 +58,7 @@ public final class Links implements AutoCloseable {
                     certificate.trusting(role.callers()));
             clientTls = finish(
                     SslContextBuilder.forClient().keyManager(certificate.keys()).endpointIdentificationAlgorithm(null),
-                    certificate.trusting(role.callees()));
+                    certificate.trusting(callees));
         } catch (SSLException | IllegalArgumentException e) {
             throw new UserError("tls: " + e.getMessage(), e);
         }

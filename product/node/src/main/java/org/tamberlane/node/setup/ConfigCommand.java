@@ -30,7 +30,7 @@ public final class ConfigCommand implements Subcommand {
                             names = "--role",
                             paramLabel = "ROLE",
                             description =
-                                    "Checks only what a ledger, broker or bidder reads. Default: all, or on a machine without the authority's key, the roles whose certificates it has.")
+                                    "Checks only what a ledger, broker, bidder or profiles node reads. Default: all, or on a machine without the authority's key, the roles whose certificates it has.")
                     @Nullable
                     Role role,
             @Option(
@@ -41,8 +41,7 @@ public final class ConfigCommand implements Subcommand {
                     String name) {
         FleetConfig fleet = FleetConfig.read(file);
         boolean canIssue = Credentials.canIssue(fleet.tls());
-        List<Role> roles =
-                name != null ? List.of(Role.LEDGER) : role != null ? List.of(role) : rolesToCheck(fleet.tls());
+        List<Role> roles = name != null ? List.of(Role.LEDGER) : role != null ? List.of(role) : rolesToCheck(fleet);
         var check = new FleetCheck(fleet, roles, name != null ? List.of(fleet.ledger(name)) : fleet.ledgers());
         if (!check.errors().isEmpty()) {
             String advice = canIssue
@@ -52,7 +51,7 @@ public final class ConfigCommand implements Subcommand {
                     + (check.lacksCredentials() ? advice : ""));
         }
         PrintWriter out = spec.commandLine().getOut();
-        if (roles.size() < Role.values().length) {
+        if (roles.size() < fleet.roles().size()) {
             out.println(
                     "Checked only for: " + roles.stream().map(Role::toString).collect(joining(", ")) + ".");
         }
@@ -67,9 +66,10 @@ public final class ConfigCommand implements Subcommand {
     }
 
     /** A node's machine has only its own roles' files, and the authority's machine has those of all. */
-    private static List<Role> rolesToCheck(TlsFiles tls) {
+    private static List<Role> rolesToCheck(FleetConfig fleet) {
+        TlsFiles tls = fleet.tls();
         List<Role> here = Credentials.rolesHere(tls);
-        return Credentials.canIssue(tls) || here.isEmpty() ? List.of(Role.values()) : here;
+        return Credentials.canIssue(tls) || here.isEmpty() ? fleet.roles() : here;
     }
 
     @Command(

@@ -53,7 +53,7 @@ public final class Credentials {
             credentials.requireFleetsSigningKeys();
             credentials.createSecrets();
             credentials.pinSigningKeys();
-            for (Role role : Role.values()) {
+            for (Role role : fleet.roles()) {
                 credentials.mendCertificate(role);
             }
         });
@@ -92,7 +92,7 @@ public final class Credentials {
         if (canIssue(tls)) {
             return;
         }
-        for (Role role : Role.values()) {
+        for (Role role : fleet.roles()) {
             faultOf(role).ifPresent(fault -> {
                 throw new UserError(
                         fault + "\nNothing was made. A new certificate needs tls.ca_file and the authority's key, "
@@ -147,6 +147,7 @@ public final class Credentials {
                 .forEach(key -> secrets.add(key.secret()));
         fleet.adminTokens().forEach(token -> secrets.add(token.secret()));
         fleet.exchanges().forEach(exchange -> secrets.addAll(exchange.keys()));
+        Optional.ofNullable(fleet.userKey()).ifPresent(secrets::add);
         SecureRandom random = new SecureRandom();
         for (Secret secret : secrets) {
             if (!Files.exists(secret.file())) {

@@ -11,7 +11,9 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -35,6 +37,7 @@ import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.node.config.TlsFiles;
+import org.tamberlane.node.setup.Credentials;
 import org.tamberlane.node.tls.NodeCertificate;
 
 @Timeout(60)
@@ -265,7 +268,15 @@ class LinksTest {
     }
 
     @Test
-    void onlyRolesThatTalkToEachOtherGetALink() throws InterruptedException {
+    void onlyRolesThatTalkToEachOtherGetALink() throws InterruptedException, IOException {
+        Path file = TestFleet.create(Files.createDirectory(dir.resolve("all-roles")));
+        String region = FleetConfig.read(file).regions().getFirst().name();
+        Files.writeString(
+                file,
+                "\nuser_key_file: secrets/users\nprofiles: [{name: p, host: localhost, region: " + region + "}]",
+                StandardOpenOption.APPEND);
+        Credentials.createMissing(FleetConfig.read(file));
+        tls = FleetConfig.read(file).tls();
         Map<Role, Links> linksByRole = new EnumMap<>(Role.class);
         Stream.of(Role.values()).forEach(role -> linksByRole.put(role, linksOf(tls, role)));
         Map<String, Heard> heardByPair = new HashMap<>();
@@ -276,14 +287,14 @@ class LinksTest {
                     new Address("127.0.0.1", listening.listen(new Address("127.0.0.1", 0), eitherEnd)), eitherEnd);
         }));
 
-        for (String pair : List.of("ledger to ledger", "broker to ledger", "bidder to broker")) {
+        for (String pair : List.of("ledger to ledger", "broker to ledger", "bidder to broker", "profiles to ledger")) {
             heardByPair.remove(pair).opened.take();
         }
         Thread.sleep(1_000);
         linksByRole.values().forEach(Links::close);
 
         assertThat(heardByPair)
-                .hasSize(6)
+                .hasSize(12)
                 .allSatisfy((_, heard) -> assertThat(heard.opened).isEmpty());
     }
 
