@@ -15,6 +15,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param timeMillis the bidder's wall time, for the win log only
  * @param epoch the tag of the books in which its campaign number and lease mean something
  * @param source stands for the exchange and the bidder's region, or is {@link #NO_SOURCE}
+ * @param user the keyed hash of the user whose frequency caps its win counts against, or zero
  */
 public record Bid(
         int shard,
@@ -33,7 +34,8 @@ public record Bid(
         String requestId,
         String impId,
         long epoch,
-        int source) {
+        int source,
+        long user) {
 
     /** The epoch of books that began before epochs had tags. */
     public static final long UNTAGGED = 0;
@@ -43,6 +45,46 @@ public record Bid(
 
     /** The source of a bid from before bids named one. */
     public static final int NO_SOURCE = 0;
+
+    /** A bid that names no user. */
+    public Bid(
+            int shard,
+            int campaign,
+            int generation,
+            int day,
+            long lease,
+            int thread,
+            long number,
+            long stampMillis,
+            long reservedNanoUsd,
+            long quantityMillionths,
+            long timeMillis,
+            String exchange,
+            String creative,
+            String requestId,
+            String impId,
+            long epoch,
+            int source) {
+        this(
+                shard,
+                campaign,
+                generation,
+                day,
+                lease,
+                thread,
+                number,
+                stampMillis,
+                reservedNanoUsd,
+                quantityMillionths,
+                timeMillis,
+                exchange,
+                creative,
+                requestId,
+                impId,
+                epoch,
+                source,
+                0);
+    }
 
     /** A bid in the {@link #UNTAGGED} epoch. */
     public Bid(
@@ -140,6 +182,9 @@ public record Bid(
         if (out.has(Format.SOURCES)) {
             out.number(bid.source());
         }
+        if (bid.user() != 0) {
+            out.number(bid.user());
+        }
     }
 
     public static Bid read(WireReader in) {
@@ -160,6 +205,7 @@ public record Bid(
                 in.text(),
                 in.text(),
                 in.more() ? in.number() : Bid.UNTAGGED,
-                in.more() ? in.index() : Bid.NO_SOURCE);
+                in.more() ? in.index() : Bid.NO_SOURCE,
+                in.more() ? in.number() : 0);
     }
 }

@@ -22,7 +22,9 @@ public enum BidField {
     REQUEST_ID,
     IMP_ID,
     EPOCH(NoticeFields.EPOCH),
-    SOURCE(NoticeFields.SOURCE);
+    SOURCE(NoticeFields.SOURCE),
+    /** A record ends before this field unless it or a later one is set. */
+    USER(NoticeFields.USER);
 
     private static final int TEXT = -1;
 

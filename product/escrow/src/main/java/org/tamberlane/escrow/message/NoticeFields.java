@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.TextRange;
 
 /** All that a {@link Notice} says, in an object that is filled again and again. */
@@ -30,7 +31,12 @@ public class NoticeFields {
     static final int SHARD = 15;
     static final int EPOCH = 16;
     static final int SOURCE = 17;
-    static final int NUMBERS = 18;
+
+    /** Its bit is {@link NoticeRun#RESTART}, so it holds no number. Those after it came with {@link Format#ADDED_NUMBERS}. */
+    static final int RESTART = 18;
+
+    static final int USER = 19;
+    static final int NUMBERS = 20;
 
     // These are packed in ways of their own.
     static final int CAMPAIGN = NUMBERS;
@@ -91,6 +97,7 @@ public class NoticeFields {
         setAccount(bid.shard(), bid.campaign(), bid.generation(), bid.day(), bid.epoch());
         setBid(bid.lease(), bid.thread(), bid.number(), bid.stampMillis(), bid.source());
         setAmounts(bid.reservedNanoUsd(), bid.quantityMillionths());
+        numbers[USER] = bid.user();
         exchange.set(bid.exchange());
         creative.set(bid.creative());
         requestId.set(bid.requestId());
@@ -188,9 +195,19 @@ public class NoticeFields {
                 requestId.toString(),
                 impId.toString(),
                 epoch(),
-                source());
+                source(),
+                numbers[USER]);
         return new Notice(
                 kind(), bid, costNanoUsd, timeMillis(), new TakenBy(taker(), takenStampMillis(), isForwarded()));
+    }
+
+    /** The oldest format whose readers drop none of it. */
+    public final int leastFormat() {
+        long added = 0;
+        for (int field = RESTART + 1; field < NUMBERS; field++) {
+            added |= numbers[field];
+        }
+        return added == 0 ? Format.RECORDS : Format.ADDED_NUMBERS;
     }
 
     public final Notice.Kind kind() {

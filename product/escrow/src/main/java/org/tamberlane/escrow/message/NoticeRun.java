@@ -16,14 +16,14 @@ import org.tamberlane.escrow.wire.WireWriter;
  */
 public final class NoticeRun {
     /** The bit of a notice that owes nothing to those before it, so that runs can be joined by copying them. */
-    static final int RESTART = 1 << NUMBERS;
+    static final int RESTART = 1 << NoticeFields.RESTART;
 
     /** For each number, the largest that it may be if it is read as unsigned. */
     private static final long[] LARGEST = new long[NUMBERS];
 
     static {
         Arrays.fill(LARGEST, Long.MAX_VALUE);
-        limit(-1, NoticeFields.NOTICE_TIME, NoticeFields.BID_TIME, NoticeFields.EPOCH);
+        limit(-1, NoticeFields.NOTICE_TIME, NoticeFields.BID_TIME, NoticeFields.EPOCH, NoticeFields.USER);
         limit(Integer.MAX_VALUE, NoticeFields.THREAD, NoticeFields.GENERATION, NoticeFields.DAY);
         limit(Integer.MAX_VALUE, NoticeFields.SHARD, NoticeFields.SOURCE);
         limit(1, OTHER_COST, HAS_TEXTS, NoticeFields.FORWARDED);
@@ -107,7 +107,7 @@ public final class NoticeRun {
     /** Turns the notice before into the next. */
     public void read(WireReader in, NoticeFields notice) {
         long[] numbers = notice.numbers;
-        int changed = (int) WireReader.upTo(2L * RESTART - 1, in.number());
+        int changed = (int) WireReader.upTo((1L << NUMBERS) - 1, in.number());
         if ((changed & RESTART) != 0) {
             forget(numbers);
         }

@@ -48,6 +48,7 @@ public final class PackedNotices extends AbstractList<Notice> {
         int losses;
         long textBytes;
         boolean textsFit = true;
+        int leastFormat = Format.RECORDS;
         long oldestStampMillis = Long.MAX_VALUE;
 
         // Of the first notice.
@@ -62,6 +63,7 @@ public final class PackedNotices extends AbstractList<Notice> {
             losses += notice.isLoss() ? 1 : 0;
             int text = notice.textBytes();
             textBytes += text;
+            leastFormat = Math.max(leastFormat, notice.leastFormat());
             textsFit &= text <= MessageLimits.mostTextBytes(notice.isLoss())
                     && notice.exchangeText().hasAtMost(MessageLimits.LONGEST_NAME);
             oldestStampMillis = Math.min(oldestStampMillis, notice.stampMillis());
@@ -76,6 +78,7 @@ public final class PackedNotices extends AbstractList<Notice> {
             losses += more.losses;
             textBytes += more.textBytes;
             textsFit &= more.textsFit;
+            leastFormat = Math.max(leastFormat, more.leastFormat);
             oldestStampMillis = Math.min(oldestStampMillis, more.oldestStampMillis);
         }
     }
@@ -198,6 +201,10 @@ public final class PackedNotices extends AbstractList<Notice> {
     /** Of the first. */
     public long takenStampMillis() {
         return summary.takenStampMillis;
+    }
+
+    int leastFormat() {
+        return summary.leastFormat;
     }
 
     byte[] bytes() {

@@ -43,7 +43,8 @@ public final class Wire {
     public static WireWriter write(WireWriter out, Message message, int readersFormat) {
         int format = switch (message) {
             case BidsSent _ -> Format.SOURCES;
-            case Notices _, Renewal _ -> Math.max(readersFormat, Format.RECORDS);
+            case Notices batch -> Math.max(readersFormat, batch.notices().leastFormat());
+            case Renewal _ -> Math.max(readersFormat, Format.RECORDS);
             default -> Format.RECORDS;
         };
         return out.number(format)

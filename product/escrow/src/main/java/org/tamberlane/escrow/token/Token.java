@@ -25,6 +25,7 @@ public final class Token extends NoticeFields {
     public void trimForLoss() {
         set(BidField.QUANTITY, 0);
         set(BidField.TIME, 0);
+        set(BidField.USER, 0);
         exchangeText().set("");
         creativeText().set("");
         requestIdText().set("");

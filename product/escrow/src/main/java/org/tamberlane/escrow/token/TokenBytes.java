@@ -30,6 +30,9 @@ final class TokenBytes {
     int write(Token token, int start) {
         int at = start + 1;
         for (BidField field : FIELDS) {
+            if (field == BidField.USER && token.leastFormat() < Format.ADDED_NUMBERS) {
+                break;
+            }
             at = field.isText() ? put(token.text(field), at) : put(token.get(field), at);
         }
         int length = at - start - 1;

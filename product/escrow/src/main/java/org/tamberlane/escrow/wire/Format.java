@@ -149,6 +149,14 @@ public final class Format {
     /** A campaign may set the fields that its first layout lacks. */
     public static final int ADDED_CAMPAIGN_FIELDS = 7;
 
+    // Format 7: users
+
+    /** A token, a notice and a win's row may have further numbers, such as the user's hash. */
+    public static final int ADDED_NUMBERS = 7;
+
+    /** The books keep uploaded audiences and erased users. */
+    public static final int USERS = 7;
+
     // Format 7: links
 
     /** A report marks the exchange of its latest bid, which tells the pacer where a campaign bids before it wins. */

@@ -104,9 +104,13 @@ class TokensTest {
                     "r".repeat(random.nextInt(257)),
                     "i".repeat(random.nextInt(2) * 256),
                     random.nextLong(),
-                    random.nextInt(1 << 30));
+                    random.nextInt(1 << 30),
+                    random.nextInt(2) * random.nextLong());
             long least = any.getAsLong();
-            var out = new WireWriter().number(Format.RECORDS).text("k").choice(WIN);
+            var out = new WireWriter()
+                    .number(bid.user() == 0 ? Format.RECORDS : Format.ADDED_NUMBERS)
+                    .text("k")
+                    .choice(WIN);
             byte[] signed = out.record(bid, Bid::write).number(least).toBytes();
             Mac mac = Mac.getInstance("HmacSHA256");
             mac.init(new SecretKeySpec(secret, "HmacSHA256"));
