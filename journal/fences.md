@@ -31,19 +31,56 @@ A wrong guess therefore costs nothing unless there really is a conflict, which l
 - A woken replica catches up before the request is read, so the position on arrival is too new. `Stalls` keeps the one from before each stall, sampled every 25 ms and after each answer.
 - Its clock leaves stalls out. Otherwise a second stall would make the first look old.
 - A client that half-closes does so with its request, and one that gives up waits first. That tells them apart at a node that is awake, and lets the first kind through when its node's replica merely lagged.
-- After two refusals a waiting sender's write goes without a fence, so that no stream of edits keeps it out.
 
 We considered sending no fence while the sender is seen to wait, which would never cost a second commit. A freeze between that look and the send would then undo a pause, and `admin_frozen_import_undoes_cut` is such a case.
 
-**What no node can tell.** A bare request that a proxy or the network held back is the same bytes at the same moment as a new one. The same goes for a freeze under 75 ms, and for a sender that closes at once and has left. A late cut is made, since it is the same as a new one that promise 5 must obey.
+A late cut is made, since it is the same as a new one that promise 5 must obey.
 That is a change: a woken node used to drop a cut or stop whose connection was closed. `edits_woken_behind_queue` asked for that, and now checks a resume and a start in their place.
+
+## The first form of that fence was weaker than what it replaced
+
+An independent reader, a model, found three cases that 3ed93135 refused and the new code made, and we found a fourth. Sixteen cases of `GivenUpEditsTest` failed on them.
+
+| The write | Why it got through | Now |
+|---|---|---|
+| Waited unread at a busy node, or through a freeze under 75 ms | Its fence was from when it was read, and only a stall made the node look at the sender | The node always looks, with one `getsockopt`. A closed connection gets the position of 2 minutes ago |
+| Its sender closed at once | That looked like a half-close, which counted as waiting | The node asks the sender's host |
+| Was held up before `ledger upgrade` | It no longer expired, nor was it checked before a late send | Both are back |
+| Was held up on its third try | That try had no fence, for ever | It keeps its fence, after a grace of 0.25 s of ledger time |
+
+The common cause was that the node tried to date a request, which it can't. It can only prove that the sender was still there at some moment, and the fence must come from before that moment.
+
+[We had argued](bug-13-given-up-request-undoes-cut.md#clients-that-half-close) that no rule can serve a client that half-closes and refuse one that has left, as both send the same bytes. That was wrong, since they differ in what they do with ours.
+
+| Way to tell | Verdict |
+|---|---|
+| None: refuse both for 2 minutes after an edit, as 3ed93135 did | Safe, but `nc` can't resume what it has just paused |
+| Date the request by the kernel's time of arrival | Mends the busy node, but not a request that the network held back along with its close |
+| Send `100 Continue`, or the status line's first nine bytes | Draws the reset, but simple clients take their first read for the answer |
+| A keep-alive probe | A closed socket acknowledges it too |
+| **One byte of urgent data** | A closed socket resets, and an open one acknowledges it and keeps it out of the stream. A middlebox that clears the flag would put a line feed before the answer, so it is sent only where the answer would otherwise be 503 |
+
+A proxy that passes a close on as a half-close acknowledges the byte itself. So the old conditions stay beside the probe, and the 0.1 s between request and close are now also timed by the kernel, which a busy thread can't shorten.
+
+### What no system could do
+
+- **A close that has not arrived.** A request that a proxy or the network held back, on a connection that looks alive, is the same bytes at the same moment as a new one. Only the sender can say otherwise, and that is what a fence is.
+- **A write that keeps being overtaken.** Between the last look at the sender and the commit lies at least the way to the leader. Cuts must not wait, and a steady stream puts one into every such gap. Either the write never commits, or it overrides a cut that may have come after its sender left. We tried to close the gap with a reservation in the books, on paper: cuts would wait for a node that may be frozen, and a campaign would take one write in two commits. So the gap stays, after two refusals only, and is at most twice what the write needs, or 0.25 s.
+- **Before the upgrade,** replicas of 3ed93135 must apply each entry alike, and they keep no trace of a pause that changed nothing. Expiry is all that they can judge.
+
+## A fenced write got 412 though nothing was set since
+
+`record_check` found 2 such refusals in 536, both of bulk edits. There were two causes, each a pair of reads with an entry applied in between, and `FencesTest` now applies one there.
+
+- A row was planned against one read, and judged by the marks of a second. A raise to $900 in between made a row of $200 a cut, which was refused as a raise from $100. The check now passes a campaign that has changed since its plan, and the books judge it. This one is peculiar to bulk edits.
+- A `GET` noted its position before it read, so it could show a write that its position lacked. Both now come from one read.
 
 ## Cost
 
 Marks take 48 bytes a campaign in memory, where the per-replica ones took 24 to 80, and 6 to 18 in a snapshot. A write that changes nothing is now always one commit, and an import of unchanged rows takes one for each 10,000; [the imports' entry](imports-share-one-window.md) has the times.
 A write without a fence takes a second commit if it loosens a part that was set through another node, and its own has yet to hear of that.
 
-`Sender`, `LastSet`, `Freshness`, `Change.Manner` and the approval of late sends in `BlockingEdit` are gone. Format 6's two rules are in `released.UnfencedEdits`. The code did not shrink as hoped, since positions had to be carried to every answer.
+`Sender`, `LastSet`, `Freshness` and `Change.Manner` are gone. Format 6's two rules are in `released.UnfencedEdits`. The code did not shrink as hoped, since positions had to be carried to every answer.
 
 **Tests.** `FencesTest`, `GivenUpEditsTest`, `StalledNodeTest`, the simulator's `LATE_EDITS` with nine mutants, which seeds 0 to 6 find, and `edits_fenced_and_raced` on real processes. The fence that a node supplies is tested only against books in memory and on real processes, not in the simulator.
 

@@ -3,6 +3,9 @@ package org.tamberlane.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.admin.TestApi.campaign;
 
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -13,6 +16,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.admin.shard.Position;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.Merge;
+import org.tamberlane.campaign.codec.PackedCampaign;
+import org.tamberlane.campaign.json.CampaignJson;
+import org.tamberlane.campaign.json.Json;
 
 /** Writes that send back the position at which their sender read. */
 class FencesTest extends ApiTest {
@@ -203,5 +210,42 @@ class FencesTest extends ApiTest {
 
     private static String position(TestApi.Answer answer) {
         return answer.response().headers().firstValue(Position.HEADER).orElseThrow();
+    }
+
+    @Test
+    void aReadsPositionIsNotBehindWhatItShows() {
+        raiseElsewhereAtRead(1);
+        TestApi.Answer read = api.get("/v1/campaigns/a");
+        assertThat(read.text("daily_budget")).isEqualTo("900.00");
+
+        api.patch("a", "{\"daily_budget\": 901}", FENCE, position(read)).expect(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aRowThatARaiseTurnsIntoACutDuringItsCheckIsMade(int read) {
+        String at = position(api.get("/v1/campaigns/a"));
+        raiseElsewhereAtRead(read);
+
+        String row = "{\"id\": \"a\", \"daily_budget\": 200}";
+        api.call("PATCH", "/v1/campaigns", row, FENCE, at, "Content-Type", "application/x-ndjson")
+                .expect(200);
+        assertThat(api.get("/v1/campaigns/a").text("version")).isEqualTo("3");
+    }
+
+    /** Just before this read of the books, counted from now. */
+    private void raiseElsewhereAtRead(int number) {
+        MemoryShard shard = api.shardOf("a");
+        var reads = new AtomicInteger();
+        shard.beforeRead = () -> {
+            if (reads.incrementAndGet() == number) {
+                PackedCampaign stored =
+                        shard.read(books -> books.reports().packedCampaign("a").orElseThrow());
+                PackedCampaign raised = CampaignJson.patch(stored, Json.parseObject("{\"daily_budget\": 900}"));
+                shard.commit(new EditCommand.Edit(
+                        "dana", List.of(Merge.write(Set.of(Merge.Part.DAILY_BUDGET), stored, raised))));
+                shard.catchUp();
+            }
+        };
     }
 }

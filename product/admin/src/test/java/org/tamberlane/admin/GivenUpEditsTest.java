@@ -7,10 +7,12 @@ import static org.tamberlane.admin.TestApi.campaign;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,10 +20,12 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.admin.http.Admission;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.Json;
@@ -165,9 +169,7 @@ class GivenUpEditsTest extends ApiTest {
     @ParameterizedTest
     @MethodSource("edits")
     void beforeFencesAWokenNodeLoosensNothingForASenderWhoLeft(Request request) throws IOException {
-        api.close();
-        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.FENCED_EDITS - 1);
-        create();
+        goBackBeforeFences();
 
         assertThat(giveUpAtAFrozenNode(request, 200, () -> elsewhere(CUT))).isEqualTo(503);
         assertThat(stored()).isEqualTo("5.00 paused");
@@ -240,6 +242,113 @@ class GivenUpEditsTest extends ApiTest {
         api.patch("a", "{\"daily_budget\": 900}").expect(200);
 
         assertThat(shard.submitted).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("edits")
+    void oneWhoseSenderClosedAtOnceAtABusyNodeUndoesNoCut(Request request) throws Exception {
+        var awake = new CompletableFuture<Boolean>();
+        api.awake = awake;
+        send(request).close();
+        elsewhere(CUT);
+        shard.catchUp();
+
+        api.awaitAnswerAfter(() -> awake.complete(true));
+
+        assertThat(stored()).isEqualTo("5.00 paused");
+    }
+
+    @ParameterizedTest
+    @MethodSource("edits")
+    void norDoesItBeforeFences(Request request) throws Exception {
+        goBackBeforeFences();
+        oneWhoseSenderClosedAtOnceAtABusyNodeUndoesNoCut(request);
+    }
+
+    @Test
+    void oneWhoseProxyShutItsHalfWhileItLayUnreadUndoesNoCut() throws Exception {
+        var busy = new CompletableFuture<Boolean>();
+        api.occupyWebThreadUntil(busy);
+        try (Socket socket = send(patch("{\"daily_budget\": 900}"))) {
+            // The kernel times the gap between a request and its close.
+            Thread.sleep(200);
+            socket.shutdownOutput();
+            elsewhere(CUT);
+            shard.catchUp();
+            busy.complete(true);
+            assertThat(status(socket)).isEqualTo(503);
+        } finally {
+            busy.complete(true);
+        }
+        assertThat(stored()).isEqualTo("5.00 paused");
+    }
+
+    @Test
+    void oneThatIsHeldUpAfterManyRefusalsUndoesNoCut() throws Exception {
+        var tries = new AtomicInteger();
+        var sent = new CompletableFuture<Socket>();
+        shard.beforeSubmit = _ -> {
+            if (tries.incrementAndGet() == 3) {
+                shutOutput(sent.join());
+                passLedgerSeconds(1);
+            }
+            elsewhere(CUT);
+        };
+        try (Socket socket = send(patch("{\"daily_budget\": 900}"))) {
+            sent.complete(socket);
+            assertThat(status(socket)).isEqualTo(503);
+        }
+        assertThat(stored()).isEqualTo("5.00 paused");
+    }
+
+    @Test
+    void noStreamOfCutsKeepsOutOneWhoseSenderWaits() {
+        shard.beforeSubmit = _ -> {
+            passLedgerSeconds(1);
+            elsewhere(CUT);
+            shard.catchUp();
+        };
+
+        api.patch("a", "{\"daily_budget\": 900}").expect(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void beforeFencesAResumeThatIsHeldUpUndoesNoPauseThatChangedNothing(boolean byAnElection) throws IOException {
+        goBackBeforeFences();
+        api.patch("a", CUT).expect(200);
+        shard.catchUp();
+        shard.sendsLate = byAnElection;
+
+        int status = giveUpAtTheFirstWrite(patch("{\"status\": \"active\"}"), () -> {
+            passLedgerSeconds(byAnElection ? 0 : 2);
+            api.patch("a", CUT).expect(200);
+        });
+
+        assertThat(status).isEqualTo(503);
+        assertThat(stored()).isEqualTo("5.00 paused");
+    }
+
+    private void goBackBeforeFences() throws IOException {
+        api.close();
+        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.FENCED_EDITS - 1);
+        create();
+    }
+
+    private void passLedgerSeconds(int seconds) {
+        for (int left = seconds; left > 0; left--) {
+            shard.catchUp();
+            long from = shard.read(books -> books.state().timeline().ledgerMillis());
+            shard.commit(new TimeCommand.Step(from, 1_000, false));
+        }
+    }
+
+    private static void shutOutput(Socket socket) {
+        try {
+            socket.shutdownOutput();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private EditCommand.Edit edit(String patch) {

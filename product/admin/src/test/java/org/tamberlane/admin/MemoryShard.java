@@ -34,6 +34,7 @@ final class MemoryShard implements Shard {
     volatile Runnable beforeCatchUp = () -> {};
     volatile boolean hasMajority = true;
     volatile boolean hearsLeader = true;
+    volatile boolean sendsLate;
     volatile int bulkCredit = 2 << 20;
     volatile boolean measuring;
     final AtomicLong mostBytesAllocatedInARead = new AtomicLong();
@@ -52,9 +53,11 @@ final class MemoryShard implements Shard {
     }
 
     @Override
-    public Result submit(Command command) {
+    public Result submit(Command command, Runnable beforeLateSend) {
         beforeSubmit.accept(command);
-
+        if (sendsLate) {
+            beforeLateSend.run();
+        }
         submitted.add(command);
         return commit(command);
     }
@@ -81,8 +84,8 @@ final class MemoryShard implements Shard {
             }
 
             @Override
-            public Result submit(Command command) {
-                return MemoryShard.this.submit(command);
+            public Result submit(Command command, Runnable beforeLateSend) {
+                return MemoryShard.this.submit(command, beforeLateSend);
             }
 
             @Override

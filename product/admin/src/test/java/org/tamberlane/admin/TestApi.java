@@ -72,8 +72,13 @@ final class TestApi implements AutoCloseable {
 
     volatile int mostConnections = 4096;
 
+    private volatile CompletableFuture<Boolean> webThreadFree = CompletableFuture.completedFuture(true);
+    private volatile CompletableFuture<Boolean> answered = new CompletableFuture<>();
     private volatile FleetConfig fleet;
-    private final WebServer server = new WebServer(null, new ConnectionLimit(() -> mostConnections));
+    private final WebServer server = new WebServer(null, new ConnectionLimit(() -> {
+        webThreadFree.join();
+        return mostConnections;
+    }));
     private final int port;
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -131,9 +136,26 @@ final class TestApi implements AutoCloseable {
         shards.forEach(Shard::catchUp);
         server.mount("/", request -> {
             awake.join();
-            api.handle(request);
+            CompletableFuture<Boolean> done = answered;
+            try {
+                api.handle(request);
+            } finally {
+                done.complete(true);
+            }
         });
         port = server.listen(new Address("127.0.0.1", 0));
+    }
+
+    /** No new connection is read meanwhile, though the node's other threads run. */
+    void occupyWebThreadUntil(CompletableFuture<Boolean> free) {
+        webThreadFree = free;
+    }
+
+    /** For a call whose answer nobody reads. */
+    void awaitAnswerAfter(Runnable wake) {
+        answered = new CompletableFuture<>();
+        wake.run();
+        answered.join();
     }
 
     void readFleet(Path dir, String fleetFile) throws IOException {

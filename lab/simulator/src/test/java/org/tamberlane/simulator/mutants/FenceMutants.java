@@ -15,7 +15,7 @@ final class FenceMutants {
 
     static List<Mutant> all() {
         return Stream.of(
-                        new Mutant("a write minds its fence", new Edit(EDITS, "edit.fence() != null", "false")),
+                        new Mutant("a write minds its fence", new Edit(EDITS, "&& fence != null", "&& false")),
                         new Mutant(
                                 "a write that changes nothing is marked",
                                 new Edit(

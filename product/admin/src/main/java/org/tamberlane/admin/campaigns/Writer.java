@@ -3,10 +3,12 @@ package org.tamberlane.admin.campaigns;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.Set;
+import java.util.function.BiFunction;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Fence;
 import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.books.Books;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
@@ -14,9 +16,21 @@ import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
+import org.tamberlane.campaign.codec.PackedCampaign;
 
 /** Takes one call's changes to the log, under its fence. */
 record Writer(Call call, Fence fence, Map<Shard, BulkGate> gates, boolean refusesSteep) {
+    /** After so many refusals a write gets a grace, so that no stream of edits keeps a waiting caller's out. */
+    private static final int REFUSALS_BEFORE_GRACE = 2;
+
+    /** In ledger time. It doubles with each refusal, so it ends at under twice the least that lets the write through. */
+    private static final long FIRST_GRACE_MILLIS = 250;
+
+    /** Without fences, each write that may loosen has this. It covers a replica's lag and the way from the furthest region. */
+    private static final long UNFENCED_GRACE_MILLIS = 1_000;
+
+    private static final int MOST_DOUBLINGS = 5;
+
     BulkGate gate(Shard shard) {
         return Objects.requireNonNull(gates.get(shard));
     }
@@ -33,20 +47,44 @@ record Writer(Call call, Fence fence, Map<Shard, BulkGate> gates, boolean refuse
      */
     List<WriteOutcome> commit(
             Shard shard,
-            Function<Command, Result> submit,
+            BiFunction<Command, Runnable, Result> submit,
             List<Change> changes,
             long key,
             boolean overtaken,
             boolean inPieces) {
-        boolean yields = !fence.isEnforced() && yieldsForWantOfFences(changes, overtaken);
+        boolean yields = !fence.isEnforced() && (!overtaken || !fence.isWaiting());
         List<CampaignWrite> writes = changes.stream()
                 .map(change -> change.guarded(refusesSteep, yields))
                 .map(write -> inPieces ? gate(shard).upload(write) : write)
                 .toList();
+        var edit = new EditCommand.Edit(call.actor(), writes).withKey(key).withFence(fence.at(shard));
+        int doublings = fence.refusals() - REFUSALS_BEFORE_GRACE;
+        boolean needsGrace = fence.isEnforced()
+                ? doublings >= 0
+                : !yields || changes.stream().anyMatch(change -> change.loosensAnyOf(Merge.Part.ALL));
         return outcomes(
                 shard,
-                submit.apply(
-                        new EditCommand.Edit(call.actor(), writes).withKey(key).withFence(fence.at(shard))));
+                needsGrace
+                        ? submitWithGrace(shard, submit, edit, Math.max(doublings, 0))
+                        : submit.apply(edit, () -> {}));
+    }
+
+    /** The edit overrides other writes only if it commits soon after its caller was seen to wait. */
+    private Result submitWithGrace(
+            Shard shard, BiFunction<Command, Runnable, Result> submit, EditCommand.Edit edit, int doublings) {
+        long firstMillis = fence.isEnforced() ? FIRST_GRACE_MILLIS : UNFENCED_GRACE_MILLIS;
+        long graceMillis = firstMillis << Math.min(doublings, MOST_DOUBLINGS);
+        long seenMillis = shard.read(books -> books.state().timeline().ledgerMillis());
+        for (long start = System.nanoTime(); ; Editor.checkPatience(start)) {
+            fence.requireWaiting();
+            // Ledger time stands still without a leader, so it can't end the wait for one.
+            Result result = submit.apply(edit.lateAfter(seenMillis + graceMillis), fence::requireWaiting);
+            if (!(result instanceof Result.Late(long ledgerMillis))) {
+                return result;
+            }
+            seenMillis = ledgerMillis;
+            graceMillis = Math.min(2 * graceMillis, FIRST_GRACE_MILLIS << MOST_DOUBLINGS);
+        }
     }
 
     /** Of an edit that this call made, which its answer then comes after. */
@@ -59,19 +97,20 @@ record Writer(Call call, Fence fence, Map<Shard, BulkGate> gates, boolean refuse
     /** Throws if a named fence would refuse the change, as far as this replica knows. */
     Change requireUnfenced(Shard shard, Change change) {
         EditPosition position = fence.isNamed() ? fence.at(shard) : null;
-        if (position != null
-                && change.loosensAnyOf(shard.read(
-                        books -> books.state().setSince(change.after().id(), position)))) {
+        if (position != null && change.loosensAnyOf(shard.read(books -> setSince(books, change, position)))) {
             throw Edit.withCurrent(Fence.refusal(), change.before());
         }
         return change;
     }
 
-    /** Until the upgrade that brings fences, only a caller who waits may loosen anything. */
-    private boolean yieldsForWantOfFences(List<Change> changes, boolean overtaken) {
-        if (changes.stream().anyMatch(change -> change.loosensAnyOf(Merge.Part.ALL))) {
-            fence.requireWaiting();
-        }
-        return !overtaken || !fence.isWaiting();
+    /** None if the campaign has changed since the plan, whose values would then be judged by another version's marks. */
+    private static Set<Merge.Part> setSince(Books books, Change change, EditPosition position) {
+        PackedCampaign before = change.before();
+        boolean isCurrent = before != null
+                && books.reports()
+                        .packedCampaign(before.id())
+                        .filter(now -> now.version() == before.version())
+                        .isPresent();
+        return isCurrent ? books.state().setSince(change.after().id(), position) : Set.of();
     }
 }

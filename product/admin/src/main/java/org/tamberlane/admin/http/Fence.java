@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.shard.Position;
 import org.tamberlane.admin.shard.Seen;
@@ -15,13 +14,12 @@ import org.tamberlane.escrow.wire.MalformedException;
 
 /**
  * What keeps one call's writes from loosening anything that was set after its sender last read. A caller names it. For one
- * who does not, it is what this node had seen when the request came, and it moves on only while the caller is still waiting.
+ * who does not, it is what this node had seen at a time when the caller had surely not given up.
  */
 public final class Fence {
-    /** An unnamed fence is then dropped, so that no stream of edits keeps a waiting caller's out. */
-    private static final int MOST_TRIES = 2;
+    private static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
 
-    /** A caller who shut its sending half along with its request is taken to be waiting for this long. */
+    /** A caller who shut its sending half along with its request may be a proxy, so it counts as waiting only this long. */
     private static final long HALF_CLOSED_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Call call;
@@ -31,8 +29,14 @@ public final class Fence {
     private final boolean isNamed;
     private final boolean isEnforced;
     private final List<Stalls.Stall> stallsOnArrival;
-    private volatile @Nullable Position position;
-    private final AtomicInteger tries = new AtomicInteger(1);
+    private final @Nullable Position longAgo;
+    private final @Nullable Position onArrival;
+    private @Nullable Position position;
+    private boolean isPlaced;
+    private boolean isLongAgo;
+    private @Nullable Boolean wasListening;
+    private int refusals;
+    private long firstRefusalNanos;
 
     /** Make it as soon as the call arrives. */
     public Fence(Call call, Stalls stalls) {
@@ -49,6 +53,10 @@ public final class Fence {
         isNamed = named.isPresent();
         isEnforced = seen != null;
         position = named.orElse(seen);
+        longAgo = stalls.longAgo();
+        // A replica may catch up after it wakes, and before the request is read.
+        onArrival =
+                stallsOnArrival.isEmpty() ? seen : stallsOnArrival.getFirst().before();
     }
 
     /** Whether the caller sent it. */
@@ -62,26 +70,47 @@ public final class Fence {
     }
 
     /** For a command to that shard. Ask once the body is read. */
-    public @Nullable EditPosition at(Shard shard) {
-        Position fence = position;
-        if (!isNamed && isEnforced && tries.get() == 1 && !stallsOnArrival.isEmpty() && !isWaiting()) {
-            // The replica may have caught up since it woke, and before the request was read.
-            fence = stallsOnArrival.getFirst().before();
-            if (fence == null) {
-                return EditPosition.UNKNOWN;
+    public synchronized @Nullable EditPosition at(Shard shard) {
+        if (!isPlaced && !isNamed) {
+            isPlaced = true;
+            isLongAgo = call.request().hasClientLeft();
+            if (isLongAgo) {
+                position = longAgo;
+            } else if (metLongStall()) {
+                position = onArrival;
             }
         }
-        return call.seen().partOf(fence, shard);
+        return isEnforced && position == null
+                ? EditPosition.UNKNOWN
+                : call.seen().partOf(position, shard);
     }
 
     /** After the books have refused a write for it. Throws unless the write may be tried again. */
-    public void moveOn() {
+    public synchronized void moveOn() {
         if (isNamed) {
             throw refusal();
         }
+        if (refusals++ == 0) {
+            firstRefusalNanos = System.nanoTime();
+        } else if (System.nanoTime() - firstRefusalNanos > PATIENCE_NANOS) {
+            throw new UnavailableException("other writes to the same setting kept coming between");
+        }
         Position seen = call.seen().position();
-        requireWaiting();
-        position = tries.incrementAndGet() <= MOST_TRIES ? seen : null;
+        if (wasListening != null) {
+            // That proof is older than this refusal, and there is no second.
+            throw givenUp();
+        } else if (isWaiting()) {
+            position = seen;
+        } else if (isLongAgo && wasListening()) {
+            position = onArrival;
+        } else {
+            throw givenUp();
+        }
+    }
+
+    /** How often it has moved on. */
+    public synchronized int refusals() {
+        return refusals;
     }
 
     public static Problem refusal() {
@@ -93,27 +122,38 @@ public final class Fence {
 
     public void requireWaiting() {
         if (!isWaiting()) {
-            throw new UnavailableException(
-                    "the caller has closed its connection, or this node stood still, so the edit may be older than one that it would undo");
+            throw givenUp();
         }
     }
 
     /** Whether the caller is known to wait for the answer, so that all that is committed came before it gave up. */
     public boolean isWaiting() {
-        boolean hasLeft = call.request().hasClientLeft();
-        List<Stalls.Stall> met = stalls.around(queuedNanos);
-        if (!hasLeft) {
-            return met.stream().noneMatch(Stalls.Stall::isLong);
+        if (!call.request().hasClientLeft()) {
+            return !metLongStall();
         }
-        // After a stall, a close that came much later is read along with the request.
-        return met.isEmpty() && call.request().closedWithRequest() && stalls.tick() - readNanos < HALF_CLOSED_NANOS;
+        return wasListening() && stalls.around(queuedNanos).isEmpty() && stalls.tick() - readNanos < HALF_CLOSED_NANOS;
     }
 
     /** Whether the caller has closed its connection, and is no longer waiting for all that this node can tell. */
     public boolean hasCallerLeft() {
-        return call.request().hasClientLeft()
-                && (!call.request().closedWithRequest()
-                        || stalls.around(queuedNanos).stream().anyMatch(Stalls.Stall::isLong));
+        return call.request().hasClientLeft() && (!call.request().closedWithRequest() || metLongStall());
+    }
+
+    /** A proxy may then have kept the connection of a caller who left. */
+    private boolean metLongStall() {
+        return stalls.around(queuedNanos).stream().anyMatch(Stalls.Stall::isLong);
+    }
+
+    private synchronized boolean wasListening() {
+        if (wasListening == null) {
+            wasListening = call.request().closedWithRequest() && call.request().provesListening();
+        }
+        return wasListening;
+    }
+
+    private static UnavailableException givenUp() {
+        return new UnavailableException(
+                "the caller has closed its connection, or this node stood still, so the edit may be older than one that it would undo");
     }
 
     private static Position parse(String text, Seen seen) {

@@ -4,13 +4,16 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.shard.Position;
 import org.tamberlane.admin.shard.Seen;
 
-/** Notices when this process has stood still, as a frozen one does, and keeps what it had seen of the ledger until then. */
+/** Notices when this process has stood still, as a frozen one does, and keeps what it had seen of the ledger until then and long ago. */
 public final class Stalls {
     public static final long TICK_MILLIS = 25;
 
@@ -22,6 +25,10 @@ public final class Stalls {
     /** A request that lay in the kernel is read within this long of a stall's end, or within half of a shorter stall. */
     private static final long WAKING_NANOS = Duration.ofMillis(500).toNanos();
 
+    /** Longer than Linux goes on sending what was written to a socket that has been closed. */
+    private static final long LONG_AGO_NANOS = Duration.ofMinutes(2).toNanos();
+
+    private static final long SAMPLE_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MEMORY_NANOS = Duration.ofHours(1).toNanos();
 
     /**
@@ -37,6 +44,7 @@ public final class Stalls {
     private final LongSupplier clock;
     private final Supplier<Seen> seen;
     private final Deque<Stall> stalls = new ArrayDeque<>();
+    private final NavigableMap<Long, Position> positionByAwakeNanos = new TreeMap<>();
     private @Nullable Long tickedNanos;
     private @Nullable Position tickedAt;
     private long awakeNanos;
@@ -60,9 +68,19 @@ public final class Stalls {
         while (!stalls.isEmpty() && awakeNanos - stalls.getFirst().awakeNanos > MEMORY_NANOS) {
             stalls.removeFirst();
         }
+        if (position != null && positionByAwakeNanos.ceilingKey(awakeNanos - SAMPLE_NANOS) == null) {
+            positionByAwakeNanos.put(awakeNanos, position);
+            positionByAwakeNanos.headMap(awakeNanos - 2 * LONG_AGO_NANOS).clear();
+        }
         tickedNanos = nowNanos;
         tickedAt = position;
         return awakeNanos;
+    }
+
+    /** From before any request was sent that a network or this node's queues can still hold. Null if the node is younger. */
+    synchronized @Nullable Position longAgo() {
+        Map.Entry<Long, Position> sample = positionByAwakeNanos.floorEntry(awakeNanos - LONG_AGO_NANOS);
+        return sample == null ? null : sample.getValue();
     }
 
     /** Those that a request may have waited through, before or since it was queued at this time of {@link #tick}'s. Oldest first. */

@@ -15,7 +15,12 @@ import org.tamberlane.books.wins.WinRow;
  */
 public interface Shard {
     /** Returns once the command is committed. After an exception, it may or may not be. */
-    Result submit(Command command);
+    default Result submit(Command command) {
+        return submit(command, () -> {});
+    }
+
+    /** Runs a check before it sends any copy of the command much later, as after an election. If that throws, so does this. */
+    Result submit(Command command, Runnable beforeLateSend);
 
     /** How far this replica's books have come, without waiting for them. Null in a format that has no fences. */
     @Nullable
@@ -48,7 +53,11 @@ public interface Shard {
         void checkMajority();
 
         /** As {@link Shard#submit}. */
-        Result submit(Command command);
+        default Result submit(Command command) {
+            return submit(command, () -> {});
+        }
+
+        Result submit(Command command, Runnable beforeLateSend);
 
         /** Ends the edit, and returns once it may be answered as done. */
         void finish();

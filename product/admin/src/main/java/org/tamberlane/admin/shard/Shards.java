@@ -50,9 +50,12 @@ public record Shards(List<Shard> all) {
         return all.stream().gather(Gatherers.mapConcurrent(all.size(), call)).toList();
     }
 
-    /** Asks about one campaign, as of now. */
+    /** Asks about one campaign, as of now. The position that it notes is exactly that of the answer. */
     public <T> T readLatest(Seen seen, String id, Function<Reports, T> query) {
-        return catchUp(of(id), seen).read(books -> query.apply(books.reports()));
+        return catchUp(of(id), seen).read(books -> {
+            seen.note(of(id), books.state().editPosition());
+            return query.apply(books.reports());
+        });
     }
 
     /** Asks the same of some campaigns. */

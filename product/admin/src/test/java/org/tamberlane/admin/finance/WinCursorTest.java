@@ -36,7 +36,7 @@ class WinCursorTest {
         }
 
         @Override
-        public Result submit(Command command) {
+        public Result submit(Command command, Runnable beforeLateSend) {
             return books.apply(List.of(command), _ -> {}).getFirst();
         }
 

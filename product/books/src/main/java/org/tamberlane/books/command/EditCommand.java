@@ -19,7 +19,8 @@ public sealed interface EditCommand extends Command {
      *
      * @param zones the rules of every time zone that the campaigns name
      * @param fence a write is refused if it loosens a part that was set after this
-     * @param lateAfterMillis in format 6, the ledger time after which the result is {@link Result.Late}
+     * @param lateAfterMillis unless it is {@link #NEVER}, the fence counts only after this ledger time. With no fence, the
+     *     result is then {@link Result.Late}
      * @param attempt a random number that a node's copies of one proposal share, or {@link Command#NO_KEY}
      */
     record Edit(
@@ -31,8 +32,19 @@ public sealed interface EditCommand extends Command {
             long lateAfterMillis,
             long attempt)
             implements EditCommand {
+        public static final long NEVER = Long.MAX_VALUE;
+
         public Edit(String actor, List<CampaignWrite> writes, List<Zone> zones) {
-            this(actor, writes, zones, NO_KEY, null, Long.MAX_VALUE, NO_KEY);
+            this(actor, writes, zones, NO_KEY, null, NEVER, NO_KEY);
+        }
+
+        public Edit lateAfter(long ledgerMillis) {
+            return new Edit(actor, writes, zones, key, fence, ledgerMillis, attempt);
+        }
+
+        /** The fence that counts at this ledger time. */
+        public @Nullable EditPosition fenceAt(long ledgerMillis) {
+            return lateAfterMillis == NEVER || ledgerMillis > lateAfterMillis ? fence : null;
         }
 
         public Edit withFence(@Nullable EditPosition newFence) {
@@ -70,6 +82,9 @@ public sealed interface EditCommand extends Command {
             out.records(zones, Zone::write).number(key);
             if (out.has(Format.FENCED_EDITS)) {
                 out.optional(fence, EditPosition::write).number(attempt);
+                if (lateAfterMillis != NEVER) {
+                    out.number(lateAfterMillis);
+                }
             } else {
                 out.record(lateAfterMillis, WireWriter::number);
             }
@@ -79,12 +94,10 @@ public sealed interface EditCommand extends Command {
             Edit edit =
                     new Edit(in.text(), in.records(Edit::readCampaign), in.records(Zone::read)).withKey(readKey(in));
             if (format >= Format.FENCED_EDITS) {
-                return edit.withFence(in.optional(EditPosition::read)).withAttempt(readKey(in));
+                edit = edit.withFence(in.optional(EditPosition::read)).withAttempt(readKey(in));
+                return in.more() ? edit.lateAfter(in.amount()) : edit;
             }
-            return in.more()
-                    ? new Edit(
-                            edit.actor, edit.writes, edit.zones, edit.key, null, in.record(WireReader::amount), NO_KEY)
-                    : edit;
+            return in.more() ? edit.lateAfter(in.record(WireReader::amount)) : edit;
         }
 
         private static void writeCampaign(WireWriter out, CampaignWrite write) {

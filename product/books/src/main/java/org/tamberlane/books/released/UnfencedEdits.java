@@ -14,8 +14,9 @@ import org.tamberlane.escrow.wire.Format;
 public final class UnfencedEdits {
     private UnfencedEdits() {}
 
+    /** Such an edit can also be logged just after the upgrade. */
     public static boolean isLate(EditCommand.Edit edit, int format, long ledgerMillis) {
-        return format == Format.ORDERED_EDITS && ledgerMillis > edit.lateAfterMillis();
+        return format >= Format.ORDERED_EDITS && edit.fence() == null && ledgerMillis > edit.lateAfterMillis();
     }
 
     /** Whether a write that yields would loosen a limit that may have been set since it was planned. */

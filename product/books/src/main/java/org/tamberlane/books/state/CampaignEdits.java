@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Guard;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
@@ -81,9 +82,10 @@ record CampaignEdits(Timeline timeline, CampaignTable campaigns, EditOrder order
         boolean isCurrent = merge != null
                 || write.basedOnVersion() == CampaignWrite.ANY_VERSION
                 || write.basedOnVersion() == before.version();
+        EditPosition fence = edit.fenceAt(timeline.ledgerMillis());
         if (isCurrent
-                && edit.fence() != null
-                && !Merge.loosened(marks.setSince(book.number(), edit.fence()), before, wanted)
+                && fence != null
+                && !Merge.loosened(marks.setSince(book.number(), fence), before, wanted)
                         .isEmpty()) {
             return new WriteOutcome(WriteOutcome.Kind.FENCED, before.version(), before);
         }

@@ -1,5 +1,6 @@
 package org.tamberlane.ledger.shard;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,6 +25,9 @@ import org.tamberlane.escrow.quorum.PendingEdit.Step;
  * brings news, so the caller wakes only when it can go on.
  */
 final class BlockingEdit implements Shard.EmbargoedEdit {
+    /** A copy that is due after this long waits for its caller's check. */
+    private static final long LATE_SEND_NANOS = Duration.ofMillis(500).toNanos();
+
     private final ShardBooks books;
     private final ShardEndpoint endpoint;
     private final Submitter submitter;
@@ -38,6 +42,7 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
         final byte[] entry;
         final List<CompletableFuture<Committed>> copies = new ArrayList<>();
 
+        long checkedNanos = System.nanoTime();
         volatile @Nullable Result result;
 
         Proposal(Command command, byte[] entry) {
@@ -63,7 +68,7 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
     }
 
     @Override
-    public Result submit(Command asked) {
+    public Result submit(Command asked, Runnable beforeLateSend) {
         Command command = asked instanceof EditCommand.Edit write
                 ? write.withAttempt(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
                 : asked;
@@ -77,6 +82,15 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
                 edit.allowLateEmbargo(!plan.mayCut());
                 edit.propose(made.entry.length, plan.recalls(), nowNanos);
             });
+            while (made.result == null) {
+                beforeLateSend.run();
+                await(nowNanos -> {
+                    made.checkedNanos = nowNanos;
+                    if (made.result == null) {
+                        send(made);
+                    }
+                });
+            }
         } finally {
             endpoint.run(_ -> proposal = null);
             made.copies.forEach(copy -> copy.cancel(false));
@@ -106,7 +120,14 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
         long nowNanos = System.nanoTime();
         switch (edit.next(nowNanos)) {
             case WAIT -> {}
-            case SEND -> send(Objects.requireNonNull(proposal));
+            case SEND -> {
+                Proposal due = Objects.requireNonNull(proposal);
+                if (nowNanos - due.checkedNanos < LATE_SEND_NANOS) {
+                    send(due);
+                } else {
+                    waiting.complete(null);
+                }
+            }
             case PROCEED -> waiting.complete(null);
             case NO_MAJORITY -> waiting.completeExceptionally(noMajority());
             case NO_COMMIT -> waiting.completeExceptionally(unavailable(lastError));

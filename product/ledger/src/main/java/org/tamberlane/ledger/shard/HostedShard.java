@@ -91,9 +91,9 @@ public final class HostedShard implements Shard {
     }
 
     @Override
-    public Result submit(Command command) {
+    public Result submit(Command command, Runnable beforeLateSend) {
         try (BlockingEdit edit = begin(EmbargoPlan.scopeOf(command, books.campaignNumbers()))) {
-            Result result = edit.submit(command);
+            Result result = edit.submit(command, beforeLateSend);
             edit.finish();
             return result;
         }

@@ -10,7 +10,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -37,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -89,6 +89,8 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> implem
     private record End(boolean isMalformed) implements Part {}
 
     private final Channel channel;
+    private final TcpPeer peer;
+    private final AtomicBoolean wasProbed = new AtomicBoolean();
     private final ConnectionLimit.Place place;
     private final BlockingQueue<Part> parts = new LinkedBlockingQueue<>();
     private final AtomicInteger requestsWaiting = new AtomicInteger();
@@ -109,6 +111,7 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> implem
 
     private WebConnection(Channel channel, ConnectionLimit.Place place, WebServer.Shared shared) {
         this.channel = channel;
+        peer = new TcpPeer(channel);
         this.place = place;
         this.shared = shared;
         pace = new InputPace(shared.paused(), this::setReading);
@@ -204,7 +207,9 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> implem
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
-            closedWithRequest = System.nanoTime() - requestEndNanos < HALF_CLOSE.toNanos();
+            // A busy thread reads a request along with a close that came much later.
+            closedWithRequest = System.nanoTime() - requestEndNanos < HALF_CLOSE.toNanos()
+                    && peer.closeDelay().compareTo(HALF_CLOSE) < 0;
             offer(new End(false));
         }
     }
@@ -288,20 +293,24 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> implem
         Port.closeAtOnce(channel);
     }
 
-    /** Looks after the loop's next pass over its sockets, so that a close which is waiting in the kernel counts. */
     boolean hasClientLeft() {
-        var left = new CompletableFuture<Boolean>();
-        Runnable look = () -> left.complete(((DuplexChannel) channel).isInputShutdown());
-        ChannelFutureListener closed = _ -> left.complete(true);
-        channel.closeFuture().addListener(closed);
-        channel.eventLoop().execute(() -> channel.eventLoop().schedule(look, 0, TimeUnit.NANOSECONDS));
-        boolean hasLeft = left.join();
-        channel.closeFuture().removeListener(closed);
-        return hasLeft;
+        return !peer.isOpen();
     }
 
+    /** Looks after the loop's next pass over its sockets, so that a close which is waiting in the kernel counts. */
     boolean closedWithRequest() {
-        return closedWithRequest && channel.isActive();
+        var answer = new CompletableFuture<Boolean>();
+        Runnable look = () -> answer.complete(closedWithRequest && channel.isActive());
+        ChannelFutureListener closed = _ -> answer.complete(false);
+        channel.closeFuture().addListener(closed);
+        channel.eventLoop().execute(() -> channel.eventLoop().schedule(look, 0, TimeUnit.NANOSECONDS));
+        boolean cameTogether = answer.join();
+        channel.closeFuture().removeListener(closed);
+        return cameTogether;
+    }
+
+    boolean provesListening() {
+        return !wasProbed.getAndSet(true) && peer.answersProbe();
     }
 
     /** For the first request, when the port began on its queue. For a later one, now. */

@@ -111,6 +111,11 @@ public final class WebRequest {
         return connection.closedWithRequest();
     }
 
+    /** Whether a client that has shut its half still holds the other. It takes a round trip, and works once a connection. */
+    public boolean provesListening() {
+        return connection.provesListening();
+    }
+
     /** How long it may have waited since this node could first have seen it, behind other connections too. */
     public long ageNanos() {
         return System.nanoTime() - queuedNanos;
