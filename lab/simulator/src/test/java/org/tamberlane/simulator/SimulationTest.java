@@ -41,7 +41,12 @@ class SimulationTest {
                     .isNull();
             total.addAll(outcome.tally());
         }
-        for (Figure figure : EnumSet.complementOf(EnumSet.of(Figure.RESTORES, Figure.WORST_GAP_MILLIS))) {
+        for (Figure figure : EnumSet.complementOf(EnumSet.of(
+                Figure.RESTORES,
+                Figure.WORST_GAP_MILLIS,
+                Figure.GROUP_EDITS,
+                Figure.SHARES_DIVIDED,
+                Figure.BIDS_NEAR_A_GROUPS_BUDGET))) {
             assertThat(total.get(figure)).as(figure.name()).isPositive();
         }
     }

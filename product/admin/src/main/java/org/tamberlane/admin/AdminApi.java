@@ -22,6 +22,7 @@ import org.tamberlane.admin.delivery.DeliveryRoutes;
 import org.tamberlane.admin.delivery.Funnels;
 import org.tamberlane.admin.delivery.SearchRoutes;
 import org.tamberlane.admin.finance.ChangeRoutes;
+import org.tamberlane.admin.finance.GroupSpend;
 import org.tamberlane.admin.finance.SpendRoutes;
 import org.tamberlane.admin.finance.WinRoutes;
 import org.tamberlane.admin.fleet.BiddingRoutes;
@@ -30,6 +31,8 @@ import org.tamberlane.admin.fleet.FleetView;
 import org.tamberlane.admin.fleet.NodeRoutes;
 import org.tamberlane.admin.fleet.Replicas;
 import org.tamberlane.admin.fleet.StopSwitches;
+import org.tamberlane.admin.groups.GroupRoutes;
+import org.tamberlane.admin.groups.ShareKeeper;
 import org.tamberlane.admin.http.Admission;
 import org.tamberlane.admin.http.OtherNodes;
 import org.tamberlane.admin.http.Route;
@@ -38,6 +41,8 @@ import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.admin.shard.Seen;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.books.shares.ShareSurvey;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.web.WebRequest;
 import org.tamberlane.node.web.WebServer;
@@ -52,7 +57,7 @@ public final class AdminApi implements WebServer.Handler {
     private static final int BUSY_CALLS = 64;
 
     /** Each has a thread, so that waiting for the books never looks like a stall. */
-    private static final int TIMED_JOBS = 3;
+    private static final int TIMED_JOBS = 4;
 
     private final List<Route> routes;
     private final Router router;
@@ -63,6 +68,8 @@ public final class AdminApi implements WebServer.Handler {
     private final Seen seen;
     final Stalls stalls;
     private final StopSwitches switches;
+    private final ShareKeeper shares;
+    private final Replicas replicas;
     private final Supplier<FleetView> view;
     private final ScheduledExecutorService ticker = Executors.newScheduledThreadPool(
             TIMED_JOBS, Thread.ofPlatform().daemon().name("status").factory());
@@ -83,6 +90,8 @@ public final class AdminApi implements WebServer.Handler {
         seen = new Seen(shards.all());
         stalls = new Stalls(nanoClock, seen::forCall);
         switches = new StopSwitches(shards);
+        shares = new ShareKeeper(shards);
+        this.replicas = replicas;
         funnels = new Funnels(shards, InstantSource.system());
         view = () -> new FleetView(fleet.get(), replicas, board);
         var gates = BulkGate.forEach(shards);
@@ -90,6 +99,10 @@ public final class AdminApi implements WebServer.Handler {
                         new CampaignRoutes(shards, stalls, gates).routes(),
                         new BulkRoutes(shards, stalls, gates).routes(),
                         new CreativeRoutes(shards).routes(),
+                        new GroupRoutes(GroupId.Kind.ADVERTISER, shards, stalls, shares).routes(),
+                        new GroupRoutes(GroupId.Kind.ORDER, shards, stalls, shares).routes(),
+                        new GroupSpend(GroupId.Kind.ADVERTISER, shards, shares::level).routes(),
+                        new GroupSpend(GroupId.Kind.ORDER, shards, shares::level).routes(),
                         new SpendRoutes(shards).routes(),
                         new WinRoutes(shards).routes(),
                         new ChangeRoutes(shards).routes(),
@@ -130,7 +143,7 @@ public final class AdminApi implements WebServer.Handler {
         return board.liveNodes();
     }
 
-    /** Starts digesting what is heard, watching for stalls, and finishing half-made turns of the stop switch. */
+    /** Starts digesting what is heard, watching for stalls, finishing half-made turns of the stop switch, and moving groups' shares. */
     public void start() {
         // Virtual threads are never preempted, so with a carrier for each core a few busy calls would hold up the rest.
         ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
@@ -138,6 +151,8 @@ public final class AdminApi implements WebServer.Handler {
         var _ = ticker.scheduleWithFixedDelay(this::tick, 1, 1, TimeUnit.SECONDS);
         var _ = ticker.scheduleWithFixedDelay(stalls::tick, 0, Stalls.TICK_MILLIS, TimeUnit.MILLISECONDS);
         var _ = ticker.scheduleWithFixedDelay(switches::mend, 0, StopSwitches.MEND_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = ticker.scheduleWithFixedDelay(
+                () -> shares.tend(replicas::leadsFirstShard), 0, ShareSurvey.EVERY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     public void stop() {

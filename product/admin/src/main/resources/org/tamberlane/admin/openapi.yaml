@@ -144,6 +144,156 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/MoneyNow"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/advertisers:
+    get:
+      summary: List advertisers in order of id, by pages
+      x-role: read
+      parameters:
+        - {name: after, in: query, description: The next of the page before, schema: {type: string}}
+        - {name: limit, in: query, description: "100 by default, and 1,000 at most", schema: {type: integer, minimum: 1}}
+        - $ref: "#/components/parameters/advertiser"
+        - {name: status, in: query, schema: {$ref: "#/components/schemas/Status"}}
+        - {name: label, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: A page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [advertisers, next]
+                properties:
+                  advertisers: {type: array, items: {$ref: "#/components/schemas/Advertiser"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/advertisers/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string, maxLength: 255}}
+    get:
+      summary: Read an advertiser
+      x-role: read
+      responses:
+        "200": {$ref: "#/components/responses/Advertiser"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      summary: Create or replace an advertiser, whose budgets bind the sum of its campaigns
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/If-Match"
+        - $ref: "#/components/parameters/Idempotency-Key"
+        - $ref: "#/components/parameters/Tamberlane-Fence"
+        - {name: If-None-Match, in: header, description: "* writes only if the advertiser is new", schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Advertiser"}}
+      responses:
+        "200": {$ref: "#/components/responses/Advertiser"}
+        "201": {$ref: "#/components/responses/Advertiser"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      summary: Change an advertiser by a JSON merge patch
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/If-Match"
+        - $ref: "#/components/parameters/Idempotency-Key"
+        - $ref: "#/components/parameters/Tamberlane-Fence"
+      requestBody:
+        required: true
+        content:
+          application/merge-patch+json: {schema: {type: object}, example: {daily_budget: "40"}}
+      responses:
+        "200": {$ref: "#/components/responses/Advertiser"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/advertisers/{id}/spend:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string, maxLength: 255}}
+    get:
+      summary: The sum of an advertiser's campaigns on one day, and over all days
+      x-role: read
+      parameters:
+        - {name: day, in: query, description: By default the current day, schema: {$ref: "#/components/schemas/Day"}}
+      responses:
+        "200":
+          description: The spend
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Spend"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/orders:
+    get:
+      summary: List orders in order of id, by pages
+      x-role: read
+      parameters:
+        - {name: after, in: query, description: The next of the page before, schema: {type: string}}
+        - {name: limit, in: query, description: "100 by default, and 1,000 at most", schema: {type: integer, minimum: 1}}
+        - $ref: "#/components/parameters/advertiser"
+        - {name: status, in: query, schema: {$ref: "#/components/schemas/Status"}}
+        - {name: label, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: A page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [orders, next]
+                properties:
+                  orders: {type: array, items: {$ref: "#/components/schemas/Order"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/orders/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    get:
+      summary: Read an order
+      x-role: read
+      responses:
+        "200": {$ref: "#/components/responses/Order"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      summary: Create or replace an order, whose budgets bind the sum of its campaigns
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/If-Match"
+        - $ref: "#/components/parameters/Idempotency-Key"
+        - $ref: "#/components/parameters/Tamberlane-Fence"
+        - {name: If-None-Match, in: header, description: "* writes only if the order is new", schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Order"}}
+      responses:
+        "200": {$ref: "#/components/responses/Order"}
+        "201": {$ref: "#/components/responses/Order"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      summary: Change an order by a JSON merge patch
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/If-Match"
+        - $ref: "#/components/parameters/Idempotency-Key"
+        - $ref: "#/components/parameters/Tamberlane-Fence"
+      requestBody:
+        required: true
+        content:
+          application/merge-patch+json: {schema: {type: object}, example: {daily_budget: "40"}}
+      responses:
+        "200": {$ref: "#/components/responses/Order"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/orders/{id}/spend:
+    parameters:
+      - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    get:
+      summary: The sum of an order's campaigns on one day, and over all days
+      x-role: read
+      parameters:
+        - {name: day, in: query, description: By default the current day, schema: {$ref: "#/components/schemas/Day"}}
+      responses:
+        "200":
+          description: The spend
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Spend"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/campaign-search:
     get:
       summary: Find campaigns, with today's spend
@@ -172,7 +322,7 @@ paths:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
         - $ref: "#/components/parameters/advertiser"
-        - {name: group_by, in: query, description: "advertiser or exchange, day or month, or one of each with a comma between", schema: {type: string}}
+        - {name: group_by, in: query, description: "advertiser, order or exchange, day or month, or one of each with a comma between", schema: {type: string}}
         - {name: time_zone, in: query, description: "Sums the win log by the dates of its bids in this zone. It gets 410 if wins since `from` may have expired", schema: {type: string}}
         - $ref: "#/components/parameters/format"
       responses:
@@ -478,6 +628,18 @@ components:
         ETag: {description: Its version in quotation marks, schema: {type: string}}
       content:
         application/json: {schema: {$ref: "#/components/schemas/Campaign"}}
+    Advertiser:
+      description: The advertiser as stored
+      headers:
+        ETag: {description: Its version in quotation marks, schema: {type: string}}
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Advertiser"}}
+    Order:
+      description: The order as stored
+      headers:
+        ETag: {description: Its version in quotation marks, schema: {type: string}}
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Order"}}
     Written:
       description: The campaign as stored, with its ETag; or a dry run's tally
       content:
@@ -537,6 +699,9 @@ components:
         id: {$ref: "#/components/schemas/Id"}
         version: {type: integer, minimum: 0, description: "In a write, the version that was read"}
         advertiser: {type: string, maxLength: 255, description: Never changes}
+        order: {$ref: "#/components/schemas/Id", description: "An order of its advertiser, which can be set once"}
+        name: {type: string, maxLength: 255}
+        labels: {$ref: "#/components/schemas/Labels"}
         status: {$ref: "#/components/schemas/Status", default: active}
         daily_budget: {$ref: "#/components/schemas/GivenDollars"}
         total_budget: {$ref: "#/components/schemas/GivenDollars"}
@@ -549,6 +714,35 @@ components:
         seats: {type: [object, "null"], additionalProperties: {type: [string, integer, "null"]}, description: By exchange}
         creatives: {type: array, minItems: 1, maxItems: 100, items: {$ref: "#/components/schemas/Creative"}}
         warnings: {$ref: "#/components/schemas/Warnings", readOnly: true}
+    Labels: {type: array, maxItems: 20, items: {type: string, maxLength: 255}}
+    Advertiser:
+      type: object
+      additionalProperties: false
+      properties:
+        id: {type: string, maxLength: 255}
+        version: {type: integer, minimum: 0, description: "In a write, the version that was read"}
+        name: {type: string, maxLength: 255}
+        labels: {$ref: "#/components/schemas/Labels"}
+        status: {$ref: "#/components/schemas/Status", default: active}
+        daily_budget: {$ref: "#/components/schemas/GivenDollars"}
+        total_budget: {$ref: "#/components/schemas/GivenDollars"}
+        time_zone: {type: string, default: UTC, description: "With a daily budget, that of all its campaigns"}
+    Order:
+      type: object
+      additionalProperties: false
+      required: [advertiser]
+      properties:
+        id: {$ref: "#/components/schemas/Id"}
+        version: {type: integer, minimum: 0, description: "In a write, the version that was read"}
+        name: {type: string, maxLength: 255}
+        labels: {$ref: "#/components/schemas/Labels"}
+        status: {$ref: "#/components/schemas/Status", default: active}
+        daily_budget: {$ref: "#/components/schemas/GivenDollars"}
+        total_budget: {$ref: "#/components/schemas/GivenDollars"}
+        time_zone: {type: string, default: UTC, description: "With a daily budget, that of all its campaigns"}
+        advertiser: {type: string, maxLength: 255, description: Never changes}
+        start_time: {$ref: "#/components/schemas/Time"}
+        end_time: {$ref: "#/components/schemas/Time"}
     Warnings:
       type: array
       description: The first 100 parts of a campaign that can't do what they seem to say; a write ignores this field
@@ -686,6 +880,10 @@ components:
         advertiser: {type: string}
         exchange: {type: string}
         day: {$ref: "#/components/schemas/Day"}
+        order: {type: [string, "null"], description: Null for the campaigns that have none}
+        total_budget: {oneOf: [{$ref: "#/components/schemas/Dollars"}, {type: "null"}], description: Of one advertiser or order}
+        total_charged: {$ref: "#/components/schemas/Dollars", description: "Of one advertiser or order, over all days"}
+        total_held: {$ref: "#/components/schemas/Dollars", description: The same}
         month: {type: string, pattern: "^[0-9]{4}-[0-9]{2}$", description: In place of day}
         cost: {$ref: "#/components/schemas/Dollars", description: What the exchanges bill}
         budget: {$ref: "#/components/schemas/Dollars", description: What was asked for}

@@ -21,6 +21,7 @@ import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.wins.WinRow;
+import org.tamberlane.campaign.GroupId;
 
 /** Real books behind a replica that lags as far as it may: it applies nothing until it is told to catch up. */
 final class MemoryShard implements Shard {
@@ -101,6 +102,11 @@ final class MemoryShard implements Shard {
                 }
             }
         };
+    }
+
+    @Override
+    public EmbargoedEdit embargo(GroupId group) {
+        return embargo(group.toString());
     }
 
     @Override

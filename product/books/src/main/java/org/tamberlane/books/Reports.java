@@ -19,10 +19,13 @@ import org.tamberlane.books.report.UnsettledDay;
 import org.tamberlane.books.report.Usage;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.Day;
+import org.tamberlane.books.state.GroupBook;
 import org.tamberlane.books.state.LedgerAccount;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.books.state.Unsettled;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Group;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.message.Stops;
 
@@ -46,6 +49,14 @@ public final class Reports {
     /** Far cheaper than {@link #campaign}, so a caller can decode it after letting go of the books. */
     public Optional<PackedCampaign> packedCampaign(String id) {
         return book(id).map(CampaignBook::packed);
+    }
+
+    public Optional<Group> group(GroupId id) {
+        return Optional.ofNullable(state.groups().get(id)).map(GroupBook::group);
+    }
+
+    public Optional<String> orderOf(String campaign) {
+        return book(campaign).map(book -> book.terms().order());
     }
 
     /** A page of campaign ids in their natural order. The first page is the one after {@code ""}. */

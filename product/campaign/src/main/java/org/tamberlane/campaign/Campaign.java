@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param offer what it bids and on what; the only part that bidders see
  * @param totalBudget a limit over all its days, if it has one
+ * @param order the id of an order of its advertiser, which can be set once
  * @param version counts its stored changes from 1; {@link #UNVERSIONED} until the ledger gives it one
  */
 public record Campaign(
@@ -16,8 +17,22 @@ public record Campaign(
         Money dailyBudget,
         @Nullable Money totalBudget,
         Pacing pacing,
-        long version) {
+        long version,
+        @Nullable String order,
+        Naming naming) {
     public static final long UNVERSIONED = 0;
+
+    /** One that has no order and no name. */
+    public Campaign(
+            Offer offer,
+            String advertiser,
+            Status status,
+            Money dailyBudget,
+            @Nullable Money totalBudget,
+            Pacing pacing,
+            long version) {
+        this(offer, advertiser, status, dailyBudget, totalBudget, pacing, version, null, Naming.NONE);
+    }
 
     /** Only an active campaign bids. */
     public enum Status {
@@ -38,23 +53,27 @@ public record Campaign(
     }
 
     public Campaign withOffer(Offer newOffer) {
-        return new Campaign(newOffer, advertiser, status, dailyBudget, totalBudget, pacing, version);
+        return new Campaign(newOffer, advertiser, status, dailyBudget, totalBudget, pacing, version, order, naming);
     }
 
     public Campaign withVersion(long newVersion) {
-        return new Campaign(offer, advertiser, status, dailyBudget, totalBudget, pacing, newVersion);
+        return new Campaign(offer, advertiser, status, dailyBudget, totalBudget, pacing, newVersion, order, naming);
     }
 
     public Campaign withStatus(Status newStatus) {
-        return new Campaign(offer, advertiser, newStatus, dailyBudget, totalBudget, pacing, version);
+        return new Campaign(offer, advertiser, newStatus, dailyBudget, totalBudget, pacing, version, order, naming);
     }
 
     public Campaign withTotalBudget(@Nullable Money newBudget) {
-        return new Campaign(offer, advertiser, status, dailyBudget, newBudget, pacing, version);
+        return new Campaign(offer, advertiser, status, dailyBudget, newBudget, pacing, version, order, naming);
     }
 
     public Campaign withDailyBudget(Money newBudget) {
-        return new Campaign(offer, advertiser, status, newBudget, totalBudget, pacing, version);
+        return new Campaign(offer, advertiser, status, newBudget, totalBudget, pacing, version, order, naming);
+    }
+
+    public Campaign withOrder(@Nullable String newOrder) {
+        return new Campaign(offer, advertiser, status, dailyBudget, totalBudget, pacing, version, newOrder, naming);
     }
 
     /** Whether the two differ in nothing but their versions. */

@@ -74,6 +74,13 @@ public record Offer(
         return new Offer(id, bidCpm, zoneName, startTime, endTime, targeting, creatives, pricing, newSeats);
     }
 
+    /** With only the part of its flight that lies within another, which may be none. */
+    public Offer within(@Nullable Instant start, @Nullable Instant end) {
+        Instant later = start == null || (startTime != null && startTime.isAfter(start)) ? startTime : start;
+        Instant earlier = end == null || (endTime != null && endTime.isBefore(end)) ? endTime : end;
+        return new Offer(id, bidCpm, zoneName, later, earlier, targeting, creatives, pricing, seats);
+    }
+
     public Offer withZone(String newZoneName) {
         return new Offer(id, bidCpm, newZoneName, startTime, endTime, targeting, creatives, pricing, seats);
     }

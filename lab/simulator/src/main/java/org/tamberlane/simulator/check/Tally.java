@@ -26,6 +26,10 @@ public final class Tally {
         BIDS_JUST_AFTER_MIDNIGHT,
         RESTORES,
         EXPIRED_LEASES,
+        GROUP_EDITS,
+
+        SHARES_DIVIDED,
+        BIDS_NEAR_A_GROUPS_BUDGET,
         WORST_CUT_MILLIS,
         WORST_GAP_MILLIS,
         MOST_BIDDERS

@@ -1,6 +1,7 @@
 package org.tamberlane.simulator.scenario;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.notice.NoticeOutcome;
@@ -18,7 +19,7 @@ final class Exchange implements Observer {
 
     private final World world;
     private final Dice dice;
-    private final Advertisers advertisers;
+    private final Supplier<String> popularId;
     private final double winRate;
     private final double lossRate;
     private final double repeatRate;
@@ -33,10 +34,10 @@ final class Exchange implements Observer {
     private boolean punctual;
     private int unansweredWins;
 
-    Exchange(World world, Dice dice, Advertisers advertisers) {
+    Exchange(World world, Dice dice, Supplier<String> popularId) {
         this.world = world;
         this.dice = dice;
-        this.advertisers = advertisers;
+        this.popularId = popularId;
         winRate = dice.between(5, 90) / 100.0;
         lossRate = dice.rate(1);
         repeatRate = dice.rate(0.5);
@@ -111,7 +112,7 @@ final class Exchange implements Observer {
         int impressions = dice.chance(0.03) ? dice.count(2, 5) : 1;
         boolean slow = dice.chance(slowSendRate);
         bidder.bid(
-                advertisers.popularId(),
+                popularId.get(),
                 dice.pick(NAMES),
                 impressions,
                 slow ? dice.spread(1, 2_000) : 0,

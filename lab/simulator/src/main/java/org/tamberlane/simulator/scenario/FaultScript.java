@@ -31,7 +31,7 @@ final class FaultScript extends Script {
 
     private final ExchangeBooks books = new ExchangeBooks(world, tally);
     private final Advertisers advertisers = new Advertisers(world, operator, new Dice(dice.seed()));
-    private final Exchange exchange = new Exchange(world, new Dice(dice.seed()), advertisers);
+    private final Exchange exchange = new Exchange(world, new Dice(dice.seed()), advertisers::popularId);
     private final Faults faults;
 
     FaultScript(Setup setup) {

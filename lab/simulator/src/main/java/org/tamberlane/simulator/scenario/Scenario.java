@@ -20,7 +20,9 @@ public enum Scenario {
     WINDOWS(8, FaultScript::withLongWindow),
     HUGE_TOTALS(2, HugeTotalsScript::new),
     MANY_DAYS(2, ManyDaysScript::new),
-    SILENT_EXCHANGE(1, SilentExchangeScript::new);
+    SILENT_EXCHANGE(1, SilentExchangeScript::new),
+    /** It runs only when asked for, so that every other seed stays the run that it was. */
+    GROUPS(0, GroupScript::new);
 
     private final int perThousand;
 

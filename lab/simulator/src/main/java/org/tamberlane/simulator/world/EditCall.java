@@ -3,13 +3,16 @@ package org.tamberlane.simulator.world;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.Merge;
+import org.tamberlane.books.command.Result;
 import org.tamberlane.books.leader.EmbargoPlan;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.escrow.message.FeedPosition;
@@ -26,10 +29,11 @@ final class EditCall {
 
     private final Replica replica;
     private final LedgerNode node;
-    private final Command command;
+    private final Consumer<Result> onResult;
     private final Consumer<Boolean> caller;
     private final PendingEdit edit;
     private final long plannedMillis;
+    private @Nullable Command command;
     private boolean proposed;
     private int copiesSent;
     private boolean committed;
@@ -40,6 +44,7 @@ final class EditCall {
         this.node = node;
         this.command = command;
         this.caller = caller;
+        this.onResult = _ -> {};
         // Dice of its own, which leave the world's alone.
         var troubles = new SplittableRandom(node.world.scheduler().nanos());
         boolean troubled = node.isBusy();
@@ -54,19 +59,42 @@ final class EditCall {
         edit = new PendingEdit(replica.endpoint, scope, () -> {}, node.clockNanos());
     }
 
+    /** One whose embargo goes out now, and whose command is {@link #give given} later. */
+    EditCall(Replica replica, LedgerNode node, EditScope scope, Consumer<Result> onResult, Consumer<Boolean> caller) {
+        this.replica = replica;
+        this.node = node;
+        this.caller = caller;
+        this.onResult = onResult;
+        plannedMillis = node.world.scheduler().millis();
+        edit = new PendingEdit(replica.endpoint, scope, () -> {}, node.clockNanos());
+    }
+
+    void give(Command given) {
+        command = given;
+    }
+
+    void giveUp() {
+        if (!answered) {
+            answer(false);
+        }
+    }
+
     void poll() {
+        if (answered) {
+            return;
+        }
         if (!proposed && node.world.scheduler().millis() - plannedMillis >= STALL_MILLIS && mayUndoACut()) {
             answer(false);
             return;
         }
-        if (!proposed && node.world.scheduler().millis() >= plannedMillis) {
+        if (!proposed && command != null && node.world.scheduler().millis() >= plannedMillis) {
             proposed = true;
             edit.allowLateEmbargo(
                     !EmbargoPlan.mayCut(command, replica.log.books().state()));
             edit.propose(0, EmbargoPlan.recalls(command, replica.log.books().state()), node.clockNanos());
         }
         switch (edit.next(node.clockNanos())) {
-            case SEND -> send();
+            case SEND -> send(Objects.requireNonNull(command));
             case NO_MAJORITY, NO_COMMIT -> answer(false);
             case PROCEED -> {
                 if (committed) {
@@ -105,7 +133,7 @@ final class EditCall {
     }
 
     /** Without a leader in reach, it tries the other replicas in turn. */
-    private void send() {
+    private void send(Command command) {
         List<LedgerNode> all = node.world.ledgers();
         LedgerNode via = replica.leaderInReach() != null ? node : all.get(copiesSent++ % all.size());
         if (!via.isRunning() || !node.world.network().connects(node, via)) {
@@ -121,27 +149,28 @@ final class EditCall {
             long hopMillis = node.world.network().oneWayMillis(node, via);
             via.runAfter(
                     hopMillis,
-                    () -> replica.log.forward(via, leader, passing.term(), command, position -> {
+                    () -> replica.log.forward(via, leader, passing.term(), command, (result, position) -> {
                         if (node.replica(replica.log.number()).equals(replica)
                                 && node.world.network().carries(via, node)) {
-                            node.runAfter(hopMillis, () -> onCommit(position));
+                            node.runAfter(hopMillis, () -> onCommit(result, position));
                         }
                     }));
         }
     }
 
-    private void onCommit(FeedPosition position) {
+    private void onCommit(Result result, FeedPosition position) {
         if (!committed && !answered) {
             committed = true;
             edit.committed(position);
             edit.close(node.clockNanos());
+            onResult.accept(result);
         }
     }
 
     private void answer(boolean acknowledged) {
         answered = true;
         edit.close(node.clockNanos());
-        node.world.observers.forEach(observer -> observer.answered(node, command, acknowledged));
+
         caller.accept(acknowledged);
     }
 }

@@ -3,9 +3,11 @@ package org.tamberlane.simulator.world;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.escrow.message.Message;
 
 /** A ledger node: a {@link Replica} of each shard, a wall clock and a fleet file. */
@@ -21,6 +23,8 @@ public final class LedgerNode extends Node {
     private long machineLeadMillis;
 
     private boolean busy;
+    private @Nullable ShareRounds shareRounds;
+    long rivalsSlowestMillis;
     private BooksSettings inFleetFile = world.layout().settings();
 
     LedgerNode(World world, String name, int region) {
@@ -60,8 +64,22 @@ public final class LedgerNode extends Node {
     public void submit(int shard, Command edit, Consumer<Boolean> caller) {
         run(() -> {
             world.observers.forEach(observer -> observer.took(this, shard, edit));
-            new EditCall(replica(shard), this, edit, caller).poll();
+            new EditCall(replica(shard), this, edit, acknowledged -> {
+                        world.observers.forEach(observer -> observer.answered(this, edit, acknowledged));
+                        caller.accept(acknowledged);
+                    })
+                    .poll();
         });
+    }
+
+    /** The same for a write of an advertiser or an order, which is acknowledged only if it was stored. */
+    public void submit(GroupCommand.Write write, Consumer<Boolean> caller) {
+        run(() -> new GroupCall(this, write, caller).start());
+    }
+
+    /** It then moves shares whether or not it leads the first shard, and takes up to this long over each step. Zero ends that. */
+    public void rivalShareKeeper(long slowestMillis) {
+        rivalsSlowestMillis = slowestMillis;
     }
 
     long wallMillis() {
@@ -85,6 +103,7 @@ public final class LedgerNode extends Node {
     @Override
     void onStart() {
         machineOffsetMillis = world.wallMillis() + machineLeadMillis - processMillis();
+        shareRounds = world.layout().shards() > 1 ? new ShareRounds(this) : null;
         replicas.clear();
         world.shards().forEach(log -> replicas.add(new Replica(world, this, log, inFleetFile)));
     }
@@ -93,6 +112,9 @@ public final class LedgerNode extends Node {
     void onTick() {
         for (Replica replica : replicas) {
             replica.tick();
+        }
+        if (shareRounds != null) {
+            shareRounds.tick();
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -119,13 +120,18 @@ public final class ShardLog {
     }
 
     /** Carries a command from one replica to another that leads, and word of its commit back. Either may be lost. */
-    void forward(LedgerNode from, LedgerNode to, long leadersTerm, Command command, Consumer<FeedPosition> onCommit) {
+    void forward(
+            LedgerNode from,
+            LedgerNode to,
+            long leadersTerm,
+            Command command,
+            BiConsumer<Result, FeedPosition> onCommit) {
         long oneWayMillis = from.equals(to) ? 0 : world.network().oneWayMillis(from, to);
         Replica sender = from.replica(number);
-        Consumer<List<Result>> answer = _ -> {
+        Consumer<List<Result>> answer = results -> {
             if (world.network().carries(to, from) && from.replica(number).equals(sender)) {
                 FeedPosition position = books().state().feedPosition();
-                from.runAfter(oneWayMillis, () -> onCommit.accept(position));
+                from.runAfter(oneWayMillis, () -> onCommit.accept(results.getFirst(), position));
             }
         };
         world.scheduler().after(oneWayMillis, () -> {

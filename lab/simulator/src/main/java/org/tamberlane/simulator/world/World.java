@@ -32,6 +32,7 @@ public final class World {
     private final List<ShardLog> shards = new ArrayList<>();
     final List<Observer> observers = new ArrayList<>();
     final KnownCampaigns.Decoder definitions = new KnownCampaigns.Decoder();
+    boolean biddersKeepFlights;
     private long skippedWallMillis;
     private boolean unknownNamesAllowed;
 
@@ -130,6 +131,11 @@ public final class World {
     /** From now on a message for an unknown name is dropped, as on real links. Until then it fails the run. */
     public void allowUnknownNames() {
         unknownNamesAllowed = true;
+    }
+
+    /** From now on bidders judge flights by their own clocks, as the auction does. Until then only listings end them. */
+    public void keepFlightsAtBidders() {
+        biddersKeepFlights = true;
     }
 
     boolean dropsMessagesTo(String name) {

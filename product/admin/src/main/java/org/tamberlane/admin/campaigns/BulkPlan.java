@@ -171,7 +171,8 @@ record BulkPlan(
         Change change = isHuge(before) && !isHuge(row)
                 ? HeavyWork.HUGE_ROWS.get(() -> edit.against(before))
                 : edit.against(before);
-        writer.requireUnfenced(shards.of(change.after().id()), change);
+        Shard shard = shards.of(change.after().id());
+        writer.requireUnfenced(shard, Joinings.requireAllowed(shard, change));
         long extraBytes = change.copiedBytes() - row.bytes();
         if (extraBytes <= 0 || keptBytes.addAndGet(extraBytes) <= MAX_KEPT_BYTES) {
             return new Planned(row, change, null);

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Call;
@@ -20,7 +19,6 @@ import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
-import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.meaning.Flaws;
@@ -60,7 +58,9 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
             PackedCampaign stored = shards.readLatest(
                             call.seen(), call.id(), reports -> reports.packedCampaign(call.id()))
                     .orElse(null);
-            Tally.sendDryRun(List.of(writer.requireUnfenced(shard, plan.apply(stored))), call.reply());
+            Tally.sendDryRun(
+                    List.of(writer.requireUnfenced(shard, Joinings.requireAllowed(shard, plan.apply(stored)))),
+                    call.reply());
             return;
         }
         Editor.Written written;
@@ -70,6 +70,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
             written = editor.write(EditKeys.of(call, json), EditKeys.given(call).isPresent(), plan);
         }
         call.ticket().whileWaiting(() -> {});
+        Joinings.await(shards, written.joined());
         if (call.ticket().lane() == Lane.LARGE_EDIT) {
             // Only now, so that no cut waits for the answers to others.
             call.ticket()
@@ -85,7 +86,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
         if (json.hasNonNull("id") && !call.id().equals(json.get("id").textValue())) {
             throw Problem.invalid("id", "must be the id in the path, '" + call.id() + "'");
         }
-        var edit = new Edit(mode, json.put("id", call.id()), conditions(call));
+        var edit = new Edit(mode, json.put("id", call.id()), call.versionCondition());
         var expected = Expected.of(call);
         return stored -> {
             if (stored == null && mode == Edit.Mode.MERGE) {
@@ -103,24 +104,6 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
             }
             return expected.require(edit.against(stored));
         };
-    }
-
-    private static @Nullable LongPredicate conditions(Call call) {
-        Optional<String> ifMatch = call.header("If-Match");
-        Optional<String> ifNoneMatch = call.header("If-None-Match");
-        if (ifMatch.isEmpty() && ifNoneMatch.isEmpty()) {
-            return null;
-        }
-        return version -> ifMatch.map(tags -> names(tags, version)).orElse(true)
-                && !ifNoneMatch.map(tags -> names(tags, version)).orElse(false);
-    }
-
-    /** Tags match with or without quotation marks, and with the weak mark that a compressing proxy adds. */
-    private static boolean names(String entityTags, long version) {
-        return version != CampaignWrite.ABSENT
-                && Stream.of(entityTags.split(","))
-                        .map(tag -> tag.replaceAll("W/|[\"\\s]", ""))
-                        .anyMatch(tag -> tag.equals("*") || tag.equals(Long.toString(version)));
     }
 
     private static void send(Call call, int status, Campaign campaign) throws IOException {

@@ -15,6 +15,7 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.report.Usage;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.InvalidFieldException;
 
@@ -30,8 +31,8 @@ final class Editor implements Call.Arrival, AutoCloseable {
     private final Writer writer;
     private volatile Shard.@Nullable EmbargoedEdit embargoed;
 
-    /** The campaign as stored. */
-    record Written(PackedCampaign campaign, boolean created) {}
+    /** The campaign as stored, and the order that it has joined, if any. */
+    record Written(PackedCampaign campaign, boolean created, List<GroupId> joined) {}
 
     Editor(Shard shard, String id, Writer writer) {
         this.shard = shard;
@@ -83,7 +84,7 @@ final class Editor implements Call.Arrival, AutoCloseable {
                 throw refusal;
             }
             written = new Written(
-                    Objects.requireNonNull(earlier.campaign()), earlier.kind() == WriteOutcome.Kind.CREATED);
+                    Objects.requireNonNull(earlier.campaign()), earlier.kind() == WriteOutcome.Kind.CREATED, List.of());
         }
         embargoed().finish();
         return written;
@@ -116,6 +117,9 @@ final class Editor implements Call.Arrival, AutoCloseable {
             } else if (outcome.kind() == WriteOutcome.Kind.FULL) {
                 // So that the next attempt can say which limit was met.
                 shard.catchUp();
+            } else if (outcome.kind() == WriteOutcome.Kind.AGAINST_GROUP) {
+                shard.catchUp();
+                Joinings.requireAllowed(shard, change);
             }
             overtaken = true;
             change = outcome.campaign() == null ? null : plan.apply(outcome.campaign());
@@ -138,7 +142,10 @@ final class Editor implements Call.Arrival, AutoCloseable {
         PackedCampaign planned =
                 change.after().withOutline(change.after().outline().withVersion(outcome.version()));
         return new Written(
-                Objects.requireNonNullElse(outcome.campaign(), planned), outcome.kind() == WriteOutcome.Kind.CREATED);
+                Objects.requireNonNullElse(outcome.campaign(), planned),
+                outcome.kind() == WriteOutcome.Kind.CREATED,
+                Joinings.of(change.before() == null ? null : change.before().outline(), planned.outline())
+                        .toList());
     }
 
     /** For a write that changes nothing. */

@@ -48,7 +48,7 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
     @Option(
             names = "--group-by",
             paramLabel = "GROUP",
-            description = "advertiser or exchange, day or month, or one of each, as in exchange,month.")
+            description = "advertiser, order or exchange, day or month, or one of each, as in exchange,month.")
     private @Nullable String groupBy;
 
     @Option(

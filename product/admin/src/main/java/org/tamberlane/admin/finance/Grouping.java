@@ -13,13 +13,15 @@ record Grouping(By by, boolean isMonthly) {
     enum By {
         CAMPAIGN,
         ADVERTISER,
+        /** The campaigns that have none share a line. */
+        ORDER,
         EXCHANGE,
         /** One line for all. */
         NOTHING
     }
 
     static Grouping of(Query query) {
-        return query.parsed("group_by", "advertiser or exchange, day or month, or one of each", Grouping::parse)
+        return query.parsed("group_by", "advertiser, order or exchange, day or month, or one of each", Grouping::parse)
                 .orElse(new Grouping(By.CAMPAIGN, false));
     }
 
@@ -29,6 +31,7 @@ record Grouping(By by, boolean isMonthly) {
         boolean isMonthly = !words.remove("day") && words.remove("month");
         return switch (String.join(",", words)) {
             case "advertiser" -> new Grouping(By.ADVERTISER, isMonthly);
+            case "order" -> new Grouping(By.ORDER, isMonthly);
             case "exchange" -> new Grouping(By.EXCHANGE, isMonthly);
             case String _ when words.isEmpty() -> new Grouping(By.NOTHING, isMonthly);
             default -> throw new IllegalArgumentException(text);
@@ -41,6 +44,7 @@ record Grouping(By by, boolean isMonthly) {
         return switch (by) {
             case CAMPAIGN -> List.of("campaign", "advertiser", period);
             case ADVERTISER -> List.of("advertiser", period);
+            case ORDER -> List.of("order", period);
             case EXCHANGE -> List.of("exchange", period);
             case NOTHING -> List.of(period);
         };

@@ -8,12 +8,15 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import org.tamberlane.admin.finance.Grouping.By;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Table;
+import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.report.DaySpend;
+import org.tamberlane.campaign.GroupId;
 
 /** Sums campaigns' days into a row for each period and group. */
 final class SpendGroups {
@@ -37,8 +40,9 @@ final class SpendGroups {
         return LocalDate.ofInstant(now, LAST_ZONE_ON_EARTH);
     }
 
-    void add(DaySpend spend) {
-        DayAndName scope = scope(grouping.firstDay(spend.day()), spend.advertiser());
+    /** @param order that of its campaign, or empty */
+    void add(DaySpend spend, String order) {
+        DayAndName scope = scope(grouping.firstDay(spend.day()), by == By.ORDER ? order : spend.advertiser());
         if (by == By.EXCHANGE) {
             spend.totalsByExchange()
                     .forEach((exchange, totals) ->
@@ -51,23 +55,30 @@ final class SpendGroups {
         }
     }
 
-    void send(Call call) throws IOException {
+    void send(Call call, Shards shards) throws IOException {
         List<String> columns = new ArrayList<>(grouping.columns());
         columns.addAll(by == By.EXCHANGE ? Sum.WIN_COLUMNS : Sum.COLUMNS);
         Table table = call.tableOfNames(columns);
         for (Map.Entry<DayAndName, Sum> row : sums.entrySet()) {
             DayAndName key = row.getKey();
             if (by != By.NOTHING) {
-                table.text(key.name());
+                table.text(by == By.ORDER && key.name().isEmpty() ? null : key.name());
             }
             table.text(grouping.periodName(key.day()));
             if (by == By.EXCHANGE) {
                 row.getValue().writeWins(table, isFinal(key));
             } else {
-                row.getValue().write(table, isFinal(key));
+                row.getValue().under(ownBudget(key, shards)).write(table, isFinal(key));
             }
         }
         table.finish();
+    }
+
+    private OptionalLong ownBudget(DayAndName key, Shards shards) {
+        return by == By.NOTHING || grouping.isMonthly()
+                ? OptionalLong.empty()
+                : GroupSpend.budgetOn(
+                        shards, by == By.ORDER ? GroupId.order(key.name()) : GroupId.advertiser(key.name()), key.day());
     }
 
     /** While the date lasts in any time zone, a new campaign could still join the group. */
@@ -77,8 +88,8 @@ final class SpendGroups {
         return isOver && !unfinished.contains(scope(key.day(), key.name()));
     }
 
-    /** Whose campaigns can change a row: an advertiser's own, or all, since any may yet win on an exchange. */
-    private DayAndName scope(LocalDate day, String advertiser) {
-        return new DayAndName(day, by == By.ADVERTISER ? advertiser : "");
+    /** Whose campaigns can change a row: an advertiser's or an order's own, or all, since any may yet win on an exchange. */
+    private DayAndName scope(LocalDate day, String name) {
+        return new DayAndName(day, by == By.ADVERTISER || by == By.ORDER ? name : "");
     }
 }

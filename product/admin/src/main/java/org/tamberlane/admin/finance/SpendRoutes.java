@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -94,8 +95,14 @@ public record SpendRoutes(Shards shards) {
                                 history.spend(range.get().first(), range.get().last()).stream());
         if (grouping.by() != Grouping.By.CAMPAIGN) {
             var groups = new SpendGroups(grouping, range.orElse(DayRange.ALL).last(), now);
-            days.forEach(groups::add);
-            groups.send(call);
+            Map<String, String> orderByCampaign = new HashMap<>();
+            if (grouping.by() == Grouping.By.ORDER) {
+                shards.scan("", (reports, id) -> reports.orderOf(id).map(order -> Map.entry(id, order)))
+                        .flatMap(Optional::stream)
+                        .forEach(member -> orderByCampaign.put(member.getKey(), member.getValue()));
+            }
+            days.forEach(day -> groups.add(day, orderByCampaign.getOrDefault(day.campaign(), "")));
+            groups.send(call, shards);
             return;
         }
         Table table = call.tableOfNames(COLUMNS);

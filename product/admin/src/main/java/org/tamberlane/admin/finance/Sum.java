@@ -3,6 +3,7 @@ package org.tamberlane.admin.finance;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.books.report.DaySpend;
@@ -88,6 +89,27 @@ record Sum(
                 lateWins + other.lateWins,
                 refused.add(other.refused),
                 refusedEarlier.add(other.refusedEarlier));
+    }
+
+    /** With a group's own daily budget, if it has one, in place of the sum of its campaigns'. */
+    Sum under(OptionalLong groupsBudget) {
+        if (groupsBudget.isEmpty()) {
+            return this;
+        }
+        BigInteger asked = BigInteger.valueOf(groupsBudget.getAsLong());
+        return new Sum(
+                asked,
+                asked.max(charged.add(held)),
+                held,
+                charged,
+                aboveBid,
+                afterLoss,
+                afterWindow,
+                restore,
+                wins,
+                lateWins,
+                refused,
+                refusedEarlier);
     }
 
     /** Writes {@link #COLUMNS}. */

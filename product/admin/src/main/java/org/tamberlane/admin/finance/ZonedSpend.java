@@ -14,6 +14,7 @@ import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.books.command.Zone;
+import org.tamberlane.books.state.CampaignTerms;
 import org.tamberlane.books.wins.WinRow;
 
 /** Sums the win log by the dates of its bids in one time zone, as an exchange's invoice does. */
@@ -26,7 +27,7 @@ final class ZonedSpend {
     private final long fromMillis;
     private final long untilMillis;
     private final Predicate<String> isAskedAdvertiser;
-    private final Map<String, String> advertiserByCampaign = new HashMap<>();
+    private final Map<String, CampaignTerms> termsByCampaign = new HashMap<>();
     private final Map<DayAndName, Sum> sums = new TreeMap<>();
 
     ZonedSpend(Grouping grouping, Zone zone, DayRange range, Predicate<String> isAskedAdvertiser) {
@@ -52,18 +53,19 @@ final class ZonedSpend {
         shard.scanWins(0, (_, win) -> {
             long bidMillis = win.bid().timeMillis();
             if (bidMillis >= fromMillis && bidMillis < untilMillis && win.timing() != WinRow.Timing.UNVERIFIED) {
-                add(win, advertiserByCampaign.computeIfAbsent(win.campaign(), id -> advertiserOf(shard, id)));
+                add(win, termsByCampaign.computeIfAbsent(win.campaign(), id -> termsOf(shard, id)));
             }
         });
     }
 
-    private void add(WinRow win, String advertiser) {
-        if (!isAskedAdvertiser.test(advertiser)) {
+    private void add(WinRow win, CampaignTerms terms) {
+        if (!isAskedAdvertiser.test(terms.advertiser())) {
             return;
         }
         String name = switch (grouping.by()) {
             case CAMPAIGN -> win.campaign();
-            case ADVERTISER -> advertiser;
+            case ADVERTISER -> terms.advertiser();
+            case ORDER -> Objects.requireNonNullElse(terms.order(), "");
             case EXCHANGE -> win.bid().exchange();
             case NOTHING -> "";
         };
@@ -76,11 +78,10 @@ final class ZonedSpend {
         }
     }
 
-    private static String advertiserOf(Shard shard, String campaign) {
+    private static CampaignTerms termsOf(Shard shard, String campaign) {
         return shard.read(
                 books -> Objects.requireNonNull(books.state().campaignsById().get(campaign))
-                        .terms()
-                        .advertiser());
+                        .terms());
     }
 
     void send(Call call) throws IOException {
@@ -90,10 +91,11 @@ final class ZonedSpend {
         for (Map.Entry<DayAndName, Sum> line : sums.entrySet()) {
             DayAndName key = line.getKey();
             if (grouping.by() != Grouping.By.NOTHING) {
-                table.text(key.name());
+                table.text(grouping.by() == Grouping.By.ORDER && key.name().isEmpty() ? null : key.name());
             }
             if (grouping.by() == Grouping.By.CAMPAIGN) {
-                table.text(advertiserByCampaign.get(key.name()));
+                table.text(
+                        Objects.requireNonNull(termsByCampaign.get(key.name())).advertiser());
             }
             line.getValue().writeInvoice(table.text(grouping.periodName(key.day())));
         }

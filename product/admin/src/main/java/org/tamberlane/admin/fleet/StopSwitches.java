@@ -6,12 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +48,7 @@ public final class StopSwitches {
     /** Finishes any half-made turn first, so that the answer holds in every shard. */
     List<Stops> read(Seen seen) {
         shards.catchUp(seen);
-        return levelled(onEvery(shard -> turnsHere(shard, seen)), seen);
+        return levelled(shards.onEvery(shard -> turnsHere(shard, seen)), seen);
     }
 
     /** Returns the stops once every shard has the turn, or a later one. It needs no link to a leader. */
@@ -69,7 +64,7 @@ public final class StopSwitches {
     /** A stop takes hold without waiting for the books. */
     private List<Stops> stop(Switch turn, Seen seen) {
         Map<Shard, List<Turn>> numbered = new HashMap<>();
-        onEvery(shard -> shard.submit(turn)).forEach((shard, result) -> {
+        shards.onEvery(shard -> shard.submit(turn)).forEach((shard, result) -> {
             if (result instanceof Result.Turned) {
                 numbered.put(shard, turnsOf(shard, result, seen));
             }
@@ -85,7 +80,7 @@ public final class StopSwitches {
      */
     private List<Stops> start(Switch turn, Fence fence, Seen seen) {
         Map<Shard, List<Turn>> before =
-                onEvery(shard -> turnsOf(shard, shard.submit(new EditCommand.CopyTurns(List.of())), seen));
+                shards.onEvery(shard -> turnsOf(shard, shard.submit(new EditCommand.CopyTurns(List.of())), seen));
         Turn last = Turn.newest(before.values()).get(turn.id());
         Map<Shard, List<Turn>> after = new HashMap<>(level(before, seen));
         if (!fence.isEnforced()) {
@@ -175,7 +170,7 @@ public final class StopSwitches {
     /** Gives every shard the newest of these turns, and returns what each then has. */
     private Map<Shard, List<Turn>> level(Map<Shard, List<Turn>> turns, Seen seen) {
         Collection<Turn> newest = Turn.newest(turns.values()).values();
-        return onEvery(shard -> {
+        return shards.onEvery(shard -> {
             List<Turn> has = turns.getOrDefault(shard, List.of());
             List<Turn> lacking = lacking(has, newest);
             return lacking.isEmpty() ? has : turnsOf(shard, shard.submit(new EditCommand.CopyTurns(lacking)), seen);
@@ -187,23 +182,6 @@ public final class StopSwitches {
         return wanted.stream()
                 .filter(turn -> turn.number() > numbers.getOrDefault(turn.id(), 0L))
                 .toList();
-    }
-
-    /** Unlike {@link Shards#onEach}, it lets the others finish if one shard fails. */
-    private <T> Map<Shard, T> onEvery(Function<Shard, T> call) {
-        Map<Shard, CompletableFuture<T>> calls;
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            calls = shards.all().stream()
-                    .collect(Collectors.toMap(
-                            shard -> shard, shard -> CompletableFuture.supplyAsync(() -> call.apply(shard), threads)));
-        }
-        try {
-            return calls.entrySet().stream()
-                    .collect(Collectors.toMap(
-                            Map.Entry::getKey, each -> each.getValue().join()));
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        }
     }
 
     private static List<Turn> turnsOf(Shard shard, Result result, Seen seen) {

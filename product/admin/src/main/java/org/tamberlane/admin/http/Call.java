@@ -3,6 +3,7 @@ package org.tamberlane.admin.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,11 +16,18 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Problem.Status;
 import org.tamberlane.admin.shard.Seen;
+import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.codec.PackedCampaign;
+import org.tamberlane.campaign.json.GroupJson;
 import org.tamberlane.campaign.json.Json;
+import org.tamberlane.campaign.json.Value;
 import org.tamberlane.node.web.WebRequest;
 
 /**
@@ -55,6 +63,30 @@ public record Call(WebRequest request, String actor, String id, Query query, Rep
 
     public Optional<String> header(String name) {
         return request.header(name);
+    }
+
+    /** The group that the path names. */
+    public GroupId groupId(GroupId.Kind kind) {
+        return GroupJson.id(kind, new Value(TextNode.valueOf(id), "id"));
+    }
+
+    /** The conditional headers as a test of the stored version, or null if there are none. */
+    public @Nullable LongPredicate versionCondition() {
+        Optional<String> ifMatch = header("If-Match");
+        Optional<String> ifNoneMatch = header("If-None-Match");
+        if (ifMatch.isEmpty() && ifNoneMatch.isEmpty()) {
+            return null;
+        }
+        return version -> ifMatch.map(tags -> names(tags, version)).orElse(true)
+                && !ifNoneMatch.map(tags -> names(tags, version)).orElse(false);
+    }
+
+    /** Tags match with or without quotation marks, and with the weak mark that a compressing proxy adds. */
+    private static boolean names(String entityTags, long version) {
+        return version != CampaignWrite.ABSENT
+                && Stream.of(entityTags.split(","))
+                        .map(tag -> tag.replaceAll("W/|[\"\\s]", ""))
+                        .anyMatch(tag -> tag.equals("*") || tag.equals(Long.toString(version)));
     }
 
     /** The body's type in lower case, without its parameters. */

@@ -3,6 +3,7 @@ package org.tamberlane.admin.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import org.tamberlane.admin.shard.UnavailableException;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.file.UnreadableFileException;
 import org.tamberlane.campaign.json.InvalidFieldException;
 import org.tamberlane.campaign.json.Json;
@@ -62,6 +63,10 @@ public final class Problem extends RuntimeException {
 
     public static Problem noCampaign(String id) {
         return new Problem(Status.NOT_FOUND, "there is no campaign with the id '" + id + "'").about("id");
+    }
+
+    public static Problem noGroup(GroupId id) {
+        return new Problem(Status.NOT_FOUND, "there is no " + id).about("id");
     }
 
     /** The problem that an exception stands for. One that stands for none is a bug, and is thrown again. */

@@ -8,6 +8,7 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.wins.WinRow;
+import org.tamberlane.campaign.GroupId;
 
 /**
  * What the admin API needs from this node's replica of one shard. Every method blocks, may be called from many threads,
@@ -32,6 +33,9 @@ public interface Shard {
     /** Embargoes a campaign for an edit that has just arrived, without waiting for anything. The id need not be known here. */
     EmbargoedEdit embargo(String campaignId);
 
+    /** The same for all the campaigns of an advertiser or an order. */
+    EmbargoedEdit embargo(GroupId group);
+
     /** As {@link #catchUp}, but it fails quickly if another node would do better: without a majority, or a link to the leader. */
     void catchUpOrRefuse();
 
@@ -47,7 +51,7 @@ public interface Shard {
     /** Visits this replica's retained wins, in order, from row {@code fromRow} to the present end of the log. */
     void scanWins(long fromRow, WinVisitor visitor) throws IOException;
 
-    /** One campaign's edit, for one thread. Bids that it forbids end within a permit of its arrival, however long it takes. */
+    /** One campaign's or group's edit, for one thread. Bids that it forbids end within a permit of its arrival, however long it takes. */
     interface EmbargoedEdit extends AutoCloseable {
         /** Throws if the edit must be refused for want of a majority, and never waits. */
         void checkMajority();

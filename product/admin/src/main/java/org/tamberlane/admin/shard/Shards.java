@@ -5,6 +5,10 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -48,6 +52,23 @@ public record Shards(List<Shard> all) {
     /** Calls all the shards at once. */
     public <T> List<T> onEach(Function<Shard, T> call) {
         return all.stream().gather(Gatherers.mapConcurrent(all.size(), call)).toList();
+    }
+
+    /** Unlike {@link #onEach}, it lets the others finish if one shard fails. */
+    public <T> Map<Shard, T> onEvery(Function<Shard, T> call) {
+        Map<Shard, CompletableFuture<T>> calls;
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            calls = all.stream()
+                    .collect(Collectors.toMap(
+                            shard -> shard, shard -> CompletableFuture.supplyAsync(() -> call.apply(shard), threads)));
+        }
+        try {
+            return calls.entrySet().stream()
+                    .collect(Collectors.toMap(
+                            Map.Entry::getKey, each -> each.getValue().join()));
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
     }
 
     /** Asks about one campaign, as of now. The position that it notes is exactly that of the answer. */

@@ -15,6 +15,7 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.campaign.GroupId;
 
 class WinCursorTest {
     private final Rows shard = new Rows();
@@ -38,6 +39,11 @@ class WinCursorTest {
         @Override
         public Result submit(Command command, Runnable beforeLateSend) {
             return books.apply(List.of(command), _ -> {}).getFirst();
+        }
+
+        @Override
+        public EmbargoedEdit embargo(GroupId group) {
+            throw new UnsupportedOperationException();
         }
 
         @Override

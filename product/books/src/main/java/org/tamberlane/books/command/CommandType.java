@@ -29,7 +29,11 @@ public enum CommandType {
     CHARGE_WRITE_OFFS,
     PIECE,
     CONFIRM_TIME,
-    SET_PRICE;
+    SET_PRICE,
+    WRITE_GROUP,
+    COPY_GROUPS,
+    YIELD_SHARES,
+    DIVIDE_SHARES;
 
     Command read(WireReader in, int format) {
         return switch (this) {
@@ -59,6 +63,10 @@ public enum CommandType {
             case COUNT_BIDS -> NoticeCommand.CountBids.read(in);
             case COPY_TURNS -> EditCommand.CopyTurns.read(in);
             case RESTART_PLAN -> PacerCommand.RestartPlan.read(in);
+            case WRITE_GROUP -> GroupCommand.Write.read(in);
+            case COPY_GROUPS -> GroupCommand.Copy.read(in);
+            case YIELD_SHARES -> GroupCommand.Yield.read(in);
+            case DIVIDE_SHARES -> GroupCommand.Divide.read(in);
         };
     }
 }

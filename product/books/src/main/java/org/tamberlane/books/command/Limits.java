@@ -5,13 +5,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Merge.Part;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Group;
+import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
-/** The settings that hold a campaign back. Amounts are in nano-dollars, and no total budget is {@link #UNLIMITED}. */
+/** The settings that hold a campaign or a group back. Amounts are in nano-dollars, and no total budget is {@link #UNLIMITED}. */
 public record Limits(Campaign.Status status, long daily, long total, long bidCpm) {
     public static final long UNLIMITED = Long.MAX_VALUE;
 
@@ -23,10 +26,16 @@ public record Limits(Campaign.Status status, long daily, long total, long bidCpm
         return new Limits(
                 campaign.status(),
                 campaign.dailyBudget().nanoUsd(),
-                campaign.totalBudget() == null
-                        ? UNLIMITED
-                        : campaign.totalBudget().nanoUsd(),
+                nanoUsd(campaign.totalBudget()),
                 campaign.offer().bidCpm().nanoUsd());
+    }
+
+    public static Limits of(Group group) {
+        return new Limits(group.status(), nanoUsd(group.dailyBudget()), nanoUsd(group.totalBudget()), 0);
+    }
+
+    private static long nanoUsd(@Nullable Money budget) {
+        return budget == null ? UNLIMITED : budget.nanoUsd();
     }
 
     /** Whether an amount rises more than tenfold, from zero, or to no limit. */

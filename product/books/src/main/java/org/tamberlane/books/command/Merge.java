@@ -4,9 +4,11 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.codec.PackedCampaign;
@@ -90,6 +92,15 @@ public record Merge(Set<Part> parts, long restDigest) {
             parts.add(Part.REST);
         }
         parts.retainAll(among);
+        return parts;
+    }
+
+    /** The parts of a group that {@code after} loosens. */
+    public static Set<Part> loosened(Group before, Group after) {
+        Set<Part> parts = new HashSet<>(Limits.of(after).looserThan(Limits.of(before)));
+        if (!before.sameSettings(after.withLimits(before.status(), before.dailyBudget(), before.totalBudget()))) {
+            parts.add(Part.REST);
+        }
         return parts;
     }
 

@@ -2,6 +2,7 @@ package org.tamberlane.books.command;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.campaign.Group;
 import org.tamberlane.escrow.message.Message;
 
 /** What applying one {@link Command} came to. */
@@ -31,6 +32,16 @@ public sealed interface Result {
 
     /** The start would have ended a stop that came after its fence, and changed nothing. */
     record Fenced(EditPosition position) implements Result {}
+
+    /** What became of a write, and the group as it stands afterwards, if it exists, with the rules of its zone. */
+    record GroupWritten(
+            WriteOutcome.Kind kind,
+            @Nullable Group group,
+            List<Zone> zones,
+            @Nullable EditPosition position) implements Result {}
+
+    /** One for each of a round's groups that the shard has. */
+    record Balances(List<GroupBalance> balances) implements Result {}
 
     /** Whatever happened between these two wall times is missing from the books. */
     record Restored(int epoch, long lostFromMillis, long lostToMillis) implements Result {}

@@ -21,7 +21,9 @@ public final class ResultCodec {
         FAILED,
         LATE,
         TURNED,
-        FENCED
+        FENCED,
+        GROUP_WRITTEN,
+        BALANCES
     }
 
     private ResultCodec() {}
@@ -48,6 +50,14 @@ public final class ResultCodec {
             case Result.Turned turned ->
                 writePosition(out.choice(Type.TURNED).records(turned.turns(), Turn::write), turned.position());
             case Result.Fenced fenced -> writePosition(out.choice(Type.FENCED), fenced.position());
+            case Result.GroupWritten written ->
+                writePosition(
+                        out.choice(Type.GROUP_WRITTEN)
+                                .choice(written.kind())
+                                .optional(written.group(), GroupCommand::writeGroup)
+                                .records(written.zones(), Zone::write),
+                        written.position());
+            case Result.Balances all -> out.choice(Type.BALANCES).records(all.balances(), GroupBalance::write);
             case Result.Done _ -> out.choice(Type.DONE);
             case Result.Answer answer -> Wire.write(out.choice(Type.ANSWER).text(answer.peer()), answer.message());
             case Result.Edited edited ->
@@ -69,6 +79,13 @@ public final class ResultCodec {
             case LATE -> new Result.Late(in.amount());
             case TURNED -> new Result.Turned(in.records(Turn::read), readPosition(in));
             case FENCED -> new Result.Fenced(in.record(EditPosition::read));
+            case GROUP_WRITTEN ->
+                new Result.GroupWritten(
+                        in.choice(WriteOutcome.Kind.values()),
+                        in.optional(GroupCommand::readGroup),
+                        in.records(Zone::read),
+                        readPosition(in));
+            case BALANCES -> new Result.Balances(in.records(GroupBalance::read));
             case DONE -> Result.DONE;
             case ANSWER -> new Result.Answer(in.text(), Wire.read(in));
             case EDITED -> new Result.Edited(in.records(ResultCodec::readOutcome), readPosition(in));

@@ -16,10 +16,7 @@ public record WriteOutcome(
     }
 
     public boolean stored() {
-        return switch (kind) {
-            case CREATED, UPDATED, UNCHANGED -> true;
-            case STALE, ADVERTISER_CHANGED, FULL, FENCED -> false;
-        };
+        return kind.isStored();
     }
 
     public WriteOutcome with(@Nullable PackedCampaign stored) {
@@ -36,6 +33,12 @@ public record WriteOutcome(
         /** The shard has no room for it. */
         FULL,
         /** It would loosen what was set after its fence. */
-        FENCED
+        FENCED,
+        /** It breaks a rule between a campaign and its order or advertiser. */
+        AGAINST_GROUP;
+
+        public boolean isStored() {
+            return this == CREATED || this == UPDATED || this == UNCHANGED;
+        }
     }
 }

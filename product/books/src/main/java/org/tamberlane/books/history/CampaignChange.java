@@ -3,11 +3,14 @@ package org.tamberlane.books.history;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.Naming;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.campaign.codec.GroupCodec;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -77,16 +80,23 @@ public record CampaignChange(
      *
      * @param hasDetails whether the offer goes on past its outline
      */
-    public record Settings(Campaign.Status status, Campaign.Pacing pacing, byte[] offer, boolean hasDetails) {
-        public Settings(Campaign.Status status, Campaign.Pacing pacing, byte[] offer) {
-            this(status, pacing, offer, true);
-        }
+    public record Settings(
+            Campaign.Status status,
+            Campaign.Pacing pacing,
+            byte[] offer,
+            boolean hasDetails,
+            @Nullable String order,
+            Naming naming) {
 
         /** Both, or none if they are alike. Targeting and creatives are left out unless they differ. */
         public static List<Settings> ifDifferent(Settings before, Settings after) {
             byte[] one = before.offer;
             byte[] other = after.offer;
-            if (before.status == after.status && before.pacing == after.pacing && Arrays.equals(one, other)) {
+            if (before.status == after.status
+                    && before.pacing == after.pacing
+                    && Objects.equals(before.order, after.order)
+                    && before.naming.equals(after.naming)
+                    && Arrays.equals(one, other)) {
                 return List.of();
             }
             int oneOutline = CampaignCodec.outlineLength(one);
@@ -99,11 +109,11 @@ public record CampaignChange(
         /** A campaign that has these settings, and blanks for the rest. */
         public Campaign toCampaign() {
             Offer decoded = hasDetails ? CampaignCodec.decodeOffer(offer) : CampaignCodec.decodeOutline(offer);
-            return new Campaign(decoded, "", status, Money.ZERO, null, pacing, Campaign.UNVERSIONED);
+            return new Campaign(decoded, "", status, Money.ZERO, null, pacing, Campaign.UNVERSIONED, order, naming);
         }
 
         private Settings cutTo(int outlineLength) {
-            return new Settings(status, pacing, Arrays.copyOf(offer, outlineLength), false);
+            return new Settings(status, pacing, Arrays.copyOf(offer, outlineLength), false, order, naming);
         }
 
         private static void write(WireWriter out, Settings settings) {
@@ -111,11 +121,19 @@ public record CampaignChange(
                     .choice(settings.pacing)
                     .bytes(settings.offer)
                     .flag(settings.hasDetails);
+            if (settings.order != null || !settings.naming.equals(Naming.NONE)) {
+                out.optional(settings.order, WireWriter::text).bytes(GroupCodec.encode(settings.naming));
+            }
         }
 
         private static Settings read(WireReader in) {
             return new Settings(
-                    in.choice(Campaign.Status.values()), in.choice(Campaign.Pacing.values()), in.bytes(), in.flag());
+                    in.choice(Campaign.Status.values()),
+                    in.choice(Campaign.Pacing.values()),
+                    in.bytes(),
+                    in.flag(),
+                    in.more() ? in.optional(WireReader::text) : null,
+                    in.more() ? GroupCodec.decodeNaming(in.bytes()) : Naming.NONE);
         }
     }
 

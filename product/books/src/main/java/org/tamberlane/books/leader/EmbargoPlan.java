@@ -3,13 +3,18 @@ package org.tamberlane.books.leader;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.Turn;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.CampaignNumbers;
+import org.tamberlane.books.state.GroupBook;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Group;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.Money;
+import org.tamberlane.escrow.message.GroupKeys;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.quorum.EditScope;
 
@@ -35,12 +40,25 @@ public final class EmbargoPlan {
                 edit.writes().stream().allMatch(write -> write.basedOnVersion() == CampaignWrite.ABSENT)
                         ? EditScope.BULK_CREATION
                         : EditScope.BULK;
+            case GroupCommand.Write write -> scopeOf(write.group().id());
+            case GroupCommand.Copy _ -> EditScope.BULK;
             default -> EditScope.NOTHING;
         };
     }
 
+    public static EditScope scopeOf(GroupId id) {
+        return EditScope.group(
+                id.kind() == GroupId.Kind.ORDER ? GroupKeys.ofOrder(id.name()) : GroupKeys.ofAdvertiser(id.name()));
+    }
+
     /** Whether it stops anything or lowers a budget, or may do so for all that these books know. */
     public static boolean mayCut(Command command, ShardState state) {
+        if (command instanceof GroupCommand.Write write) {
+            return mayCut(write.group(), state);
+        }
+        if (command instanceof GroupCommand.Copy copy) {
+            return copy.groups().stream().anyMatch(group -> mayCut(group, state));
+        }
         if (!(command instanceof EditCommand.Edit edit)) {
             return scopeOf(command, state.campaignNumbers()).kind() == EditScope.Kind.STOP_SWITCH;
         }
@@ -53,6 +71,12 @@ public final class EmbargoPlan {
                     || book.terms().version() < write.basedOnVersion()
                     || Limits.of(write.campaign()).recalls(Limits.of(book.packed()));
         });
+    }
+
+    private static boolean mayCut(Group group, ShardState state) {
+        GroupBook book = state.groups().get(group.id());
+        return Limits.of(group)
+                .recalls(Limits.of(book == null ? Group.unlimited(group.id(), group.advertiser()) : book.group()));
     }
 
     /** Whether a single write seems to recall money. Books that are behind can only make its embargo slower to act. */

@@ -57,6 +57,11 @@ public final class Budget {
         return sums.freeNanoUsd(row, day.row());
     }
 
+    /** What its own budgets leave today, whatever its groups do. */
+    public long ownFreeNanoUsd() {
+        return sums.ownFreeNanoUsd(row, book.today().row());
+    }
+
     /** What may be granted now. */
     public long grantableNanoUsd() {
         return isLimitedByOtherDates() ? 0 : freeNanoUsd(book.today());
@@ -98,6 +103,7 @@ public final class Budget {
         sums.rows.set(row, Sums.LIFETIME_LATE_WRITE_OFFS, writeOffs);
         sums.rows.set(row, Sums.TOTAL_BUDGET, book.terms.totalNanoUsd());
         sums.rows.setInt(row, Sums.OPEN, book.listing.open() ? 1 : 0);
+        book.membership.recount();
     }
 
     /** Takes from what a final day left of its budget. Returns false if that is too little, or not known. */
@@ -122,6 +128,7 @@ public final class Budget {
         }
         book.beforeChange();
         sums.rows.add(row, Sums.LIFETIME_CHARGED, -nanoUsd);
+        book.membership.recount();
         return true;
     }
 
@@ -130,6 +137,7 @@ public final class Budget {
         while (lifetimeChargedNanoUsd() > 3 * CARRY_NANO_USD && timeline.format() >= Format.RECORDS) {
             sums.rows.add(row, Sums.LIFETIME_CHARGED, -CARRY_NANO_USD);
             lifetimeCarries++;
+            book.membership.recount();
         }
     }
 
@@ -137,6 +145,7 @@ public final class Budget {
     void noteRemoval(Day finalDay) {
         finalLateWriteOffsNanoUsd = plusLateWriteOffs(finalLateWriteOffsNanoUsd, finalDay);
         noteUnspent(finalDay);
+        book.membership.noteRemoval(finalDay);
     }
 
     private long plusLateWriteOffs(long nanoUsd, Day day) {

@@ -118,7 +118,7 @@ final class Calendar {
         }
         boolean canWait = !book.listing.open() || book.days.tomorrow() != null;
         unprepared.set(book.number(), canWait ? Long.MAX_VALUE : endMillis);
-        byWall.set(book.number(), Math.min(endMillis, book.terms.nextFlightChangeAfter(book.listedWallMillis)));
+        byWall.set(book.number(), Math.min(endMillis, book.nextFlightChangeAfter(book.listedWallMillis)));
         long stampMillis = Long.MAX_VALUE;
         for (Day day : book.days.all()) {
             Day earlier = day.earlier();

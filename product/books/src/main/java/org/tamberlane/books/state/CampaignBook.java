@@ -41,6 +41,7 @@ public final class CampaignBook extends Page {
     final IntArrayList accounts = new IntArrayList();
 
     final CampaignRecords records = new CampaignRecords();
+    final Membership membership = new Membership(this);
 
     CampaignTerms terms;
     Definition definition;
@@ -85,6 +86,11 @@ public final class CampaignBook extends Page {
         return sharedDays;
     }
 
+    /** Its order and then its advertiser, as far as they have records. */
+    public List<GroupBook> groups() {
+        return membership.groups;
+    }
+
     public int number() {
         return listing.campaign();
     }
@@ -110,12 +116,25 @@ public final class CampaignBook extends Page {
 
     /** The definition as bidders get it. */
     Definition published() {
-        return keepsOldHours()
-                ? new Definition(
-                        definition.sequence(),
-                        number(),
-                        CampaignCodec.withZone(definition.offer(), hoursZone().name()))
-                : definition;
+        byte[] offer = definition.offer();
+        offer = keepsOldHours() ? CampaignCodec.withZone(offer, hoursZone().name()) : offer;
+        for (GroupBook each : groups()) {
+            offer = each.group().concernsBidders() ? CampaignCodec.within(offer, each.group()) : offer;
+        }
+        return new Definition(definition.sequence(), number(), offer);
+    }
+
+    /** Whether it and its groups are active, and within their flights. */
+    boolean isOpenAt(long wallMillis) {
+        return terms.isOpenAt(wallMillis, groups());
+    }
+
+    long nextFlightChangeAfter(long wallMillis) {
+        long next = terms.nextFlightChangeAfter(wallMillis);
+        for (GroupBook group : groups()) {
+            next = Math.min(next, group.nextFlightChangeAfter(wallMillis));
+        }
+        return next;
     }
 
     public Listing listing() {

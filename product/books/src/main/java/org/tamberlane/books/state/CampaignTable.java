@@ -1,5 +1,6 @@
 package org.tamberlane.books.state;
 
+import java.io.IOException;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
@@ -17,10 +19,12 @@ import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.books.history.CampaignChange.Settings;
 import org.tamberlane.books.history.History;
 import org.tamberlane.books.report.Usage;
+import org.tamberlane.books.snapshot.SnapshotReader;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Feed;
+import org.tamberlane.escrow.message.GroupKeys;
 import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.wire.Format;
@@ -36,6 +40,7 @@ final class CampaignTable {
     final Calendar calendar;
     final CampaignNumbers numbers = new CampaignNumbers();
     final Zones zones = new Zones();
+    final GroupTable groups;
     final Feed<Listing> listings = new Feed<>();
     final Feed<Definition> definitions = new Feed<>();
 
@@ -47,6 +52,7 @@ final class CampaignTable {
     CampaignTable(Timeline timeline, History history, Claimants claimants) {
         this.accounts = new Accounts(new Sums(timeline, byNumber));
         this.history = history;
+        this.groups = new GroupTable(timeline, zones);
         this.timeline = timeline;
         this.silentLeases = claimants.silent;
         this.calendar = new Calendar(timeline, history, claimants, byNumber, this::relist, this::moveHours);
@@ -86,6 +92,10 @@ final class CampaignTable {
                 book == null ? new Usage(1, offer.length) : new Usage(0, offer.length - book.definition.offer().length);
         if (timeline.format() >= Format.RECORDS && usage().whyNoRoomFor(growth).isPresent()) {
             return new WriteOutcome(WriteOutcome.Kind.FULL, version);
+        }
+        if (groups.whyRefused(book == null ? null : book.packed().outline(), campaign)
+                .isPresent()) {
+            return new WriteOutcome(WriteOutcome.Kind.AGAINST_GROUP, version);
         }
         CampaignTerms terms = CampaignTerms.of(campaign, Math.max(version + 1, timeline.restoreWait.leastVersion()));
         if (book == null) {
@@ -148,6 +158,34 @@ final class CampaignTable {
                 .forEach(definitions::add);
     }
 
+    /** Takes the groups of a snapshot, which follow its campaigns. */
+    void loadGroups(SnapshotReader snapshot, int pageCount) throws IOException {
+        groups.read(snapshot, pageCount, byNumber);
+        byNumber.stream().filter(book -> !book.groups().isEmpty()).forEach(book -> {
+            definitions.amend(book.published());
+            calendar.schedule(book);
+        });
+    }
+
+    /** The wall time was false, and has gone back. */
+    void goBack() {
+        calendar.goBack();
+        groups.goBack();
+        byNumber.forEach(book -> followGroups(book, false));
+    }
+
+    /** Opens, closes or recalls a campaign, as a change of one of its groups requires. */
+    void followGroups(CampaignBook book, boolean redefines) {
+        if (book.groups().isEmpty()) {
+            return;
+        }
+        book.beforeChange();
+        if (redefines) {
+            define(book, book.definition.offer());
+        }
+        relist(book, book.membership.needsRecall());
+    }
+
     private void create(String actor, CampaignTerms terms, byte[] offer) {
         long now = timeline.wallMillis();
         Day day = Day.at(accounts.sums, now, zones.get(terms.zoneName()), terms.dailyNanoUsd())
@@ -159,16 +197,18 @@ final class CampaignTable {
                 byNumber.size(),
                 1,
                 day.epochDay(),
-                terms.isOpenAt(now),
+                terms.isOpenAt(now, groups.of(terms.advertiser(), terms.order())),
                 definition.sequence(),
                 terms.bidNanoUsd(),
                 false,
                 0,
-                Standing.ONE);
+                Standing.ONE,
+                0,
+                groupKeys(terms));
         var book = new CampaignBook(timeline, zones, accounts, terms, definition, listing, List.of(day));
         book.listedWallMillis = now;
         add(book);
-        definitions.add(definition);
+        definitions.add(book.published());
         listings.add(listing);
         recordChange(actor, book, null, List.of());
     }
@@ -196,7 +236,11 @@ final class CampaignTable {
         if (before.pacing() == Campaign.Pacing.ASAP) {
             today.planMark = null;
         }
-        if (timeline.format() >= Format.LISTED_PRICES
+        boolean joins = !Objects.equals(terms.order(), before.order());
+        List<CampaignBook> overdrawn = joins ? groups.joinOrder(book) : List.of();
+        if (joins && book.groups().getFirst().group().concernsBidders()) {
+            define(book, offer);
+        } else if (timeline.format() >= Format.LISTED_PRICES
                 && CampaignCodec.sameButForPrice(offer, book.definition.offer())) {
             book.definition = new Definition(book.definition.sequence(), book.number(), offer);
             definitions.amend(book.published());
@@ -213,6 +257,7 @@ final class CampaignTable {
         boolean totalCut =
                 terms.totalNanoUsd() < Math.min(before.totalNanoUsd(), book.budget.lifetimeCommittedNanoUsd());
         relist(book, moved || dailyCut || totalCut);
+        overdrawn.forEach(member -> followGroups(member, false));
     }
 
     private void recordChange(String actor, CampaignBook book, @Nullable Budgets before, List<Settings> others) {
@@ -309,14 +354,16 @@ final class CampaignTable {
     /** Publishes a campaign's listing if it has changed. A recall, or closing it, starts a new generation. */
     private void relist(CampaignBook book, boolean recall) {
         Listing before = book.listing;
-        boolean open = book.terms.isOpenAt(timeline.wallMillis());
+        boolean open = book.isOpenAt(timeline.wallMillis());
         boolean newGeneration = recall || (before.open() && !open);
         long nextDayMillis = book.days.tomorrow() == null ? 0 : book.today().endMillis;
         boolean redated = open && (book.today().epochDay() != before.day() || nextDayMillis != before.nextDayMillis());
         book.listedWallMillis = timeline.wallMillis();
         boolean redefined =
                 book.definition.sequence() != before.revision() || book.terms.bidNanoUsd() != before.bidNanoUsd();
-        if (newGeneration || redated || open != before.open() || redefined) {
+        long groupKeys = groupKeys(book.terms);
+        boolean joined = groupKeys != before.groups() && book.terms.order() != null;
+        if (newGeneration || redated || open != before.open() || redefined || joined) {
             book.listing = new Listing(
                     ++sequence,
                     book.number(),
@@ -329,7 +376,9 @@ final class CampaignTable {
                     nextDayMillis,
                     (timeline.format() >= Format.PACER_RECALLS ? recall : newGeneration)
                             ? Standing.ONE
-                            : before.standing());
+                            : before.standing(),
+                    0,
+                    groupKeys);
             listings.add(book.listing);
         }
         if (before.pacedNanoUsd() > 0) {
@@ -346,8 +395,13 @@ final class CampaignTable {
         calendar.schedule(book);
     }
 
+    private long groupKeys(CampaignTerms terms) {
+        return timeline.format() >= Format.GROUPS ? GroupKeys.of(terms.advertiser(), terms.order()) : GroupKeys.UNKNOWN;
+    }
+
     private void add(CampaignBook book) {
         byNumber.add(book);
+        groups.add(book);
         book.budget.copyToSums();
         offerBytes += book.definition.offer().length;
         byId.put(book.terms.id(), book);

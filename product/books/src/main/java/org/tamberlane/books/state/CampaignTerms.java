@@ -1,10 +1,14 @@
 package org.tamberlane.books.state;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.books.history.CampaignChange.Settings;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.Naming;
 import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.codec.GroupCodec;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -25,7 +29,9 @@ public record CampaignTerms(
         long bidNanoUsd,
         String zoneName,
         long startMillis,
-        long endMillis) {
+        long endMillis,
+        @Nullable String order,
+        Naming naming) {
     public static final long UNLIMITED = Long.MAX_VALUE;
 
     static CampaignTerms of(Campaign campaign, long version) {
@@ -43,12 +49,14 @@ public record CampaignTerms(
                 offer.bidCostNanoUsd(),
                 offer.zoneName(),
                 offer.startTime() == null ? 0 : offer.startTime().toEpochMilli(),
-                offer.endTime() == null ? Long.MAX_VALUE : offer.endTime().toEpochMilli());
+                offer.endTime() == null ? Long.MAX_VALUE : offer.endTime().toEpochMilli(),
+                campaign.order(),
+                campaign.naming());
     }
 
     Campaign toCampaign(Offer offer) {
         Money total = totalNanoUsd == UNLIMITED ? null : new Money(totalNanoUsd);
-        return new Campaign(offer, advertiser, status, new Money(dailyNanoUsd), total, pacing, version);
+        return new Campaign(offer, advertiser, status, new Money(dailyNanoUsd), total, pacing, version, order, naming);
     }
 
     Budgets budgets() {
@@ -57,7 +65,7 @@ public record CampaignTerms(
 
     /** All else that an edit can change, for the history. */
     Settings settings(byte[] offer) {
-        return new Settings(status, pacing, offer);
+        return new Settings(status, pacing, offer, true, order, naming);
     }
 
     /** Whether the plan that users see should start again. A budget must change by over 1% for that. */
@@ -69,14 +77,20 @@ public record CampaignTerms(
     }
 
     /** No campaign is open before the wall time is known. */
-    boolean isOpenAt(long wallMillis) {
+    boolean isOpenAt(long wallMillis, List<GroupBook> groups) {
         return status == Campaign.Status.ACTIVE
                 && wallMillis > 0
                 && wallMillis >= startMillis
-                && wallMillis < endMillis;
+                && wallMillis < endMillis
+                && groups.stream().allMatch(group -> group.isOpenFor(this, wallMillis));
     }
 
     long nextFlightChangeAfter(long wallMillis) {
+        return nextChangeAfter(wallMillis, startMillis, endMillis);
+    }
+
+    /** When a flight next starts or ends. */
+    static long nextChangeAfter(long wallMillis, long startMillis, long endMillis) {
         if (wallMillis < startMillis) {
             return startMillis;
         }
@@ -87,6 +101,9 @@ public record CampaignTerms(
         out.text(id).text(advertiser).number(version).choice(status).choice(pacing);
         out.number(dailyNanoUsd).number(totalNanoUsd).number(bidNanoUsd);
         out.text(zoneName).number(startMillis).number(endMillis);
+        if (order != null || !naming.equals(Naming.NONE)) {
+            out.optional(order, WireWriter::text).bytes(GroupCodec.encode(naming));
+        }
     }
 
     static CampaignTerms read(WireReader in) {
@@ -101,6 +118,8 @@ public record CampaignTerms(
                 in.amount(),
                 in.text(),
                 in.number(),
-                in.number());
+                in.number(),
+                in.more() ? in.optional(WireReader::text) : null,
+                in.more() ? GroupCodec.decodeNaming(in.bytes()) : Naming.NONE);
     }
 }

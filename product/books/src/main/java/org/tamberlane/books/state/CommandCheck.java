@@ -2,6 +2,7 @@ package org.tamberlane.books.state;
 
 import java.time.Instant;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -10,9 +11,11 @@ import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.escrow.wire.Format;
 
@@ -39,7 +42,23 @@ public final class CommandCheck {
             when state.timeline().formatToWrite() < Format.ADDED_CAMPAIGN_FIELDS
                     && edit.writes().stream().anyMatch(write -> CampaignCodec.hasAddedFields(write.campaign())) ->
                 Optional.of("the campaign sets a field that needs `ledger upgrade` first");
-            case EditCommand.Edit edit -> whyRefused(edit, state.zones());
+            case EditCommand.Edit edit ->
+                whyNoRules(
+                                edit.writes().stream()
+                                        .map(write -> write.campaign()
+                                                .outline()
+                                                .offer()
+                                                .zoneName()),
+                                edit.zones(),
+                                state.zones())
+                        .or(() -> whyOutOfRange(edit));
+            case GroupCommand _
+            when state.timeline().formatToWrite() < Format.GROUPS ->
+                Optional.of("advertisers and orders need `ledger upgrade` first");
+            case GroupCommand.Write write ->
+                whyNoRules(Stream.of(write.group().zoneName()), write.zones(), state.zones());
+            case GroupCommand.Copy copy ->
+                whyNoRules(copy.groups().stream().map(Group::zoneName), copy.zones(), state.zones());
             default -> Optional.empty();
         };
     }
@@ -48,15 +67,18 @@ public final class CommandCheck {
         return wallMillis > LATEST_WALL_MILLIS ? Optional.of(wallMillis + " is no wall time") : Optional.empty();
     }
 
-    private static Optional<String> whyRefused(EditCommand.Edit edit, Collection<Zone> zones) {
-        Set<String> withRules = Stream.concat(edit.zones().stream(), zones.stream())
-                .map(Zone::name)
-                .collect(Collectors.toSet());
+    private static Optional<String> whyNoRules(Stream<String> names, List<Zone> sent, Collection<Zone> known) {
+        Set<String> withRules =
+                Stream.concat(sent.stream(), known.stream()).map(Zone::name).collect(Collectors.toSet());
+        return names.filter(name -> !withRules.contains(name))
+                .findFirst()
+                .map(name -> "the time zone " + name + " comes without its rules");
+    }
+
+    private static Optional<String> whyOutOfRange(EditCommand.Edit edit) {
         for (CampaignWrite write : edit.writes()) {
             Campaign campaign = write.campaign().outline();
-            if (!withRules.contains(campaign.offer().zoneName())) {
-                return Optional.of("the time zone " + campaign.offer().zoneName() + " comes without its rules");
-            }
+
             if (!Stream.of(
                             campaign.dailyBudget(),
                             campaign.totalBudget(),

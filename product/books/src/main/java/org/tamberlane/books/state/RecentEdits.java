@@ -43,6 +43,8 @@ final class RecentEdits {
         Result result = apply.get();
         boolean refused = result instanceof Result.Late
                 || result instanceof Result.Fenced
+                || (result instanceof Result.GroupWritten written
+                        && !written.kind().isStored())
                 || (result instanceof Result.Edited edited
                         && edited.outcomes().stream().noneMatch(WriteOutcome::stored));
         long keptAs = refused ? attempt : key;

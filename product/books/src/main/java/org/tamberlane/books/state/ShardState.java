@@ -9,6 +9,7 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.LeaseCommand;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.NoticeCommand;
@@ -49,6 +50,7 @@ public final class ShardState {
     final TimeHandler time;
     private final NoticeHandler notices;
     private final EditHandler edits;
+    private final GroupHandler groupChanges;
     private final EpochHandler epochChanges;
 
     /** Holds a notice that the leader asks about. */
@@ -58,6 +60,7 @@ public final class ShardState {
     final Epochs epochs = timeline.epochs;
     final EditOrder editOrder = new EditOrder(timeline);
     final Marks campaignMarks = new Marks(editOrder);
+    final Marks groupMarks = new Marks(editOrder);
     final Uploads uploads = new Uploads(timeline);
     final Switches switches = new Switches(timeline, recentEdits, editOrder);
 
@@ -77,6 +80,7 @@ public final class ShardState {
         time = new TimeHandler(this);
         notices = new NoticeHandler(this);
         edits = new EditHandler(this);
+        groupChanges = new GroupHandler(this);
         epochChanges = new EpochHandler(this);
     }
 
@@ -87,6 +91,7 @@ public final class ShardState {
             case PacerCommand command -> apply(command);
             case NoticeCommand command -> notices.apply(command, winLog);
             case EditCommand command -> edits.apply(command, winLog);
+            case GroupCommand command -> groupChanges.apply(command);
             case EpochCommand command -> epochChanges.apply(command, winLog);
         };
     }
@@ -139,6 +144,10 @@ public final class ShardState {
 
     public NavigableMap<String, CampaignBook> campaignsById() {
         return campaigns.byId();
+    }
+
+    public GroupTable groups() {
+        return campaigns.groups;
     }
 
     public CampaignNumbers campaignNumbers() {

@@ -63,6 +63,7 @@ public final class SharedDays {
         earlier.setShared(Math.clamp(earlier.sharedNanoUsd + sharedChange, 0, day.heldNanoUsd()));
         book.sums.rows.add(earlier.row(), Sums.CHARGED, chargedEarlier);
         book.sums.rows.add(book.row, Sums.LIFETIME_CHARGED, chargedEarlier);
+        book.membership.recount();
     }
 
     /** Opens the next day and moves the current accounts to it, leaving their money held today too, if it can. */
@@ -74,13 +75,15 @@ public final class SharedDays {
         long held = IntStream.of(current).mapToLong(book::heldNanoUsd).sum();
         // After a false date, or a move across the date line, today may be sharing with another day still.
         boolean sharing = days.isShared(days.today()) && timeline.format() >= Format.DAYS_SHARE_ONCE;
-        if (sharing || held > next.budgetNanoUsd() || !days.openTomorrow(next)) {
+        boolean fitsGroups = held <= book.membership.uncommittedNanoUsd(next.epochDay());
+        if (sharing || held > next.budgetNanoUsd() || !fitsGroups || !days.openTomorrow(next)) {
             return false;
         }
         IntStream.of(current).forEach(account -> table.moveTo(account, next));
         recalledDay = 0;
         next.setHeld(held);
         days.today().sharedNanoUsd = held;
+        book.membership.recount();
         return true;
     }
 

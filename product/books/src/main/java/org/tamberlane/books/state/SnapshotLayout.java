@@ -69,6 +69,9 @@ public final class SnapshotLayout {
                 timeline.keyVotes.write(out);
             });
         }
+        if (state.timeline.format() >= Format.GROUPS) {
+            header.number(state.campaigns.groups.addPagesTo(pages)).number(state.groupMarks.addPagesTo(pages));
+        }
         state.campaigns.accounts.sums.noteSnapshot();
         return new Snapshot(header.toBytes(), pages);
     }
@@ -149,6 +152,10 @@ public final class SnapshotLayout {
                 state.timeline.wallClock.read(in);
                 state.timeline.keyVotes.read(in);
             });
+        }
+        if (state.timeline.format() >= Format.GROUPS) {
+            state.campaigns.loadGroups(snapshot, header.index());
+            state.groupMarks.read(snapshot, header.index());
         }
         return state;
     }

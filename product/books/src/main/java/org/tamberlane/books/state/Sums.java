@@ -2,11 +2,12 @@ package org.tamberlane.books.state;
 
 import java.time.LocalDate;
 import java.util.List;
+import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.escrow.wire.Format;
 
 /**
  * All that a notice, a report or a grant needs of a campaign: one cache line for each day, and one for the campaign.
- * Each move of money is checked against the budgets here. The sums are part of their campaign's page in a snapshot.
+ * Each move of money is checked here against its budgets and its groups'. The sums are part of their campaign's page in a snapshot.
  */
 final class Sums {
     // A day's cells, in nano-dollars.
@@ -38,6 +39,9 @@ final class Sums {
     /** 1 while its listing is open. */
     static final int OPEN = 14;
 
+    /** The bit of a campaign's name that is set if it has a {@link Membership} in any group. */
+    private static final int MEMBER = Integer.MIN_VALUE;
+
     /** A campaign's number, or a day's date. */
     private static final int NAME = 15;
 
@@ -64,7 +68,16 @@ final class Sums {
     }
 
     CampaignBook book(int campaign) {
-        return books.get(rows.getInt(campaign, NAME));
+        return books.get(rows.getInt(campaign, NAME) & ~MEMBER);
+    }
+
+    void markAsMember(int campaign) {
+        rows.setInt(campaign, NAME, rows.getInt(campaign, NAME) | MEMBER);
+    }
+
+    /** What a budget, or a share of one, leaves beside what is taken. */
+    static long left(long budgetNanoUsd, long takenNanoUsd) {
+        return budgetNanoUsd == CampaignTerms.UNLIMITED ? budgetNanoUsd : Math.max(0, budgetNanoUsd - takenNanoUsd);
     }
 
     long committedNanoUsd(int day) {
@@ -79,20 +92,34 @@ final class Sums {
         return timeline.format() >= Format.LATE_WRITE_OFFS ? rows.get(day, LATE_WRITE_OFFS) : 0;
     }
 
-    /** What a day's budget and the total budget both leave for grants. Late write-offs count, as the exchange bills them. */
+    /** What every budget over a day leaves for grants. Late write-offs count, as the exchange bills them. */
     long freeNanoUsd(int campaign, int day) {
-        long ofDay = rows.get(day, BUDGET) - committedNanoUsd(day) - lateWriteOffsNanoUsd(day);
-        long ofTotal = rows.get(campaign, TOTAL_BUDGET)
-                - lifetimeCommittedNanoUsd(campaign)
-                - rows.get(campaign, LIFETIME_LATE_WRITE_OFFS);
-        return Math.max(
-                0, Math.min(ofDay, rows.get(campaign, TOTAL_BUDGET) == CampaignTerms.UNLIMITED ? ofDay : ofTotal));
+        long own = ownFreeNanoUsd(campaign, day);
+        return isMember(campaign) ? Math.min(own, book(campaign).membership.freeNanoUsd(rows.getInt(day, NAME))) : own;
     }
 
-    /** What both budgets leave beside charged and held money. A late win may be charged from it. */
+    /** The same, were the campaign in no group. */
+    long ownFreeNanoUsd(int campaign, int day) {
+        return Math.min(
+                left(rows.get(day, BUDGET), committedNanoUsd(day) + lateWriteOffsNanoUsd(day)),
+                left(
+                        rows.get(campaign, TOTAL_BUDGET),
+                        lifetimeCommittedNanoUsd(campaign) + rows.get(campaign, LIFETIME_LATE_WRITE_OFFS)));
+    }
+
+    /** What every budget leaves beside charged and held money. A late win may be charged from it. */
     long uncommittedNanoUsd(int campaign, int day) {
         long ofTotal = rows.get(campaign, TOTAL_BUDGET) - lifetimeCommittedNanoUsd(campaign);
-        return Math.max(0, Math.min(rows.get(day, BUDGET) - committedNanoUsd(day), ofTotal));
+        long own = Math.max(0, Math.min(rows.get(day, BUDGET) - committedNanoUsd(day), ofTotal));
+        if (!isMember(campaign)) {
+            return own;
+        }
+        Membership groups = book(campaign).membership;
+        return Math.min(
+                own,
+                Math.min(
+                        groups.uncommittedNanoUsd(rows.getInt(day, NAME)),
+                        groups.uncommittedNanoUsd(GroupBalance.LIFETIME)));
     }
 
     /** Changes a day's charged and held money. */
@@ -103,6 +130,7 @@ final class Sums {
         rows.add(day, HELD, heldNanoUsd);
         rows.add(campaign, LIFETIME_CHARGED, chargedNanoUsd);
         rows.add(campaign, LIFETIME_HELD, heldNanoUsd);
+        recountGroups(campaign);
     }
 
     /** For a bid whose money a restore has released, and whose budget was another than the one in force. */
@@ -110,6 +138,7 @@ final class Sums {
         beforeChange(campaign);
         rows.add(day, CHARGED, nanoUsd);
         rows.add(campaign, LIFETIME_CHARGED, nanoUsd);
+        recountGroups(campaign);
     }
 
     /** The sum of a day's charged and held money may rise only within both budgets. */
@@ -132,6 +161,16 @@ final class Sums {
 
     void noteSnapshot() {
         snapshots++;
+    }
+
+    private boolean isMember(int campaign) {
+        return (rows.getInt(campaign, NAME) & MEMBER) != 0;
+    }
+
+    private void recountGroups(int campaign) {
+        if (isMember(campaign)) {
+            book(campaign).membership.recount();
+        }
     }
 
     private IllegalStateException broken(int campaign, int day, long chargedNanoUsd, long heldNanoUsd) {

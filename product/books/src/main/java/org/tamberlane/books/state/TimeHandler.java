@@ -39,7 +39,7 @@ final class TimeHandler {
             case TimeCommand.WallTime time -> hear(time);
             case TimeCommand.ConfirmTime confirmed -> {
                 if (timeline.wallClock.confirm(confirmed.wallMillis())) {
-                    campaigns.calendar.goBack();
+                    campaigns.goBack();
                 }
                 campaigns.calendar.advance(CAMPAIGNS_PER_WALL_TIME);
             }

@@ -13,6 +13,11 @@ final class WideSum {
         high += (amount >> (Long.SIZE - 1)) + (Long.compareUnsigned(low, before) < 0 ? 1 : 0);
     }
 
+    /** The sum, which must not be negative, or this much if it is more. */
+    long upTo(long most) {
+        return high == 0 && low >= 0 ? Math.min(low, most) : most;
+    }
+
     BigInteger value() {
         return BigInteger.valueOf(high).shiftLeft(Long.SIZE).add(new BigInteger(Long.toUnsignedString(low)));
     }

@@ -4,12 +4,16 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Factor;
+import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.Naming;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Pricing;
 import org.tamberlane.campaign.Targeting;
@@ -32,6 +36,8 @@ public final class CampaignCodec {
     private static final int MIN_CPM = 21;
     private static final int MODEL = 22;
     private static final int MODIFIERS = 23;
+    private static final int ORDER = 40;
+    private static final int NAMING = 41;
     private static final int SEATS = 46;
 
     private CampaignCodec() {}
@@ -47,6 +53,8 @@ public final class CampaignCodec {
         out.putOptional(campaign.totalBudget(), (sink, total) -> sink.putLong(total.nanoUsd()));
         out.putByte(campaign.pacing().ordinal());
         out.putLong(campaign.version());
+        out.putAdded(ORDER, Objects.requireNonNullElse(campaign.order(), ""), "", ByteSink::putText);
+        out.putAdded(NAMING, campaign.naming(), Naming.NONE, GroupCodec::putNaming);
         return out.toBytes();
     }
 
@@ -88,7 +96,10 @@ public final class CampaignCodec {
                 new Money(in.getLong()),
                 in.getOptional(source -> new Money(source.getLong())),
                 in.getEnum(PACINGS),
-                in.getLong());
+                in.getLong(),
+                in.getAdded(ORDER, Optional.<String>empty(), source -> Optional.of(source.getText()))
+                        .orElse(null),
+                in.getAdded(NAMING, Naming.NONE, GroupCodec::getNaming));
         checkEnd(in, bytes);
         return new PackedCampaign(campaign, offer);
     }
@@ -134,6 +145,11 @@ public final class CampaignCodec {
         return replaceOutline(offer, decodeOutline(offer).withZone(zoneName));
     }
 
+    /** The same offer, encoded, with what one of its groups adds for bidders. */
+    public static byte[] within(byte[] offer, Group group) {
+        return replaceOutline(offer, decodeOutline(offer).within(group.startTime(), group.endTime()));
+    }
+
     /** An encoded offer's targeting and creatives, under another outline. */
     static byte[] replaceOutline(byte[] offer, Offer outline) {
         var in = new ByteSource(offer);
@@ -144,7 +160,7 @@ public final class CampaignCodec {
         return out.toBytes();
     }
 
-    private static void checkEnd(ByteSource in, byte[] bytes) {
+    static void checkEnd(ByteSource in, byte[] bytes) {
         if (in.position() < bytes.length) {
             throw new IllegalArgumentException("bytes follow the end of the campaign");
         }
@@ -216,11 +232,11 @@ public final class CampaignCodec {
         return new Pricing.Modifier(getTargeting(in), new Factor(in.getInt()));
     }
 
-    private static void putTime(ByteSink out, Instant time) {
+    static void putTime(ByteSink out, Instant time) {
         out.putLong(time.toEpochMilli());
     }
 
-    private static Instant getTime(ByteSource in) {
+    static Instant getTime(ByteSource in) {
         return Instant.ofEpochMilli(in.getLong());
     }
 

@@ -37,9 +37,14 @@ public final class CampaignCells {
         if (isGuardedName(campaign.advertiser())) {
             json.put("advertiser", "'" + campaign.advertiser());
         }
+        for (String field : List.of("order", "name")) {
+            if (isGuardedName(json.path(field).asText())) {
+                json.put(field, "'" + json.path(field).asText());
+            }
+        }
         return Column.EXPORTED.stream()
                 .map(column -> column.isList()
-                        ? list(json.path("targeting").path(column.field()))
+                        ? list((column.isInTargeting() ? json.path("targeting") : json).path(column.field()))
                         : cell(column, json.path(column.field())))
                 .toList();
     }

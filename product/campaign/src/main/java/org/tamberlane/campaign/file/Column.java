@@ -11,7 +11,7 @@ import org.tamberlane.campaign.meaning.Entries;
 /**
  * A CSV column of campaigns.
  *
- * @param field the JSON field's name, within {@code targeting} if the column is a list
+ * @param field the JSON field's name, within {@code targeting} if the column {@link #isInTargeting}
  * @param optional whether an empty cell means "none"; otherwise it means that the row does not give the field
  */
 record Column(String field, Kind kind, boolean optional) {
@@ -36,6 +36,8 @@ record Column(String field, Kind kind, boolean optional) {
 
     /** An export of flagged campaigns has it, and an import ignores it. */
     static final Column WARNINGS = new Column("warnings", Kind.TEXT, false);
+
+    private static final Column LABELS = textList("labels");
 
     static final List<Column> EXPORTED = List.of(
             ID,
@@ -69,7 +71,10 @@ record Column(String field, Kind kind, boolean optional) {
             new Column("min_bid_cpm", Kind.MONEY, true),
             new Column("bid_model", Kind.TEXT, true),
             new Column("bid_modifiers", Kind.JSON, true),
-            new Column("seats", Kind.JSON, true));
+            new Column("seats", Kind.JSON, true),
+            new Column("order", Kind.ID, true),
+            new Column("name", Kind.TEXT, true),
+            LABELS);
 
     private static final Pattern PUNCTUATION = Pattern.compile("[\\h._-]");
     private static final Map<String, Column> BY_HEADING = byHeading();
@@ -83,9 +88,13 @@ record Column(String field, Kind kind, boolean optional) {
         return kind == Kind.TEXT_LIST || kind == Kind.WORD_LIST || kind == Kind.NUMBER_LIST;
     }
 
+    boolean isInTargeting() {
+        return isList() && !equals(LABELS);
+    }
+
     /** The field's path, which is also the column's heading in an export. */
     String path() {
-        return isList() ? "targeting." + field : field;
+        return isInTargeting() ? "targeting." + field : field;
     }
 
     private static Column textList(String field) {

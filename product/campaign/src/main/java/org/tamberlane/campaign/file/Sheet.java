@@ -51,7 +51,7 @@ final class Sheet {
             }
         }
         if (positions.containsKey(Column.TARGETING)
-                && positions.keySet().stream().anyMatch(Column::isList)) {
+                && positions.keySet().stream().anyMatch(Column::isInTargeting)) {
             throw new UnreadableFileException("the header has both a targeting column and columns for its lists");
         }
     }
@@ -185,7 +185,7 @@ final class Sheet {
                 JsonNode value = cell.isEmpty() ? NullNode.getInstance() : value(column, cell);
                 tokens += Json.countTokens(value);
                 Json.checkTokens(tokens, "");
-                (column.isList() ? json.withObjectProperty("targeting") : json).set(column.field(), value);
+                (column.isInTargeting() ? json.withObjectProperty("targeting") : json).set(column.field(), value);
             }
         }
         return json;

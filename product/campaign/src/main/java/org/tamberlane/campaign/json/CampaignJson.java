@@ -20,7 +20,7 @@ import org.tamberlane.campaign.meaning.Flaws;
 
 /** Campaigns as JSON. Reading validates, and throws {@link InvalidFieldException} for the first fault. */
 public final class CampaignJson {
-    private static final Money MAX_BUDGET = Money.parse("1000000000");
+    static final Money MAX_BUDGET = Money.parse("1000000000");
     private static final Money MAX_BID_CPM = Money.parse("100000");
     private static final int MAX_CREATIVES = 100;
 
@@ -72,8 +72,10 @@ public final class CampaignJson {
         if (campaign.version() != Campaign.UNVERSIONED) {
             json.put("version", campaign.version());
         }
-        json.put("advertiser", campaign.advertiser())
-                .put("status", Json.name(campaign.status()))
+        json.put("advertiser", campaign.advertiser());
+        GroupJson.putIfSet(json, "order", campaign.order());
+        GroupJson.write(campaign.naming(), json);
+        json.put("status", Json.name(campaign.status()))
                 .put("daily_budget", campaign.dailyBudget().toString());
         if (campaign.totalBudget() != null) {
             json.put("total_budget", campaign.totalBudget().toString());
@@ -127,7 +129,9 @@ public final class CampaignJson {
                 fields.required("daily_budget").money(MAX_BUDGET),
                 fields.optional("total_budget", value -> value.money(MAX_BUDGET)),
                 fields.optional("pacing", Pacing.EVEN, value -> value.oneOf(Pacing.values())),
-                fields.optional("version", Campaign.UNVERSIONED, value -> value.wholeNumber(0, Long.MAX_VALUE)));
+                fields.optional("version", Campaign.UNVERSIONED, value -> value.wholeNumber(0, Long.MAX_VALUE)),
+                fields.optional("order", Value::id),
+                GroupJson.naming(fields));
         if (isFlightWithoutTotal(campaign) && (stored == null || !isFlightWithoutTotal(stored.outline()))) {
             throw fields.invalid("total_budget", "is required when pacing is flight");
         }
@@ -158,11 +162,8 @@ public final class CampaignJson {
     private static Offer withoutDetails(Fields fields) {
         String id = fields.required("id").id();
         String zone = fields.optional("time_zone", "UTC", CampaignJson::zone);
-        Instant start = fields.optional("start_time", value -> value.time(TimeZones.rules(zone)));
-        Instant end = fields.optional("end_time", value -> value.time(TimeZones.rules(zone)));
-        if (start != null && end != null && !end.isAfter(start)) {
-            throw fields.invalid("end_time", "must be after start_time");
-        }
+        Instant start = start(fields, zone);
+        Instant end = end(fields, zone, start);
         return new Offer(
                 id,
                 bidCpm(fields.required("bid_cpm")),
@@ -191,7 +192,19 @@ public final class CampaignJson {
         return cpm;
     }
 
-    private static String zone(Value value) {
+    static @Nullable Instant start(Fields fields, String zone) {
+        return fields.optional("start_time", value -> value.time(TimeZones.rules(zone)));
+    }
+
+    static @Nullable Instant end(Fields fields, String zone, @Nullable Instant start) {
+        Instant end = fields.optional("end_time", value -> value.time(TimeZones.rules(zone)));
+        if (start != null && end != null && !end.isAfter(start)) {
+            throw fields.invalid("end_time", "must be after start_time");
+        }
+        return end;
+    }
+
+    static String zone(Value value) {
         if (!value.node().isTextual()
                 || !TimeZones.names().contains(value.node().textValue())) {
             throw value.mustBe("a time zone such as America/New_York or UTC");

@@ -19,6 +19,8 @@ public record EditScope(Kind kind, int campaign, Stops only) {
         CAMPAIGN,
         /** A campaign that the node has not heard of. If it exists, it is newer than all that the node knows. */
         UNKNOWN_CAMPAIGN,
+        /** An advertiser or an order, which its embargo names by its key. */
+        GROUP,
         STOP_SWITCH,
         /** It forbids no bid, and its embargo only shows that a majority is in reach. */
         NOTHING,
@@ -40,6 +42,11 @@ public record EditScope(Kind kind, int campaign, Stops only) {
         return new EditScope(Kind.CAMPAIGN, number);
     }
 
+    /** @param key one of the {@link org.tamberlane.escrow.message.GroupKeys} */
+    public static EditScope group(int key) {
+        return new EditScope(Kind.GROUP, key);
+    }
+
     public static EditScope unknownCampaign(int knownCampaigns) {
         return new EditScope(Kind.UNKNOWN_CAMPAIGN, knownCampaigns);
     }
@@ -53,7 +60,7 @@ public record EditScope(Kind kind, int campaign, Stops only) {
         return switch (kind) {
             // The stop switch has no listing. A newer stamp can only come from a later entry.
             case STOP_SWITCH -> new FeedPosition(0, committed.stampMillis() + 1);
-            case CAMPAIGN, UNKNOWN_CAMPAIGN, BULK -> new FeedPosition(committed.listing(), 0);
+            case CAMPAIGN, UNKNOWN_CAMPAIGN, GROUP, BULK -> new FeedPosition(committed.listing(), 0);
             case NOTHING, BULK_CREATION -> FeedPosition.START;
         };
     }

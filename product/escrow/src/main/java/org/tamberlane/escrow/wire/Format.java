@@ -156,6 +156,10 @@ public final class Format {
 
     /** The books keep uploaded audiences and erased users. */
     public static final int USERS = 7;
+    // Format 7: advertisers and orders
+
+    /** Shards keep advertisers and orders, and listings have their keys. */
+    public static final int GROUPS = 7;
 
     // Format 7: links
 

@@ -14,6 +14,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.Books;
@@ -24,6 +25,7 @@ import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.leader.EmbargoPlan;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.consensus.LogStatus;
 import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.consensus.gate.Gate.Stage;
@@ -112,6 +114,15 @@ public final class HostedShard implements Shard {
     @Override
     public EmbargoedEdit embargo(String campaignId) {
         return begin(books.campaignNumbers().scopeOf(campaignId));
+    }
+
+    @Override
+    public EmbargoedEdit embargo(GroupId group) {
+        // An older node could not read the commands, and an older bidder would take the key for a campaign.
+        if (books.isInService() && position() == null) {
+            throw new Problem(Problem.Status.CONFLICT, "advertisers and orders need `ledger upgrade` first");
+        }
+        return begin(EmbargoPlan.scopeOf(group));
     }
 
     @Override

@@ -1,0 +1,316 @@
+package org.tamberlane.simulator.check;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.tamberlane.books.Books;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.GroupBalance;
+import org.tamberlane.books.command.GroupCommand;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.books.shares.ShareRound;
+import org.tamberlane.books.state.Budget;
+import org.tamberlane.books.state.CampaignBook;
+import org.tamberlane.books.state.Day;
+import org.tamberlane.books.state.GroupBook;
+import org.tamberlane.books.wins.BidKey;
+import org.tamberlane.books.wins.WinRow;
+import org.tamberlane.campaign.Group;
+import org.tamberlane.campaign.GroupId;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.simulator.world.BidderNode;
+import org.tamberlane.simulator.world.LedgerNode;
+import org.tamberlane.simulator.world.Node;
+import org.tamberlane.simulator.world.Observer;
+import org.tamberlane.simulator.world.ShardLog;
+import org.tamberlane.simulator.world.World;
+
+/**
+ * Holds advertisers and orders to their settings, throwing a {@link Violation}. Each bid is judged by what the exchange
+ * could bill: the win log, and the bids that can still win in time. Each commit is judged by the members' own books in all shards.
+ */
+public final class GroupChecks implements Observer {
+    private static final long CUT_MILLIS = 2_000;
+
+    private record OpenBid(String campaign, Bid bid, long untilMillis) {}
+
+    private record Key(int shard, BidKey bid) {
+        Key(Bid bid) {
+            this(bid.shard(), BidKey.of(bid));
+        }
+    }
+
+    private record Span(String owner, int span) {}
+
+    private record Sums(long committed, long held, long writtenOff) {
+        static final Sums NONE = new Sums(0, 0, 0);
+
+        Sums plus(Sums other) {
+            return new Sums(committed + other.committed, held + other.held, writtenOff + other.writtenOff);
+        }
+    }
+
+    private record Call(LedgerNode node, GroupModel.Edit edit) {}
+
+    private final World world;
+    private final Tally tally;
+    private final Map<GroupId, GroupModel> groups = new LinkedHashMap<>();
+    private final Map<Key, OpenBid> openBids = new LinkedHashMap<>();
+    private final Map<Span, Long> chargedNanoUsd = new HashMap<>();
+
+    /** Each campaign's, as of its shard's last commit. */
+    private final Map<Span, Sums> booked = new HashMap<>();
+
+    private final List<Call> unanswered = new ArrayList<>();
+
+    public GroupChecks(World world, Tally tally) {
+        this.world = world;
+        this.tally = tally;
+    }
+
+    /** An edit arrives at a node that is running. The result must hear whether it was acknowledged. */
+    public Consumer<Boolean> arrives(LedgerNode node, Group group) {
+        var call = new Call(node, new GroupModel.Edit(group, now() + CUT_MILLIS));
+        group(group.id()).edits.add(call.edit);
+        unanswered.add(call);
+        return acknowledged -> {
+            unanswered.remove(call);
+            call.edit.inForceMillis =
+                    acknowledged ? Math.min(call.edit.inForceMillis, now() + CUT_MILLIS) : GroupModel.NEVER;
+            tally.add(acknowledged ? Tally.Figure.GROUP_EDITS : Tally.Figure.EDITS_REFUSED, 1);
+        };
+    }
+
+    public boolean isBeingEdited(GroupId id) {
+        return unanswered.stream().anyMatch(call -> call.edit.group.id().equals(id));
+    }
+
+    /** Every shard holds a backup now. The wins that it lacks are beyond any check, and the bids that are still open are not. */
+    public void restored() {
+        groups.clear();
+        chargedNanoUsd.clear();
+        booked.clear();
+        for (ShardLog shard : world.shards()) {
+            shard.store().winLog().forEach(this::charge);
+            booked.putAll(moneyIn(shard.books()));
+            // The oldest copy binds at once, if every shard has one.
+            shard.books()
+                    .state()
+                    .groups()
+                    .all()
+                    .forEach(book -> group(book.group().id()).edits.add(new GroupModel.Edit(book.group(), 0)));
+        }
+        groups.values().forEach(group -> {
+            group.edits.sort(Comparator.comparingLong(edit -> edit.group.version()));
+            group.edits.stream()
+                    .skip(group.edits.size() == world.shards().size() ? 1 : 0)
+                    .forEach(edit -> edit.inForceMillis = GroupModel.NEVER);
+        });
+        openBids.values()
+                .removeIf(open ->
+                        world.reports(open.campaign).campaign(open.campaign).isEmpty()
+                                || open.untilMillis
+                                        > now()
+                                                + world.shardOf(open.campaign)
+                                                        .books()
+                                                        .state()
+                                                        .timeline()
+                                                        .settings()
+                                                        .winWindowMillis());
+    }
+
+    @Override
+    public void sent(String campaign, Bid bid, long windowMillis) {
+        tally.add(Tally.Figure.BIDS, 1);
+        openBids.values().removeIf(open -> open.untilMillis < now());
+        openBids.put(new Key(bid), new OpenBid(campaign, bid, now() + windowMillis));
+        for (GroupModel group : groups.values()) {
+            if (group.countsFromMillis.getOrDefault(campaign, GroupModel.NEVER) <= now()) {
+                group.checkBid(bid, this::billableNanoUsd, now(), tally);
+            }
+        }
+    }
+
+    @Override
+    public void took(BidderNode bidder, Notice notice) {
+        if (notice.kind() == Notice.Kind.FINAL_LOSS) {
+            openBids.remove(new Key(notice.bid()));
+        }
+    }
+
+    @Override
+    public void froze(Node node) {
+        unanswered.stream()
+                .filter(call -> call.node.equals(node))
+                .forEach(call -> call.edit.inForceMillis = GroupModel.NEVER);
+    }
+
+    @Override
+    public void ended(Node node) {
+        froze(node);
+        unanswered.removeIf(call -> call.node.equals(node));
+    }
+
+    @Override
+    public void committed(int shard, List<Command> entry, List<Result> results, List<WinRow> wins, Books books) {
+        wins.forEach(this::charge);
+        tally.add(Tally.Figure.WINS, wins.size());
+        tally.add(Tally.Figure.SHARES_DIVIDED, entry.getFirst() instanceof GroupCommand.Divide ? 1 : 0);
+        Map<Span, Sums> after = moneyIn(books);
+        boolean isEdit = entry.getFirst() instanceof GroupCommand
+                || entry.getFirst() instanceof EditCommand
+                || entry.getFirst() instanceof EpochCommand;
+        if (isEdit || !booked.entrySet().containsAll(after.entrySet())) {
+            int[] spans =
+                    after.keySet().stream().mapToInt(Span::span).distinct().toArray();
+            for (GroupBook book : books.state().groups().all()) {
+                checkSums(book, after);
+                IntStream.of(spans).forEach(span -> checkRise(book, span, after, wins.isEmpty(), books));
+            }
+            booked.putAll(after);
+        }
+        if (isEdit) {
+            books.state().campaigns().forEach(this::enrol);
+            groups.values().forEach(this::noteSettled);
+        }
+    }
+
+    private void checkSums(GroupBook book, Map<Span, Sums> money) {
+        for (GroupBalance.Line line : book.balance().lines()) {
+            // A day that has moved to the history is no longer among the campaign's own.
+            Sums sum = sum(
+                    book.members().stream().map(member -> member.terms().id()).toList(),
+                    line.span(),
+                    key -> money.getOrDefault(key, Sums.NONE));
+            Sums withFinal = sum(
+                    book.members().stream().map(member -> member.terms().id()).toList(),
+                    line.span(),
+                    key -> money.getOrDefault(key, booked.getOrDefault(key, Sums.NONE)));
+            if (line.taken() < sum.committed + sum.writtenOff
+                    || line.taken() > withFinal.committed + withFinal.writtenOff) {
+                throw new Violation(
+                        "the %s counts %s, but its members have %s",
+                        book.group().id(), line, sum);
+            }
+        }
+    }
+
+    /** Charged and held money may rise only within the budget, and a grant must leave room for this shard's write-offs. */
+    private void checkRise(GroupBook book, int span, Map<Span, Sums> after, boolean onlyGrants, Books books) {
+        List<String> counted = group(book.group().id()).countsFromMillis.entrySet().stream()
+                .filter(member -> member.getValue() != GroupModel.NEVER)
+                .map(Map.Entry::getKey)
+                .toList();
+        Sums was = sum(counted, span, key -> booked.getOrDefault(key, Sums.NONE));
+        Sums is = sum(counted, span, key -> after.getOrDefault(key, booked.getOrDefault(key, Sums.NONE)));
+        long writtenOff = onlyGrants ? sum(counted, span, key -> after.getOrDefault(key, Sums.NONE)).writtenOff : 0;
+        long budget = span >= book.today() ? GroupModel.budgetNanoUsd(book.group(), span) : book.budgetNanoUsd(span);
+        // Backups of different moments may hold the same share twice, and pay for lost bids with it.
+        boolean paysLostBids = book.isShared()
+                && is.held <= was.held
+                && book.rounds().divided() <= book.rounds().outdated()
+                && books.state().epochs().size() > 1;
+        if (is.committed > was.committed && is.committed + writtenOff > budget && !paysLostBids) {
+            throw new Violation(
+                    "the %s rose to %s, over a budget of %d", book.group().id(), is, budget);
+        }
+    }
+
+    /** A new campaign brings no spend, and neither does any campaign to its advertiser. */
+    private void enrol(CampaignBook book) {
+        String id = book.terms().id();
+        boolean isNew = group(GroupId.advertiser(book.terms().advertiser()))
+                        .countsFromMillis
+                        .putIfAbsent(id, 0L)
+                == null;
+        if (book.terms().order() != null) {
+            group(GroupId.order(book.terms().order()))
+                    .countsFromMillis
+                    .putIfAbsent(id, isNew && book.budget().lifetimeCommittedNanoUsd() == 0 ? 0 : GroupModel.NEVER);
+        }
+    }
+
+    /** What every shard has committed reaches the bidders through the log, even if it was never acknowledged. */
+    private void noteSettled(GroupModel group) {
+        List<GroupBook> copies = world.shards().stream()
+                .map(shard -> shard.books().state().groups().get(group.id))
+                .filter(Objects::nonNull)
+                .toList();
+        if (copies.size() < world.shards().size()) {
+            return;
+        }
+        long inForceMillis = now() + ExchangeBooks.COMMITTED_CUT_MILLIS;
+        if (copies.size() == 1
+                || copies.stream().noneMatch(GroupBook::hasBudget)
+                || ShareRound.isSettled(copies.stream().map(GroupBook::rounds).toList())) {
+            group.countsFromMillis.replaceAll((_, fromMillis) -> Math.min(fromMillis, inForceMillis));
+        }
+        group.edits.stream()
+                .filter(edit ->
+                        copies.stream().allMatch(copy -> copy.group().naming().equals(edit.group.naming())))
+                .forEach(edit -> edit.inForceMillis = Math.min(edit.inForceMillis, inForceMillis));
+    }
+
+    private void charge(WinRow win) {
+        openBids.remove(new Key(win.bid()));
+        for (int span : new int[] {win.bid().day(), GroupBalance.LIFETIME}) {
+            chargedNanoUsd.merge(new Span(win.campaign(), span), win.chargedNanoUsd(), Long::sum);
+        }
+    }
+
+    private long billableNanoUsd(String campaign, int span) {
+        long sum = chargedNanoUsd.getOrDefault(new Span(campaign, span), 0L);
+        for (OpenBid open : openBids.values()) {
+            boolean counts =
+                    open.campaign.equals(campaign) && (span == GroupBalance.LIFETIME || span == open.bid.day());
+            sum += counts ? open.bid.reservedNanoUsd() : 0;
+        }
+        return sum;
+    }
+
+    private static Map<Span, Sums> moneyIn(Books books) {
+        Map<Span, Sums> money = new HashMap<>();
+        for (CampaignBook book : books.state().campaigns()) {
+            Budget budget = book.budget();
+            long committed = budget.lifetimeCommittedNanoUsd();
+            money.put(
+                    new Span(book.terms().id(), GroupBalance.LIFETIME),
+                    new Sums(
+                            committed,
+                            committed - budget.lifetimeChargedNanoUsd(),
+                            budget.lifetimeLateWriteOffsNanoUsd()));
+            for (Day day : book.recentDays()) {
+                money.put(
+                        new Span(book.terms().id(), day.epochDay()),
+                        new Sums(day.committedNanoUsd(), day.heldNanoUsd(), budget.lateWriteOffsNanoUsd(day)));
+            }
+        }
+        return money;
+    }
+
+    private static Sums sum(List<String> campaigns, int span, Function<Span, Sums> money) {
+        Sums sum = Sums.NONE;
+        for (String campaign : campaigns) {
+            sum = sum.plus(money.apply(new Span(campaign, span)));
+        }
+        return sum;
+    }
+
+    private GroupModel group(GroupId id) {
+        return groups.computeIfAbsent(id, GroupModel::new);
+    }
+
+    private long now() {
+        return world.scheduler().millis();
+    }
+}

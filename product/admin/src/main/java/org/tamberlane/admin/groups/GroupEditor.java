@@ -1,0 +1,136 @@
+package org.tamberlane.admin.groups;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.EditKeys;
+import org.tamberlane.admin.http.Fence;
+import org.tamberlane.admin.http.Problem;
+import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.admin.shard.UnavailableException;
+import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.GroupCommand;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.WriteOutcome;
+import org.tamberlane.books.state.GroupTable;
+import org.tamberlane.campaign.Group;
+import org.tamberlane.campaign.GroupId;
+import org.tamberlane.campaign.json.InvalidFieldException;
+
+/**
+ * One call's edit of an advertiser or an order. The first shard decides it, and the others then get a copy. Its members
+ * are embargoed in every shard from its arrival, so a cut takes hold in time however long those steps take.
+ */
+final class GroupEditor implements Call.Arrival, AutoCloseable {
+    private static final int MOST_ATTEMPTS = 50;
+
+    private final Shards shards;
+    private final Shard first;
+    private final GroupId id;
+    private final Call call;
+    private final Fence fence;
+    private final Map<Shard, Shard.EmbargoedEdit> embargoed = new ConcurrentHashMap<>();
+
+    GroupEditor(Shards shards, GroupId id, Call call, Fence fence) {
+        this.shards = shards;
+        this.first = shards.all().getFirst();
+        this.id = id;
+        this.call = call;
+        this.fence = fence;
+    }
+
+    @Override
+    public void embargo() {
+        shards.all().forEach(shard -> embargoed.computeIfAbsent(shard, _ -> shard.embargo(id)));
+    }
+
+    @Override
+    public void check() {
+        embargoed.values().forEach(Shard.EmbargoedEdit::checkMajority);
+    }
+
+    @Override
+    public void release() {
+        close();
+    }
+
+    @Override
+    public void close() {
+        shards.all().stream().map(embargoed::remove).filter(Objects::nonNull).forEach(Shard.EmbargoedEdit::close);
+    }
+
+    /** Returns once every shard has the group as written, or a later version. */
+    Result.GroupWritten write(GroupEdit edit, long key) {
+        Result.GroupWritten written = decide(edit, key);
+        var copy = new GroupCommand.Copy(List.of(Objects.requireNonNull(written.group())), written.zones());
+        shards.onEvery(shard -> {
+            Result result = shard.equals(first) ? written : at(shard).submit(copy);
+            at(shard).finish();
+            return result;
+        });
+        return written;
+    }
+
+    private Result.GroupWritten decide(GroupEdit edit, long key) {
+        Group stored = first.read(books -> books.reports().group(id)).orElse(null);
+        for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
+            GroupCommand.Write write;
+            boolean isRead = false;
+            try {
+                write = edit.against(stored, shards.all().size() > 1);
+                isRead = write.parts().isEmpty();
+                requireMembersInZone(stored, write.group(), attempt > 0);
+            } catch (Problem | InvalidFieldException refusal) {
+                if (attempt > 0) {
+                    throw refusal;
+                }
+                // A refusal must rest on the latest state, and must not meet the repeat of a write that was stored.
+                write = new GroupCommand.Write(
+                        Group.unlimited(id, id.name()), Set.of(), CampaignWrite.ANY_VERSION, true);
+            }
+            var written = (Result.GroupWritten) at(first).submit(write.with(key, fence.at(first), EditKeys.fresh()));
+            call.seen().note(first, written.position());
+            stored = written.group();
+            if (written.kind().isStored() || isRead) {
+                return written;
+            }
+            if (written.kind() == WriteOutcome.Kind.FULL) {
+                throw new Problem(
+                        Problem.Status.FULL,
+                        "the ledger has room for " + GroupTable.MOST_GROUPS + " advertisers and orders");
+            }
+            if (written.kind() == WriteOutcome.Kind.FENCED) {
+                if (fence.isNamed()) {
+                    throw GroupEdit.withCurrent(Fence.refusal(), stored);
+                }
+                fence.moveOn();
+            }
+        }
+        throw new UnavailableException("other writes to the " + id + " kept coming between");
+    }
+
+    /** The first shard's books judge only their own members. */
+    private void requireMembersInZone(@Nullable Group stored, Group wanted, boolean wasRefused) {
+        if (wanted.dailyBudget() == null
+                || (stored != null && stored.dailyBudget() != null && stored.admitsZone(wanted.zoneName()))) {
+            return;
+        }
+        if (wasRefused || shards.all().size() > 1) {
+            shards.catchUpOrRefuse(call.seen());
+        }
+        for (Shard shard : shards.all()) {
+            shard.read(books -> books.state().groups().whyRefused(wanted)).ifPresent(refusal -> {
+                throw refusal;
+            });
+        }
+    }
+
+    private Shard.EmbargoedEdit at(Shard shard) {
+        return Objects.requireNonNull(embargoed.get(shard));
+    }
+}

@@ -1,0 +1,97 @@
+package org.tamberlane.books.command;
+
+import java.util.List;
+import java.util.Optional;
+import org.tamberlane.campaign.GroupId;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/**
+ * How one group's money stands in one shard.
+ *
+ * @param today the epoch day in the group's zone, by this shard's wall time
+ * @param lines one for each budget that it has: the total, and those of yesterday, today and tomorrow
+ */
+public record GroupBalance(GroupId group, long version, Rounds rounds, int today, Demand demand, List<Line> lines) {
+    /** The span of a total budget. That of a daily budget is its epoch day. */
+    public static final int LIFETIME = Integer.MAX_VALUE;
+
+    /**
+     * One budget, in nano-dollars.
+     *
+     * @param budget of the whole group
+     * @param share within which this shard's members may be granted money
+     * @param taken what they have been charged, hold, or had written off for lateness
+     */
+    public record Line(int span, long budget, long share, long taken) {
+        public long free() {
+            return Math.max(0, share - taken);
+        }
+
+        /** No grant can carry the taken money above this until the share is raised. */
+        public long bound() {
+            return Math.max(share, taken);
+        }
+    }
+
+    /**
+     * Where the shard is in the group's rounds.
+     *
+     * @param newest the highest that it has opened
+     * @param nonce that round's, or zero once it has ended
+     * @param divided the last that set its shares
+     * @param outdated no round up to this one knew of the last edit, joining or restore
+     */
+    public record Rounds(long newest, long nonce, long divided, long outdated) {
+        public static final Rounds NONE = new Rounds(0, 0, 0, 0);
+
+        public boolean isOpen() {
+            return nonce != 0;
+        }
+
+        public static void write(WireWriter out, Rounds rounds) {
+            out.number(rounds.newest)
+                    .number(rounds.nonce)
+                    .number(rounds.divided)
+                    .number(rounds.outdated);
+        }
+
+        public static Rounds read(WireReader in) {
+            return new Rounds(in.amount(), in.number(), in.amount(), in.amount());
+        }
+    }
+
+    /**
+     * What the open members have and want, in nano-dollars.
+     *
+     * @param leastUseful the least that would pay for a bid of one that wants money, or zero if none does
+     */
+    public record Demand(int openMembers, long held, long unmet, long leastUseful) {}
+
+    public Optional<Line> line(int span) {
+        return lines.stream().filter(line -> line.span == span).findAny();
+    }
+
+    static void write(WireWriter out, GroupBalance balance) {
+        GroupCommand.writeId(out, balance.group).number(balance.version);
+        out.record(balance.rounds, Rounds::write).number(balance.today);
+        Demand demand = balance.demand;
+        out.number(demand.openMembers).number(demand.held).number(demand.unmet).number(demand.leastUseful);
+        out.records(
+                balance.lines,
+                (item, line) -> item.number(line.span)
+                        .number(line.budget)
+                        .number(line.share)
+                        .number(line.taken));
+    }
+
+    static GroupBalance read(WireReader in) {
+        return new GroupBalance(
+                GroupCommand.readId(in),
+                in.amount(),
+                in.record(Rounds::read),
+                in.index(),
+                new Demand(in.index(), in.amount(), in.amount(), in.amount()),
+                in.records(item -> new Line(item.index(), item.amount(), item.amount(), item.amount())));
+    }
+}

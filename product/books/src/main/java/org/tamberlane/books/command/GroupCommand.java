@@ -1,0 +1,187 @@
+package org.tamberlane.books.command;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.campaign.Group;
+import org.tamberlane.campaign.GroupId;
+import org.tamberlane.campaign.codec.GroupCodec;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/**
+ * Changes advertisers and orders. Every shard has a copy of each, and a share of its budgets. The first shard takes the
+ * writes, and the shares move in rounds of {@link Yield} and {@link Divide}.
+ */
+public sealed interface GroupCommand extends Command {
+    /**
+     * Sets some parts of a group, or creates it from all of them. The result is {@link Result.GroupWritten}.
+     *
+     * @param basedOnVersion as in a {@link CampaignWrite}
+     * @param shared whether the ledger has other shards
+     * @param zones the rules of the group's time zone
+     * @param attempt with the key and the fence, as in {@link EditCommand.Edit}
+     */
+    record Write(
+            Group group,
+            Set<Merge.Part> parts,
+            long basedOnVersion,
+            boolean shared,
+            List<Zone> zones,
+            long key,
+            @Nullable EditPosition fence,
+            long attempt)
+            implements GroupCommand {
+        /** With the rules of the node that proposes it. */
+        public Write(Group group, Set<Merge.Part> parts, long basedOnVersion, boolean shared) {
+            this(
+                    group,
+                    parts,
+                    basedOnVersion,
+                    shared,
+                    Zone.onThisNode(group.zoneName()).stream().toList(),
+                    NO_KEY,
+                    null,
+                    NO_KEY);
+        }
+
+        public Write with(long newKey, @Nullable EditPosition newFence, long newAttempt) {
+            return new Write(group, parts, basedOnVersion, shared, zones, newKey, newFence, newAttempt);
+        }
+
+        /** What it makes of the stored group. */
+        public Group onto(Group stored) {
+            Function<Merge.Part, Group> source = part -> parts.contains(part) ? group : stored;
+            return source.apply(Merge.Part.REST)
+                    .withLimits(
+                            source.apply(Merge.Part.STATUS).status(),
+                            source.apply(Merge.Part.DAILY_BUDGET).dailyBudget(),
+                            source.apply(Merge.Part.TOTAL_BUDGET).totalBudget());
+        }
+
+        @Override
+        public CommandType type() {
+            return CommandType.WRITE_GROUP;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            writeGroup(out, group);
+            Merge.Part.write(out, parts);
+            out.number(basedOnVersion).flag(shared).records(zones, Zone::write);
+            out.number(key).optional(fence, EditPosition::write).number(attempt);
+        }
+
+        static Write read(WireReader in) {
+            return new Write(
+                    readGroup(in),
+                    Merge.Part.read(in),
+                    in.number(),
+                    in.flag(),
+                    in.records(Zone::read),
+                    in.number(),
+                    in.optional(EditPosition::read),
+                    in.number());
+        }
+    }
+
+    /** Takes those of another shard's groups that are newer than this one's. */
+    record Copy(List<Group> groups, List<Zone> zones) implements GroupCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.COPY_GROUPS;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.list(groups, GroupCommand::writeGroup).records(zones, Zone::write);
+        }
+
+        static Copy read(WireReader in) {
+            return new Copy(in.list(GroupCommand::readGroup), in.records(Zone::read));
+        }
+    }
+
+    /**
+     * Opens a round for each group that has had none as high, and gives up all its free money but these amounts. The
+     * result is {@link Result.Balances}.
+     *
+     * @param nonce tells two nodes' rounds of one number apart, and is never zero
+     */
+    record Yield(long round, long nonce, List<Amounts> kept) implements GroupCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.YIELD_SHARES;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.number(round).number(nonce).records(kept, Amounts::write);
+        }
+
+        static Yield read(WireReader in) {
+            return new Yield(in.amount(), in.number(), in.records(Amounts::read));
+        }
+    }
+
+    /** Sets the shares of each group for which the round of this nonce is still open, and ends that. */
+    record Divide(long nonce, List<Amounts> shares) implements GroupCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.DIVIDE_SHARES;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.number(nonce).records(shares, Amounts::write);
+        }
+
+        static Divide read(WireReader in) {
+            return new Divide(in.number(), in.records(Amounts::read));
+        }
+    }
+
+    /** An amount for some of a group's {@link GroupBalance.Line spans}. */
+    record Amounts(GroupId group, SortedMap<Integer, Long> nanoUsdBySpan) {
+        static void write(WireWriter out, Amounts amounts) {
+            writeBySpan(writeId(out, amounts.group), amounts.nanoUsdBySpan);
+        }
+
+        static Amounts read(WireReader in) {
+            return new Amounts(readId(in), readBySpan(in));
+        }
+
+        public static void writeBySpan(WireWriter out, SortedMap<Integer, Long> amounts) {
+            out.list(
+                    amounts.entrySet(),
+                    (item, each) -> item.number(each.getKey()).number(each.getValue()));
+        }
+
+        public static SortedMap<Integer, Long> readBySpan(WireReader in) {
+            SortedMap<Integer, Long> amounts = new TreeMap<>();
+            in.list(item -> Map.entry(item.index(), item.amount()))
+                    .forEach(each -> amounts.put(each.getKey(), each.getValue()));
+            return amounts;
+        }
+    }
+
+    static void writeGroup(WireWriter out, Group group) {
+        out.bytes(GroupCodec.encode(group));
+    }
+
+    static Group readGroup(WireReader in) {
+        return GroupCodec.decode(in.bytes());
+    }
+
+    static WireWriter writeId(WireWriter out, GroupId id) {
+        return out.choice(id.kind()).text(id.name());
+    }
+
+    static GroupId readId(WireReader in) {
+        return new GroupId(in.choice(GroupId.Kind.values()), in.text());
+    }
+}

@@ -1,0 +1,107 @@
+package org.tamberlane.books.shares;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.tamberlane.books.command.GroupBalance;
+import org.tamberlane.books.command.GroupCommand;
+import org.tamberlane.books.command.Result;
+
+/**
+ * Moves some groups' free money between shards. First every shard gives up what it should not keep, and says what it
+ * still has. Then each gets a new share out of what the budget leaves beside that.
+ *
+ * <p>Any node may run a round, and may stop at any point, which only leaves money unshared until the next. A shard opens
+ * each number once and in rising order, and takes a share only from the round that it opened last. So a round that all
+ * shards have opened has seen every share that an earlier one can ever give. Nothing is carried from round to round.
+ */
+public final class ShareRound {
+    /** With usual ids, a command of this many groups is still small enough to go ahead of imports. */
+    public static final int MOST_GROUPS = 100;
+
+    private final long nonce;
+    private final List<List<GroupBalance>> seen;
+
+    /**
+     * @param seen for each group a balance of each shard, which may be out of date
+     * @param nonce random, and not zero
+     */
+    public ShareRound(List<List<GroupBalance>> seen, long nonce) {
+        this.seen = seen;
+        this.nonce = nonce;
+    }
+
+    /** Turns each shard's balances into each group's, and leaves out a group that some shard lacks or has another version of. */
+    public static List<List<GroupBalance>> byGroup(List<List<GroupBalance>> byShard) {
+        return byShard.stream()
+                .flatMap(List::stream)
+                .collect(Collectors.groupingBy(GroupBalance::group, TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .filter(group -> group.size() == byShard.size())
+                .filter(group -> group.stream()
+                        .allMatch(
+                                balance -> balance.version() == group.getFirst().version()))
+                .toList();
+    }
+
+    /** Whether a group needs a round, by its balance in each shard. */
+    public static boolean isDue(List<GroupBalance> group) {
+        return !isSettled(group.stream().map(GroupBalance::rounds).toList())
+                || Division.of(group).stream().anyMatch(Division::isDue);
+    }
+
+    /** Whether every shard has had its share from a round that knew of the last edit, joining and restore. */
+    public static boolean isSettled(List<GroupBalance.Rounds> byShard) {
+        long outdated =
+                byShard.stream().mapToLong(GroupBalance.Rounds::outdated).max().orElseThrow();
+        return byShard.stream().allMatch(rounds -> rounds.divided() > outdated);
+    }
+
+    /** The first command for each shard. */
+    public List<GroupCommand.Yield> openings() {
+        long newest = seen.stream()
+                .flatMap(List::stream)
+                .mapToLong(balance -> balance.rounds().newest())
+                .max()
+                .orElse(0);
+        return amounts(seen, Division::parts).stream()
+                .map(kept -> new GroupCommand.Yield(newest + 1, nonce, kept))
+                .toList();
+    }
+
+    /** The second command for each shard, given every shard's result of the first. */
+    public List<GroupCommand.Divide> divisions(List<Result> results) {
+        List<List<GroupBalance>> opened = results.stream()
+                .map(result -> result instanceof Result.Balances all ? all.balances() : List.<GroupBalance>of())
+                .map(balances -> balances.stream()
+                        .filter(balance -> balance.rounds().nonce() == nonce)
+                        .toList())
+                .toList();
+        return amounts(byGroup(opened), Division::shares).stream()
+                .map(shares -> new GroupCommand.Divide(nonce, shares))
+                .toList();
+    }
+
+    /** By shard. */
+    private List<List<GroupCommand.Amounts>> amounts(
+            List<List<GroupBalance>> groups, Function<Division, long[]> amountByShard) {
+        List<List<GroupCommand.Amounts>> all = Stream.<List<GroupCommand.Amounts>>generate(ArrayList::new)
+                .limit(seen.getFirst().size())
+                .toList();
+        for (List<GroupBalance> group : groups) {
+            all.forEach(amounts ->
+                    amounts.add(new GroupCommand.Amounts(group.getFirst().group(), new TreeMap<>())));
+            for (Division division : Division.of(group)) {
+                long[] amounts = amountByShard.apply(division);
+                for (int shard = 0; shard < amounts.length; shard++) {
+                    all.get(shard).getLast().nanoUsdBySpan().put(division.span(), amounts[shard]);
+                }
+            }
+        }
+        return all;
+    }
+}

@@ -1,0 +1,141 @@
+package org.tamberlane.books.shares;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tamberlane.books.command.GroupCommand;
+import org.tamberlane.books.command.Zone;
+import org.tamberlane.books.state.GroupBook;
+import org.tamberlane.books.state.GroupTable;
+import org.tamberlane.campaign.Group;
+import org.tamberlane.campaign.GroupId;
+
+/**
+ * Compares one node's replicas of the shards, and finds the copies of groups that one lacks and the rounds that are
+ * due. The replicas may lag, which can only make it ask for what changes nothing.
+ */
+public final class ShareSurvey {
+    /** How often to take one. */
+    public static final long EVERY_MILLIS = 250;
+
+    /** A group that no shard calls short has a look in one survey of so many, as has one whose last round never ended. */
+    private static final int SWEEP = 8;
+
+    /** So many groups are read in one hold of a shard's books. */
+    private static final int PAGE = 200;
+
+    /** A node's replicas. */
+    public interface Replicas {
+        <T> T read(int shard, Function<GroupTable, T> query);
+    }
+
+    private final int shards;
+    private final Replicas replicas;
+    private final RandomGenerator random;
+    private int surveys;
+    private boolean copiesDiffered;
+
+    public ShareSurvey(int shards, Replicas replicas, RandomGenerator random) {
+        this.shards = shards;
+        this.replicas = replicas;
+        this.random = random;
+    }
+
+    /** Whether some shard has a group, or a version of one, that another lacks. */
+    public boolean copiesDiffer() {
+        return ofEach(GroupTable::digest).stream().distinct().count() > 1;
+    }
+
+    /** Whether they did at the last call too. An edit makes its own copies, unless its node is lost. */
+    public boolean needsCopies() {
+        boolean before = copiesDiffered;
+        copiesDiffered = copiesDiffer();
+        return before && copiesDiffered;
+    }
+
+    /** For each shard, the commands that give it the newest version of every group. */
+    public List<List<GroupCommand.Copy>> copies() {
+        record Held(Group group, Zone zone) {}
+        List<List<Held>> byShard = IntStream.range(0, shards)
+                .mapToObj(shard -> scan(shard, book -> Stream.of(new Held(book.group(), book.zone()))))
+                .toList();
+        SortedMap<GroupId, Held> newest = new TreeMap<>();
+        byShard.stream()
+                .flatMap(List::stream)
+                .forEach(held -> newest.merge(
+                        held.group.id(),
+                        held,
+                        (one, other) -> one.group.version() >= other.group.version() ? one : other));
+        return byShard.stream()
+                .map(own ->
+                        own.stream().collect(Collectors.toMap(held -> held.group.id(), held -> held.group.version())))
+                .map(versions -> newest.values().stream()
+                        .filter(held -> versions.getOrDefault(held.group.id(), 0L) < held.group.version())
+                        .gather(Gatherers.windowFixed(ShareRound.MOST_GROUPS))
+                        .map(some -> new GroupCommand.Copy(
+                                some.stream().map(Held::group).toList(),
+                                some.stream().map(Held::zone).distinct().toList()))
+                        .toList())
+                .toList();
+    }
+
+    /** The rounds to run now, which may run side by side. One thread at a time may call it. */
+    public List<ShareRound> dueRounds() {
+        int turn = surveys++;
+        Predicate<GroupId> isSwept = id -> Math.floorMod(id.name().hashCode() + turn, SWEEP) == 0;
+        SortedSet<GroupId> ids = new TreeSet<>();
+        for (int shard = 0; shard < shards; shard++) {
+            ids.addAll(scan(
+                    shard,
+                    book -> book.hasBudget() && (isSwept.test(book.group().id()) || book.mayBeShort())
+                            ? Stream.of(book.group().id())
+                            : Stream.of()));
+        }
+        return ids.stream()
+                .gather(Gatherers.windowFixed(PAGE))
+                .flatMap(page -> ShareRound.byGroup(ofEach(groups -> page.stream()
+                                .map(groups::get)
+                                .filter(Objects::nonNull)
+                                .map(GroupBook::balance)
+                                .toList()))
+                        .stream())
+                .filter(group -> isSwept.test(group.getFirst().group())
+                        || group.stream().noneMatch(balance -> balance.rounds().isOpen()))
+                .filter(ShareRound::isDue)
+                .gather(Gatherers.windowFixed(ShareRound.MOST_GROUPS))
+                .map(groups -> new ShareRound(groups, random.nextLong(1, Long.MAX_VALUE)))
+                .toList();
+    }
+
+    private <T> List<T> ofEach(Function<GroupTable, T> query) {
+        return IntStream.range(0, shards)
+                .mapToObj(shard -> replicas.read(shard, query))
+                .toList();
+    }
+
+    private <T> List<T> scan(int shard, Function<GroupBook, Stream<T>> query) {
+        List<T> found = new ArrayList<>();
+        int count = replicas.read(shard, groups -> groups.all().size());
+        for (int from = 0; from < count; from += PAGE) {
+            int first = from;
+            found.addAll(replicas.read(shard, groups -> {
+                int end = Math.min(first + PAGE, groups.all().size());
+                return groups.all().subList(Math.min(first, end), end).stream()
+                        .flatMap(query)
+                        .toList();
+            }));
+        }
+        return found;
+    }
+}

@@ -1,0 +1,333 @@
+package org.tamberlane.books.state;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.tamberlane.books.command.GroupBalance;
+import org.tamberlane.books.command.GroupBalance.Demand;
+import org.tamberlane.books.command.GroupBalance.Line;
+import org.tamberlane.books.command.GroupBalance.Rounds;
+import org.tamberlane.books.command.GroupCommand;
+import org.tamberlane.books.command.GroupCommand.Amounts;
+import org.tamberlane.books.command.Limits;
+import org.tamberlane.books.command.Zone;
+import org.tamberlane.books.snapshot.Page;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Group;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/**
+ * One shard's copy of an advertiser or an order: its settings, its members here, and this shard's share of its budgets.
+ * The members' charged and held money rises only within that share, which in a ledger of one shard is the whole budget.
+ * A budget is named by its span, which is an epoch day or {@link GroupBalance#LIFETIME}.
+ */
+public final class GroupBook extends Page {
+    private static final long UNLIMITED = CampaignTerms.UNLIMITED;
+    private static final long MOST_NANO_USD = Day.MOST_WRITE_OFFS_NANO_USD;
+
+    /** A day's share and bill are kept for this long at least, which is well past the last round that divides it. */
+    private static final int KEPT_DAYS = 7;
+
+    final int number;
+    final List<CampaignBook> members = new ArrayList<>();
+
+    private final Timeline timeline;
+    private final Zones zones;
+    private final boolean shared;
+    private final Int2ObjectMap<GroupSum> sumBySpan = new Int2ObjectArrayMap<>();
+
+    /** Each holds from its day until the next. */
+    private final NavigableMap<Integer, Long> dailyBudgetFrom = new TreeMap<>();
+
+    private final SortedMap<Integer, Long> shareBySpan = new TreeMap<>();
+
+    /** What the members' days were billed that have moved to the history, while others' of that date may be open. */
+    private final SortedMap<Integer, Long> finalBillByDay = new TreeMap<>();
+
+    private Group group;
+    private Rounds rounds = Rounds.NONE;
+
+    /** Counts the changes of its free money. It is no part of the state. */
+    private int moves;
+
+    GroupBook(int number, Group group, boolean shared, Timeline timeline, Zones zones) {
+        this.number = number;
+        this.group = group;
+        this.shared = shared;
+        this.timeline = timeline;
+        this.zones = zones;
+    }
+
+    public Group group() {
+        return group;
+    }
+
+    public Zone zone() {
+        return zones.get(group.zoneName());
+    }
+
+    /** Those of this shard, in the order of their numbers. */
+    public List<CampaignBook> members() {
+        return Collections.unmodifiableList(members);
+    }
+
+    /** Whether other shards have shares of it. */
+    public boolean isShared() {
+        return shared;
+    }
+
+    public boolean hasBudget() {
+        return group.dailyBudget() != null || group.totalBudget() != null;
+    }
+
+    public Rounds rounds() {
+        return rounds;
+    }
+
+    /** The epoch day in its zone. */
+    public int today() {
+        return (int) Math.max(1, zone().dateAt(timeline.wallMillis()).toEpochDay());
+    }
+
+    /** Of the whole group, or {@link CampaignTerms#UNLIMITED}. */
+    public long budgetNanoUsd(int span) {
+        if (span == GroupBalance.LIFETIME) {
+            return Limits.of(group).total();
+        }
+        Map.Entry<Integer, Long> from = dailyBudgetFrom.floorEntry(span);
+        return from == null ? UNLIMITED : from.getValue();
+    }
+
+    /** What this shard may still grant for a day. After a restore, lost bids may have any of the money. */
+    public long freeNanoUsd(int epochDay) {
+        long free = Math.min(leftNanoUsd(epochDay, true), leftNanoUsd(GroupBalance.LIFETIME, true));
+        return free != UNLIMITED && awaitsLostBids() ? 0 : free;
+    }
+
+    /**
+     * What one budget's share leaves.
+     *
+     * @param countsWriteOffs as a grant must, and the charge of a late win need not
+     */
+    public long leftNanoUsd(int span, boolean countsWriteOffs) {
+        return Sums.left(shareNanoUsd(span), takenNanoUsd(span, countsWriteOffs));
+    }
+
+    /** Whether a round could be due, which is far cheaper to tell than the {@link #balance}. */
+    public boolean mayBeShort() {
+        int today = today();
+        return rounds.divided() <= rounds.outdated() || freeNanoUsd(today) <= takenNanoUsd(today, false) / 4;
+    }
+
+    public GroupBalance balance() {
+        int today = today();
+        List<Line> lines = IntStream.of(today - 1, today, today + 1, GroupBalance.LIFETIME)
+                .filter(span -> budgetNanoUsd(span) != UNLIMITED)
+                .mapToObj(span -> new Line(span, budgetNanoUsd(span), shareNanoUsd(span), takenNanoUsd(span, true)))
+                .toList();
+        return new GroupBalance(group.id(), group.version(), rounds, today, demand(), lines);
+    }
+
+    /** Whether it lets this member bid. One in another zone came in while the daily budget was on its way to its shard. */
+    public boolean isOpenFor(CampaignTerms member, long wallMillis) {
+        return group.status() == Campaign.Status.ACTIVE
+                && wallMillis >= startMillis()
+                && wallMillis < endMillis()
+                && group.admitsZone(member.zoneName());
+    }
+
+    @Override
+    public int changeCount() {
+        return super.changeCount() + moves;
+    }
+
+    long nextFlightChangeAfter(long wallMillis) {
+        return CampaignTerms.nextChangeAfter(wallMillis, startMillis(), endMillis());
+    }
+
+    /** Whether more is charged and held than the share allows, as after a cut. */
+    boolean isOverdrawn(int span) {
+        return takenNanoUsd(span, false) > shareNanoUsd(span);
+    }
+
+    /** How many of its budgets are overdrawn. */
+    long countOverdrawn() {
+        return spansInUse().filter(this::isOverdrawn).count();
+    }
+
+    /** Whether a member has brought more than the other shards allow for. */
+    boolean exceedsShares() {
+        return spansInUse().anyMatch(span -> takenNanoUsd(span, true) > shareNanoUsd(span));
+    }
+
+    /**
+     * Takes new settings, whose daily budget holds from this day on. No shard knows what the others have spent, so each
+     * takes the whole of a cut from its own share. A raise waits for the next round.
+     */
+    void set(Group changed, int fromDay) {
+        outdateShares();
+        Map<Integer, Long> budgetsBefore = new HashMap<>();
+        shareBySpan.keySet().forEach(span -> budgetsBefore.put(span, budgetNanoUsd(span)));
+        group = changed;
+        dailyBudgetFrom.tailMap(fromDay).clear();
+        if (budgetNanoUsd(fromDay) != Limits.of(group).daily()) {
+            dailyBudgetFrom.put(fromDay, Limits.of(group).daily());
+        }
+        budgetsBefore.forEach((span, before) -> {
+            long cut = Math.max(0, before - budgetNanoUsd(span));
+            shareBySpan.computeIfPresent(
+                    span, (_, share) -> budgetNanoUsd(span) == UNLIMITED ? null : Sums.left(share, cut));
+        });
+        forgetOldDays();
+    }
+
+    /** Ends any open round, and makes another due. */
+    void outdateShares() {
+        beforeChange();
+        rounds = new Rounds(rounds.newest(), 0, rounds.divided(), rounds.newest());
+    }
+
+    void openRound(long round, long nonce, Map<Integer, Long> keptBySpan) {
+        if (round > rounds.newest()) {
+            beforeChange();
+            rounds = new Rounds(round, nonce, rounds.divided(), rounds.outdated());
+            keptBySpan.forEach((span, kept) ->
+                    shareBySpan.computeIfPresent(span, (_, share) -> share - Sums.left(leftNanoUsd(span, true), kept)));
+        }
+    }
+
+    /** Returns false if another round, or an edit, has come between. */
+    boolean divide(long nonce, Map<Integer, Long> shares) {
+        if (!rounds.isOpen() || nonce != rounds.nonce()) {
+            return false;
+        }
+        beforeChange();
+        rounds = new Rounds(rounds.newest(), 0, rounds.newest(), rounds.outdated());
+        shareBySpan.putAll(shares);
+        forgetOldDays();
+        return true;
+    }
+
+    GroupSum enter(int span) {
+        GroupSum sum = sumBySpan.computeIfAbsent(span, _ -> new GroupSum());
+        sum.members++;
+        return sum;
+    }
+
+    void leave(int span) {
+        sumBySpan.computeIfPresent(span, (_, sum) -> --sum.members == 0 ? null : sum);
+    }
+
+    void noteMove() {
+        moves++;
+    }
+
+    void addFinalBill(int epochDay, long nanoUsd) {
+        if (nanoUsd > 0 && budgetNanoUsd(epochDay) != UNLIMITED) {
+            beforeChange();
+            finalBillByDay.merge(epochDay, nanoUsd, (one, other) -> Math.min(MOST_NANO_USD, one + other));
+            forgetOldDays();
+        }
+    }
+
+    @Override
+    protected void write(WireWriter out) {
+        GroupCommand.writeGroup(out, group);
+        out.flag(shared).record(rounds, Rounds::write);
+        storedAmounts().forEach(amounts -> Amounts.writeBySpan(out, amounts));
+    }
+
+    static GroupBook read(WireReader in, int number, Timeline timeline, Zones zones) {
+        var book = new GroupBook(number, GroupCommand.readGroup(in), in.flag(), timeline, zones);
+        book.rounds = in.record(Rounds::read);
+        book.storedAmounts().forEach(amounts -> amounts.putAll(Amounts.readBySpan(in)));
+        return book;
+    }
+
+    private List<SortedMap<Integer, Long>> storedAmounts() {
+        return List.of(dailyBudgetFrom, shareBySpan, finalBillByDay);
+    }
+
+    private long shareNanoUsd(int span) {
+        long budget = budgetNanoUsd(span);
+        return shared && budget != UNLIMITED ? shareBySpan.getOrDefault(span, 0L) : budget;
+    }
+
+    private long takenNanoUsd(int span, boolean countsWriteOffs) {
+        GroupSum sum = sumBySpan.get(span);
+        long taken = finalBillByDay.getOrDefault(span, 0L);
+        if (sum != null) {
+            taken += sum.committed.upTo(MOST_NANO_USD) + (countsWriteOffs ? sum.lateWriteOffs.upTo(MOST_NANO_USD) : 0);
+        }
+        return Math.min(taken, MOST_NANO_USD);
+    }
+
+    private IntStream spansInUse() {
+        return sumBySpan.keySet().intStream().filter(this::isInUse);
+    }
+
+    private boolean isInUse(int span) {
+        GroupSum sum = sumBySpan.get(span);
+        return sum != null && sum.committed.upTo(1) + sum.lateWriteOffs.upTo(1) > 0;
+    }
+
+    private boolean awaitsLostBids() {
+        return timeline.restoreWait.isOn()
+                && (shared || members.stream().anyMatch(member -> timeline.restoreWait.holdsBack(member.number())));
+    }
+
+    private Demand demand() {
+        int open = 0;
+        long held = 0;
+        long unmet = 0;
+        long leastUseful = Long.MAX_VALUE;
+        for (CampaignBook member : members) {
+            if (!member.listing.open()) {
+                continue;
+            }
+            open++;
+            held = Math.min(MOST_NANO_USD, held + member.today().heldNanoUsd());
+            long own = member.budget.ownFreeNanoUsd();
+            for (LedgerAccount account : member.isWanted() ? member.accounts() : List.<LedgerAccount>of()) {
+                long ordinary = account.isCurrent() ? account.unmetNanoUsd() : 0;
+                long least = ordinary > 0
+                        ? member.terms.bidNanoUsd()
+                        : account.unmetLargeWant().leastNanoUsd();
+                if (least > 0 && least <= own) {
+                    unmet = Math.min(MOST_NANO_USD, unmet + Math.clamp(ordinary, least, own));
+                    leastUseful = Math.min(leastUseful, least);
+                }
+            }
+        }
+        return new Demand(open, held, unmet, unmet == 0 ? 0 : leastUseful);
+    }
+
+    private void forgetOldDays() {
+        int today = today();
+        for (SortedMap<Integer, Long> amounts : List.of(shareBySpan, finalBillByDay)) {
+            amounts.headMap(today - KEPT_DAYS).keySet().removeIf(day -> !isInUse(day));
+        }
+        Integer oldest =
+                dailyBudgetFrom.floorKey(today - KEPT_DAYS - timeline.settings().historyDays());
+        if (oldest != null) {
+            dailyBudgetFrom.headMap(oldest).clear();
+        }
+    }
+
+    private long startMillis() {
+        return group.startTime() == null ? 0 : group.startTime().toEpochMilli();
+    }
+
+    private long endMillis() {
+        return group.endTime() == null ? Long.MAX_VALUE : group.endTime().toEpochMilli();
+    }
+}

@@ -1,0 +1,146 @@
+package org.tamberlane.books.state;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.GroupBalance;
+import org.tamberlane.books.command.GroupCommand;
+import org.tamberlane.books.command.Merge;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.WriteOutcome;
+import org.tamberlane.campaign.Group;
+
+/** Applies edits of advertisers and orders, and the rounds that move their budgets between shards. */
+final class GroupHandler {
+    private final Timeline timeline;
+    private final CampaignTable campaigns;
+    private final GroupTable groups;
+    private final RecentEdits recentEdits;
+    private final EditOrder order;
+    private final Marks marks;
+
+    GroupHandler(ShardState state) {
+        timeline = state.timeline;
+        campaigns = state.campaigns;
+        groups = campaigns.groups;
+        recentEdits = state.recentEdits;
+        order = state.editOrder;
+        marks = state.groupMarks;
+    }
+
+    Result apply(GroupCommand command) {
+        return switch (command) {
+            case GroupCommand.Write write ->
+                recentEdits.once(
+                        write.key(),
+                        write.attempt(),
+                        () -> written(write, write(write)),
+                        earlier ->
+                                earlier instanceof Result.GroupWritten first ? written(write, first.kind()) : earlier);
+            case GroupCommand.Copy copy -> copy(copy);
+            case GroupCommand.Yield round -> open(round);
+            case GroupCommand.Divide division -> divide(division);
+        };
+    }
+
+    private Result written(GroupCommand.Write write, WriteOutcome.Kind kind) {
+        GroupBook book = groups.get(write.group().id());
+        return new Result.GroupWritten(
+                kind,
+                book == null ? null : book.group(),
+                book == null ? List.of() : List.of(book.zone()),
+                order.position());
+    }
+
+    private WriteOutcome.Kind write(GroupCommand.Write write) {
+        GroupBook book = groups.get(write.group().id());
+        WriteOutcome.Kind kind = book == null ? judgeCreation(write) : judgeUpdate(write, book);
+        if (!kind.isStored()) {
+            return kind;
+        }
+        if (kind != WriteOutcome.Kind.UNCHANGED) {
+            Group wanted = book == null ? write.group() : write.onto(book.group());
+            if (groups.whyRefused(wanted).isPresent()) {
+                return WriteOutcome.Kind.AGAINST_GROUP;
+            }
+            long version = book == null ? 1 : book.group().version() + 1;
+            campaigns.zones.learn(write.zones());
+            store(wanted.withVersion(Math.max(version, timeline.restoreWait.leastVersion())), write.shared());
+        }
+        marks.set(
+                Objects.requireNonNull(groups.get(write.group().id())).number,
+                write.parts(),
+                kind != WriteOutcome.Kind.UNCHANGED);
+        return kind;
+    }
+
+    private WriteOutcome.Kind judgeCreation(GroupCommand.Write write) {
+        if (write.basedOnVersion() > CampaignWrite.ABSENT || !write.parts().equals(Merge.Part.ALL)) {
+            return WriteOutcome.Kind.STALE;
+        }
+        return groups.all().size() < GroupTable.MOST_GROUPS ? WriteOutcome.Kind.CREATED : WriteOutcome.Kind.FULL;
+    }
+
+    private WriteOutcome.Kind judgeUpdate(GroupCommand.Write write, GroupBook book) {
+        Group stored = book.group();
+        Group wanted = write.onto(stored);
+        if (wanted.sameSettings(stored) && !write.parts().isEmpty()) {
+            return WriteOutcome.Kind.UNCHANGED;
+        }
+        if (write.parts().isEmpty()
+                || (write.basedOnVersion() != CampaignWrite.ANY_VERSION
+                        && write.basedOnVersion() != stored.version())) {
+            return WriteOutcome.Kind.STALE;
+        }
+        if (!wanted.advertiser().equals(stored.advertiser())) {
+            return WriteOutcome.Kind.ADVERTISER_CHANGED;
+        }
+        boolean isFenced = write.fence() != null
+                && !Collections.disjoint(marks.setSince(book.number, write.fence()), Merge.loosened(stored, wanted));
+        return isFenced ? WriteOutcome.Kind.FENCED : WriteOutcome.Kind.UPDATED;
+    }
+
+    private Result copy(GroupCommand.Copy copy) {
+        campaigns.zones.learn(copy.zones());
+        for (Group group : copy.groups()) {
+            GroupBook book = groups.get(group.id());
+            if (book == null || group.version() > book.group().version()) {
+                store(group, true);
+            }
+        }
+        return Result.DONE;
+    }
+
+    private void store(Group group, boolean shared) {
+        GroupBook book = groups.get(group.id());
+        boolean redefines = book == null ? group.concernsBidders() : !group.sameForBidders(book.group());
+        List<CampaignBook> members = groups.membersOf(group.id());
+        members.forEach(member -> campaigns.calendar.visitIfDue(member.number()));
+        groups.store(group, shared);
+        members.forEach(member -> campaigns.followGroups(member, redefines));
+    }
+
+    private Result open(GroupCommand.Yield round) {
+        List<GroupBalance> balances = new ArrayList<>();
+        for (GroupCommand.Amounts kept : round.kept()) {
+            GroupBook book = groups.get(kept.group());
+            if (book != null) {
+                book.openRound(round.round(), round.nonce(), kept.nanoUsdBySpan());
+                balances.add(book.balance());
+            }
+        }
+        return new Result.Balances(balances);
+    }
+
+    private Result divide(GroupCommand.Divide division) {
+        for (GroupCommand.Amounts shares : division.shares()) {
+            GroupBook book = groups.get(shares.group());
+            if (book != null && book.divide(division.nonce(), shares.nanoUsdBySpan()) && book.countOverdrawn() > 0) {
+                book.members.forEach(member -> campaigns.followGroups(member, false));
+            }
+        }
+        return Result.DONE;
+    }
+}

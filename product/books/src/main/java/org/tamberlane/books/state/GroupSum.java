@@ -1,0 +1,10 @@
+package org.tamberlane.books.state;
+
+/** What a group's members in one shard have of one budget. It is in no snapshot, since it is the sum of their own. */
+final class GroupSum {
+    final WideSum committed = new WideSum();
+    final WideSum lateWriteOffs = new WideSum();
+
+    /** How many count in it. */
+    int members;
+}

@@ -1,0 +1,233 @@
+package org.tamberlane.books.state;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.snapshot.Page;
+import org.tamberlane.books.snapshot.SnapshotReader;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Group;
+import org.tamberlane.campaign.GroupId;
+import org.tamberlane.campaign.json.InvalidFieldException;
+
+/** A shard's advertisers and orders, and which of its campaigns are in each. */
+public final class GroupTable {
+    /** Advertisers and orders together. */
+    public static final int MOST_GROUPS = 200_000;
+
+    private static final Comparator<CampaignBook> BY_NUMBER = Comparator.comparingInt(CampaignBook::number);
+
+    private final List<GroupBook> byNumber = new ArrayList<>();
+    private final NavigableMap<GroupId, GroupBook> byId = new TreeMap<>();
+
+    /** For the advertisers that have no record yet. */
+    private final Map<String, List<CampaignBook>> campaignsByAdvertiser = new HashMap<>();
+
+    private final Timeline timeline;
+    private final Zones zones;
+    private long digest;
+
+    GroupTable(Timeline timeline, Zones zones) {
+        this.timeline = timeline;
+        this.zones = zones;
+    }
+
+    /** In the order in which this shard got them. */
+    public List<GroupBook> all() {
+        return Collections.unmodifiableList(byNumber);
+    }
+
+    public NavigableMap<GroupId, GroupBook> byId() {
+        return Collections.unmodifiableNavigableMap(byId);
+    }
+
+    public @Nullable GroupBook get(GroupId id) {
+        return byId.get(id);
+    }
+
+    /** A group's campaigns in this shard. An advertiser needs no record to have some. */
+    public List<CampaignBook> membersOf(GroupId id) {
+        GroupBook book = byId.get(id);
+        if (book != null) {
+            return book.members();
+        }
+        return id.kind() == GroupId.Kind.ORDER
+                ? List.of()
+                : Collections.unmodifiableList(campaignsByAdvertiser.getOrDefault(id.name(), List.of()));
+    }
+
+    /** The same in two shards that have the same groups at the same versions, and seldom otherwise. */
+    public long digest() {
+        return digest;
+    }
+
+    /** No rule of a group refuses such a write. */
+    public static boolean keepsItsPlace(Campaign before, Campaign after) {
+        return Objects.equals(before.order(), after.order())
+                && before.offer().zoneName().equals(after.offer().zoneName());
+    }
+
+    /** Why a campaign may not be written like this. */
+    public Optional<InvalidFieldException> whyRefused(@Nullable Campaign before, Campaign wanted) {
+        if (before != null && keepsItsPlace(before, wanted)) {
+            return Optional.empty();
+        }
+        String orderBefore = before == null ? null : before.order();
+        String order = wanted.order();
+        if (orderBefore != null && !orderBefore.equals(order)) {
+            return invalid("order", "cannot change; it is '" + orderBefore + "'");
+        }
+        if (order != null) {
+            GroupBook book = byId.get(GroupId.order(order));
+            if (book == null || !book.group().advertiser().equals(wanted.advertiser())) {
+                return invalid(
+                        "order",
+                        "must be an order of the advertiser '" + wanted.advertiser() + "', and '" + order
+                                + "' is none");
+            }
+        }
+        String zone = wanted.offer().zoneName();
+
+        return of(wanted.advertiser(), order).stream()
+                .map(GroupBook::group)
+                .filter(group -> !group.admitsZone(zone))
+                .findFirst()
+                .flatMap(group -> invalid(
+                        "time_zone",
+                        "must be " + group.zoneName() + ", in which the " + group.id() + " has a daily budget"));
+    }
+
+    /** Why this shard's members don't let a group be written like this. */
+    public Optional<InvalidFieldException> whyRefused(Group wanted) {
+        GroupBook book = byId.get(wanted.id());
+        return membersOf(wanted.id()).stream()
+                .map(CampaignBook::terms)
+                .filter(member -> !wanted.admitsZone(member.zoneName())
+                        && (book == null || book.group().admitsZone(member.zoneName())))
+                .findFirst()
+                .flatMap(member -> invalid(
+                        "time_zone",
+                        "must be that of every campaign under a daily budget, and the campaign '" + member.id()
+                                + "' has " + member.zoneName()));
+    }
+
+    /** Those of a campaign's groups that have records. */
+    List<GroupBook> of(String advertiser, @Nullable String order) {
+        if (byId.isEmpty()) {
+            return List.of();
+        }
+        return Stream.of(
+                        order == null ? null : byId.get(GroupId.order(order)), byId.get(GroupId.advertiser(advertiser)))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Takes a campaign that is new to the shard. */
+    void add(CampaignBook campaign) {
+        if (!byId.containsKey(GroupId.advertiser(campaign.terms.advertiser()))) {
+            campaignsByAdvertiser
+                    .computeIfAbsent(campaign.terms.advertiser(), _ -> new ArrayList<>())
+                    .add(campaign);
+        }
+        enrol(campaign);
+    }
+
+    /** Takes a campaign into the order that it has just been given, and returns the campaigns whose money may now need recalling. */
+    List<CampaignBook> joinOrder(CampaignBook campaign) {
+        GroupBook order =
+                of(campaign.terms.advertiser(), campaign.terms.order()).getFirst();
+        long overdrawn = order.countOverdrawn();
+        enrol(campaign);
+        if (order.exceedsShares()) {
+            order.outdateShares();
+        }
+        return order.countOverdrawn() > overdrawn ? order.members() : List.of(campaign);
+    }
+
+    /** Stores a group's new settings. Its members' days must be up to date. */
+    void store(Group group, boolean shared) {
+        GroupBook book = byId.get(group.id());
+        if (book == null) {
+            book = new GroupBook(byNumber.size(), group, shared, timeline, zones);
+            add(book);
+        }
+        digest += digestOf(group) - digestOf(book.group());
+        set(book, group);
+    }
+
+    /** The wall time has gone back, so the daily budgets in force hold from the date that it has now. */
+    void goBack() {
+        byNumber.forEach(book -> set(book, book.group()));
+    }
+
+    int addPagesTo(List<Page> pages) {
+        pages.addAll(byNumber);
+        return byNumber.size();
+    }
+
+    /** Comes after the campaigns have been loaded. */
+    void read(SnapshotReader snapshot, int pageCount, List<CampaignBook> campaigns) throws IOException {
+        for (int left = pageCount; left > 0; left--) {
+            add(GroupBook.read(snapshot.next(), byNumber.size(), timeline, zones));
+        }
+        campaigns.forEach(this::enrol);
+    }
+
+    /** A member that has moved from another zone may still be on an earlier date than the group. */
+    private void set(GroupBook book, Group group) {
+        long today = zones.get(group.zoneName()).dateAt(timeline.wallMillis()).toEpochDay();
+        book.set(
+                group,
+                book.members.stream()
+                        .mapToInt(member -> member.today().epochDay())
+                        .reduce((int) Math.max(0, today), Math::min));
+    }
+
+    private void add(GroupBook book) {
+        GroupId id = book.group().id();
+        List<CampaignBook> members = membersOf(id);
+        byNumber.add(book);
+        byId.put(id, book);
+        digest += digestOf(book.group());
+        members.forEach(this::enrol);
+        if (id.kind() == GroupId.Kind.ADVERTISER) {
+            campaignsByAdvertiser.remove(id.name());
+        }
+    }
+
+    private void enrol(CampaignBook campaign) {
+        List<GroupBook> groups = of(campaign.terms.advertiser(), campaign.terms.order());
+        if (groups.equals(campaign.groups())) {
+            return;
+        }
+        for (GroupBook group : groups) {
+            int place = Collections.binarySearch(group.members, campaign, BY_NUMBER);
+            if (place < 0) {
+                group.members.add(-place - 1, campaign);
+            }
+        }
+        campaign.sums.markAsMember(campaign.row);
+        campaign.membership.join(groups);
+    }
+
+    private static long digestOf(Group group) {
+        return HashCommon.murmurHash3(group.version()
+                + HashCommon.murmurHash3(
+                        2L * group.id().name().hashCode() + group.id().kind().ordinal()));
+    }
+
+    private static Optional<InvalidFieldException> invalid(String field, String reason) {
+        return Optional.of(new InvalidFieldException(field, reason));
+    }
+}
