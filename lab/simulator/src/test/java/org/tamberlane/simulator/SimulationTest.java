@@ -67,6 +67,7 @@ class SimulationTest {
         "OVERLOAD, 3, WINS_SPOOLED",
         "STARVED, 3, WINS_SPOOLED",
         "HUGE_TOTALS, 3, WINS",
+        "RATES, 1, WINS",
         "MANY_DAYS, 3, WINS",
         "SILENT_EXCHANGE, 4, FAULTS"
     })

@@ -23,6 +23,7 @@ import org.tamberlane.admin.delivery.Funnels;
 import org.tamberlane.admin.delivery.SearchRoutes;
 import org.tamberlane.admin.finance.ChangeRoutes;
 import org.tamberlane.admin.finance.GroupSpend;
+import org.tamberlane.admin.finance.RateRoutes;
 import org.tamberlane.admin.finance.SpendRoutes;
 import org.tamberlane.admin.finance.WinRoutes;
 import org.tamberlane.admin.fleet.BiddingRoutes;
@@ -103,6 +104,7 @@ public final class AdminApi implements WebServer.Handler {
                         new GroupRoutes(GroupId.Kind.ORDER, shards, stalls, shares).routes(),
                         new GroupSpend(GroupId.Kind.ADVERTISER, shards, shares::level).routes(),
                         new GroupSpend(GroupId.Kind.ORDER, shards, shares::level).routes(),
+                        new RateRoutes(shards, stalls).routes(),
                         new SpendRoutes(shards).routes(),
                         new WinRoutes(shards).routes(),
                         new ChangeRoutes(shards).routes(),

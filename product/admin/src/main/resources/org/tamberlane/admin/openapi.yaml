@@ -424,6 +424,28 @@ paths:
                   exchanges: {$ref: "#/components/schemas/Registrations"}
             text/csv: {schema: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/rates:
+    get:
+      summary: Read the rates of other currencies
+      x-role: read
+      responses:
+        "200": {$ref: "#/components/responses/Rates"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      summary: Replace all rates, which then last 96 hours
+      x-role: write
+      parameters:
+        - {name: force, in: query, description: Allows a rate to move by more than 10%, schema: {type: boolean}}
+        - $ref: "#/components/parameters/If-Match"
+        - $ref: "#/components/parameters/Idempotency-Key"
+        - $ref: "#/components/parameters/Tamberlane-Fence"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Rates"}}
+      responses:
+        "200": {$ref: "#/components/responses/Rates"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/bidding:
     get:
       summary: Read the stop switches
@@ -592,6 +614,10 @@ components:
     from: {name: from, in: query, description: The first day, schema: {$ref: "#/components/schemas/Day"}}
     to: {name: to, in: query, description: "The last day, included", schema: {$ref: "#/components/schemas/Day"}}
   responses:
+    Rates:
+      description: The rates as they are stored
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Rates"}}
     Members:
       description: This ledger node's own view
       content:
@@ -814,6 +840,16 @@ components:
         assets: {type: array, minItems: 1, maxItems: 100, items: {$ref: "#/components/schemas/Asset"}, description: Required for native}
         link: {type: string}
         impression_trackers: {type: array, maxItems: 100, items: {type: string}}
+    Rates:
+      type: object
+      additionalProperties: false
+      required: [rates]
+      properties:
+        rates: {type: object, maxProperties: 200, additionalProperties: {type: [string, number]}, description: Dollars for one unit of each currency}
+        version: {type: integer}
+        stale: {type: boolean, readOnly: true}
+        set_time: {$ref: "#/components/schemas/Time", readOnly: true}
+        expiry_time: {$ref: "#/components/schemas/Time", readOnly: true}
     Registrations:
       type: object
       description: By exchange
@@ -905,6 +941,8 @@ components:
       additionalProperties: false
       required: [bid_id, campaign, creative, day, exchange, request_id, imp_id, bid_time, notice_time, cost, charged, written_off, flags, cursor]
       properties:
+        exchange_cost: {type: string, description: The cost in the currency that was bid in}
+        exchange_currency: {type: string}
         bid_id: {type: string}
         campaign: {$ref: "#/components/schemas/Id"}
         creative: {type: string}

@@ -182,6 +182,12 @@ public final class Bid {
         };
     }
 
+    /** The same, in billionths of the exchange's currency. */
+    public long leastPriceNanos() {
+        long least = leastCpmNanoUsd();
+        return least <= 1 ? least : Math.max(1, opportunity.conversion.bidNanos(least));
+    }
+
     /** How long after the bid the exchange expects to bill it, or 0 if it doesn't say. */
     public int billingDelaySeconds() {
         return imp().billingDelaySeconds(opportunity.wallMillis);

@@ -27,6 +27,7 @@ import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.Rates;
 import org.tamberlane.campaign.json.CampaignJson;
 
 /** An auctioneer with campaigns and a buyer that has money unless told otherwise. JSON here may use ' for ". */
@@ -54,6 +55,7 @@ final class Market implements Buyer, Reservation {
     final Map<String, Integer> funnel = new TreeMap<>();
     ExchangeSettings exchange = ExchangeSettings.standard("default", false);
     long leastCpmNanoUsd;
+    Rates rates = Rates.NONE;
     long looksLeft = Long.MAX_VALUE;
     Instant now = Instant.parse("2027-01-04T12:00:00Z");
     final IndexWriter writer = new IndexWriter();
@@ -205,6 +207,11 @@ final class Market implements Buyer, Reservation {
     @Override
     public int winWindowSeconds() {
         return 300;
+    }
+
+    @Override
+    public Rates rates() {
+        return rates;
     }
 
     @Override

@@ -27,6 +27,7 @@ import org.tamberlane.command.Subcommand;
 import org.tamberlane.command.UserError;
 import org.tamberlane.exchange.campaigns.AdminClient;
 import org.tamberlane.exchange.campaigns.Campaigns;
+import org.tamberlane.exchange.openrtb.ExchangeRates;
 import org.tamberlane.exchange.play.Exchange;
 import org.tamberlane.exchange.play.Phase;
 import org.tamberlane.exchange.play.Plan;
@@ -125,6 +126,14 @@ public final class ExchangeCommand implements Subcommand, Callable<Integer> {
             description = "Waits until then (RFC 3339, UTC), so that several generators start together.")
     private @Nullable Instant startAt;
 
+    @Option(
+            names = "--rates",
+            split = ",",
+            paramLabel = "EUR=1.08",
+            description =
+                    "Also takes bids in these currencies, for CPMs of whole cents. List each rate that is in force during the run.")
+    private List<String> rates = new ArrayList<>();
+
     @Option(names = "--no-admin", description = "Calls no admin API: loads no campaigns, and saves none for the audit.")
     private boolean noAdmin;
 
@@ -166,7 +175,7 @@ public final class ExchangeCommand implements Subcommand, Callable<Integer> {
         laterPhases.forEach(text -> phases.add(Phase.parse(text)));
         wireOptions.check();
         Plan plan = wireOptions
-                .applyTo(new Plan(spec, targets(), record, phases))
+                .applyTo(new Plan(spec, targets(), record, phases).rates(ExchangeRates.parse(rates)))
                 .connections(connections)
                 .noticeConnections(noticeConnections, noticePipeline)
                 .drain(drain);

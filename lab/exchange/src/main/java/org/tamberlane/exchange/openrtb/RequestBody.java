@@ -52,9 +52,11 @@ public final class RequestBody {
 
     private final Request request;
     private final Dice dice;
+    private final String currencies;
     private final Text out;
 
-    private RequestBody(Request request, Dice dice, Text out) {
+    private RequestBody(Request request, Dice dice, String currencies, Text out) {
+        this.currencies = currencies;
         this.request = request;
         this.dice = dice;
         this.out = out;
@@ -66,7 +68,12 @@ public final class RequestBody {
 
     /** Pads the body with extended ids to about {@code bytes}, or if that is 0 to a random size. */
     public static void write(long seed, String id, Request request, int bytes, Text out) {
-        new RequestBody(request, new Dice(seed, Dice.Subject.BODY, request.stream(), request.number()), out)
+        write(seed, id, request, bytes, "\"USD\"", out);
+    }
+
+    /** With these JSON strings in its {@code cur}. */
+    public static void write(long seed, String id, Request request, int bytes, String currencies, Text out) {
+        new RequestBody(request, new Dice(seed, Dice.Subject.BODY, request.stream(), request.number()), currencies, out)
                 .write(id, bytes);
     }
 
@@ -94,7 +101,11 @@ public final class RequestBody {
     }
 
     private void terms() {
-        out.add(",\"at\":1,\"tmax\":").add(request.tmaxMillis()).add(",\"cur\":[\"USD\"],\"regs\":{\"coppa\":0}");
+        out.add(",\"at\":1,\"tmax\":")
+                .add(request.tmaxMillis())
+                .add(",\"cur\":[")
+                .add(currencies)
+                .add("],\"regs\":{\"coppa\":0}");
         strings(",\"bcat\":[\"", request.blockedCategories());
         strings(",\"badv\":[\"", request.blockedDomains());
     }

@@ -40,11 +40,18 @@ public record ResponseBody(
         return bids.contains(null) ? List.of() : bids;
     }
 
+    public String currency() {
+        return Objects.requireNonNullElse(cur, "USD");
+    }
+
     /** What is wrong with the response apart from its bids, or an empty string. */
-    public String flaw(String requestId) {
+    public String flaw(String requestId, ExchangeRates rates) {
         if (!requestId.equals(id)) {
             return "the response's id is not the request's";
         }
-        return cur == null || cur.equals("USD") ? "" : "cur is not USD";
+        return currency().equals("USD")
+                        || bids().stream().allMatch(bid -> rates.nanoUsd(currency(), bid.priceNanoUsd()) > 0)
+                ? ""
+                : "cur is not USD, and none of --rates gives the price";
     }
 }

@@ -11,6 +11,7 @@ import org.tamberlane.exchange.net.Pool;
 import org.tamberlane.exchange.net.ResponseHead;
 import org.tamberlane.exchange.net.Sockets;
 import org.tamberlane.exchange.net.Text;
+import org.tamberlane.exchange.openrtb.ExchangeRates;
 import org.tamberlane.exchange.openrtb.RequestBody;
 import org.tamberlane.exchange.openrtb.ResponseBody;
 import org.tamberlane.exchange.openrtb.SeatBid;
@@ -44,6 +45,8 @@ final class Auctions {
     private final Notices notices;
     private final @Nullable Gzip gzip;
     private final int requestBytes;
+    private final ExchangeRates rates;
+    private final String currencies;
     private int open;
 
     /** Where one exchange's requests to one bidder go. The head ends with a length that is yet to be filled in. */
@@ -69,6 +72,8 @@ final class Auctions {
         this.notices = notices;
         this.gzip = plan.gzip ? new Gzip() : null;
         this.requestBytes = plan.requestBytes;
+        this.rates = plan.rates;
+        this.currencies = rates.accepted();
         for (Target target : targets) {
             endpoints.add(Endpoint.of(target, false, plan.gzip));
             endpoints.add(Endpoint.of(target, true, plan.gzip));
@@ -124,7 +129,7 @@ final class Auctions {
         protected void write(Text out) {
             out.add(endpoint.head());
             int bodyStart = out.length();
-            RequestBody.write(workload.spec().seed(), id, request, requestBytes, out);
+            RequestBody.write(workload.spec().seed(), id, request, requestBytes, currencies, out);
             if (gzip != null) {
                 gzip.compress(out, bodyStart);
             }
@@ -141,7 +146,7 @@ final class Auctions {
             ResponseBody response = body(head, bytes);
             var bids = new ArrayList<Bid>(2);
             for (SeatBid bid : response.bids()) {
-                bids.add(judge(bid, response.flaw(id), bids, kernelMicros));
+                bids.add(judge(bid, response.flaw(id, rates), response.currency(), bids, kernelMicros));
             }
             end(bids.isEmpty() ? Event.UNREADABLE : status, kernelMicros, bids);
         }
@@ -160,14 +165,15 @@ final class Auctions {
             return ResponseBody.read(plain, 0, plain.length);
         }
 
-        private Bid judge(SeatBid sent, String responseFlaw, List<Bid> earlier, long kernelMicros) {
+        private Bid judge(SeatBid sent, String responseFlaw, String currency, List<Bid> earlier, long kernelMicros) {
             int imps = request.imps().size();
             int impIndex = sent.impIndex(imps);
             String flaw = responseFlaw.isEmpty() ? sent.flaw(imps, hasFinalLosses(sent)) : responseFlaw;
             for (Bid other : earlier) {
                 flaw = other.impIndex() == impIndex ? "a second bid for one imp" : flaw;
             }
-            Outcome outcome = workload.outcome(request, Math.max(0, impIndex), sent.priceNanoUsd());
+            long priceNanoUsd = rates.nanoUsd(currency, sent.priceNanoUsd());
+            Outcome outcome = workload.outcome(request, Math.max(0, impIndex), priceNanoUsd);
             boolean onTime = kernelMicros - writtenMicros <= request.tmaxMillis() * 1000L;
             var bid = new Bid(
                     requireNonNullElse(sent.id(), ""),
@@ -176,12 +182,12 @@ final class Auctions {
                     sent.creativeId(),
                     sent.w(),
                     sent.h(),
-                    sent.priceNanoUsd(),
+                    priceNanoUsd,
                     outcome.won() && onTime && flaw.isEmpty(),
                     flaw);
             if (bid.won() && sent.burl() != null) {
                 int delayMillis = workload.noticeDelayMillis(request, outcome, kernelMicros / 1000);
-                notices.won(bid, sent.burl(), outcome, delayMillis, targetIndex, kernelMicros);
+                notices.won(bid, sent.priceNanoUsd(), sent.burl(), outcome, delayMillis, targetIndex, kernelMicros);
             } else if (flaw.isEmpty() && sent.lurl() != null) {
                 notices.lost(bid, sent.lurl(), outcome, targetIndex, kernelMicros);
             }

@@ -1,5 +1,6 @@
 package org.tamberlane.exchange.play;
 
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -10,6 +11,7 @@ import org.tamberlane.exchange.net.Pool;
 import org.tamberlane.exchange.net.ResponseHead;
 import org.tamberlane.exchange.net.Sockets;
 import org.tamberlane.exchange.net.Text;
+import org.tamberlane.exchange.openrtb.ExchangeRates;
 import org.tamberlane.exchange.openrtb.NoticeUrl;
 import org.tamberlane.exchange.record.Bid;
 import org.tamberlane.exchange.record.Event;
@@ -55,10 +57,12 @@ final class Notices {
         }
     }
 
-    void won(Bid bid, String burl, Outcome outcome, int delayMillis, int bidder, long bidMicros) {
-        long clearingNanoUsd = outcome.clearingNanoUsd(bid.priceNanoUsd());
-        var message =
-                new Message(bid, bidMicros, clearingNanoUsd, NoticeUrl.win(burl, clearingNanoUsd), outcome.retried());
+    /** {@code bidNanos} is its price in the currency that it named, in which it is billed. */
+    void won(Bid bid, long bidNanos, String burl, Outcome outcome, int delayMillis, int bidder, long bidMicros) {
+        long billedNanos = ExchangeRates.share(
+                bidNanos, outcome.clearingNanoUsd(bid.priceNanoUsd()), bid.priceNanoUsd(), RoundingMode.FLOOR);
+        long clearingNanoUsd = ExchangeRates.share(bid.priceNanoUsd(), billedNanos, bidNanos, RoundingMode.CEILING);
+        var message = new Message(bid, bidMicros, clearingNanoUsd, NoticeUrl.win(burl, billedNanos), outcome.retried());
         scheduleFirst(Kind.WIN, message, outcome.toOtherRegion() ? elsewhere(bidder) : bidder, delayMillis);
         if (outcome.repeatDelayMillis() >= 0) {
             scheduleFirst(Kind.REPEATED_WIN, message, dice.below(targets.size()), outcome.repeatDelayMillis());

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import org.tamberlane.command.UserError;
+import org.tamberlane.exchange.openrtb.ExchangeRates;
 import org.tamberlane.exchange.record.Recording;
 import org.tamberlane.exchange.workload.Market;
 import org.tamberlane.exchange.workload.WorkloadSpec;
@@ -26,6 +27,7 @@ public final class Plan {
     final List<Phase> phases;
     int generator;
     boolean gzip;
+    ExchangeRates rates = ExchangeRates.NONE;
     int requestBytes;
     int lanes;
     int connections = DEFAULT_CONNECTIONS;
@@ -130,5 +132,10 @@ public final class Plan {
             throw new UserError(name + " must be from " + least + " to " + most + ", not " + value);
         }
         return value;
+    }
+
+    public Plan rates(ExchangeRates rates) {
+        this.rates = rates;
+        return this;
     }
 }

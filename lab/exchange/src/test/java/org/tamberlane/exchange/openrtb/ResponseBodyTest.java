@@ -16,7 +16,8 @@ class ResponseBodyTest {
     @Test
     void readsThePriceExactlyAndPutsTheClearingPriceInTheNotice() {
         SeatBid bid = read(GOOD).bids().getFirst();
-        assertThat(bid.flaw(1, false) + read(GOOD).flaw("r1")).isEmpty();
+        assertThat(bid.flaw(1, false) + read(GOOD).flaw("r1", ExchangeRates.NONE))
+                .isEmpty();
         assertThat(bid.priceNanoUsd()).isEqualTo(2_500_001);
         assertThat(NoticeUrl.win(bid.burl(), 1_250_000)).isEqualTo("/win/t?p=1.250000");
     }
@@ -36,7 +37,8 @@ class ResponseBodyTest {
             """)
     void namesAFlaw(String good, String bad, String named) {
         ResponseBody response = read(GOOD.replace(good, bad));
-        assertThat(response.flaw("r1") + response.bids().getFirst().flaw(1, false))
+        assertThat(response.flaw("r1", ExchangeRates.NONE)
+                        + response.bids().getFirst().flaw(1, false))
                 .contains(named);
     }
 

@@ -4,7 +4,8 @@ import java.util.function.Function;
 
 /** The kinds of run, each with its share of the seeds. */
 public enum Scenario {
-    FAULTS(819, FaultScript::new),
+    FAULTS(815, FaultScript::new),
+    RATES(4, RatesScript::new),
     SLOW_COMMITS(4, SlowCommitsScript::new),
     SLOW_LINK(1, SlowLinkScript::new),
     ELECTION(1, ElectionScript::new),

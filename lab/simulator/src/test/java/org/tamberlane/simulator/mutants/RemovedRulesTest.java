@@ -41,6 +41,7 @@ class RemovedRulesTest {
 
     static Stream<Mutant> mutants() {
         return Stream.of(
+                        CurrencyMutants.all(),
                         LeaseMutants.all(),
                         NoticeMutants.all(),
                         QuorumMutants.all(),

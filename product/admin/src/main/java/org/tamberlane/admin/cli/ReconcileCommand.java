@@ -38,7 +38,9 @@ final class ReconcileCommand extends AdminCommand {
     @Spec
     private CommandSpec command;
 
-    @Parameters(paramLabel = "FILE", description = "CSV with the columns bid_id and cost, in dollars for that win.")
+    @Parameters(
+            paramLabel = "FILE",
+            description = "CSV with the columns bid_id and cost, in the exchange's currency for that win.")
     private Path file;
 
     @Option(names = "--exchange", paramLabel = "NAME", required = true, description = "Whose bill it is.")
@@ -57,6 +59,7 @@ final class ReconcileCommand extends AdminCommand {
     private String zoneName = "UTC";
 
     private final Map<String, BigInteger> logged = new HashMap<>();
+    private final NavigableSet<String> currencies = new TreeSet<>();
 
     /** The bids whose notices came too late to be told from repeats. */
     private final Set<String> unverified = new HashSet<>();
@@ -82,7 +85,7 @@ final class ReconcileCommand extends AdminCommand {
         logged.keySet().stream().filter(id -> !billed.containsKey(id)).forEach(differing::add);
         print(differing, billed);
         err().printf(
-                        "The bill has %d bids for $%s, and the win log %d for $%s.%n",
+                        "The bill has %d bids for %s, and the win log %d for %s.%n",
                         billed.size(), total(billed), logged.size(), total(logged));
         if (!differing.isEmpty()) {
             throw new UserError("bids that differ: " + differing.size());
@@ -109,6 +112,7 @@ final class ReconcileCommand extends AdminCommand {
             while (wins.hasNextValue()) {
                 JsonNode win = wins.nextValue();
                 String id = win.path("bid_id").asText();
+                currencies.add(win.path("exchange_currency").asText("USD"));
                 if (win.path("flags")
                         .valueStream()
                         .anyMatch(flag -> flag.asText().equals("unverified"))) {
@@ -116,8 +120,9 @@ final class ReconcileCommand extends AdminCommand {
                 } else {
                     logged.merge(
                             id,
-                            BigInteger.valueOf(
-                                    Money.parse(win.path("cost").asText()).nanoUsd()),
+                            BigInteger.valueOf(Money.parse(win.path(win.has("exchange_cost") ? "exchange_cost" : "cost")
+                                            .asText())
+                                    .nanoUsd()),
                             BigInteger::add);
                 }
             }
@@ -144,7 +149,11 @@ final class ReconcileCommand extends AdminCommand {
         var _ = nanoUsd == null ? table.text(null) : table.money(nanoUsd);
     }
 
-    private static String total(Map<String, BigInteger> costs) {
-        return Money.format(costs.values().stream().reduce(BigInteger.ZERO, BigInteger::add));
+    private String total(Map<String, BigInteger> costs) {
+        if (currencies.size() > 1) {
+            return "amounts in " + String.join(" and ", currencies);
+        }
+        String sum = Money.format(costs.values().stream().reduce(BigInteger.ZERO, BigInteger::add));
+        return currencies.isEmpty() || currencies.contains("USD") ? "$" + sum : sum + " " + currencies.first();
     }
 }

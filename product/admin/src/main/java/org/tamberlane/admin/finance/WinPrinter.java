@@ -9,6 +9,7 @@ import java.util.Map;
 import org.tamberlane.admin.http.Download;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.books.wins.WinRow;
+import org.tamberlane.campaign.Currencies;
 import org.tamberlane.escrow.message.Bid;
 
 /** Wins as the rows of a table. */
@@ -27,7 +28,9 @@ record WinPrinter(Table.Format format) implements Download.Printer<WinPrinter.Li
             "charged",
             "written_off",
             "flags",
-            "cursor");
+            "cursor",
+            "exchange_cost",
+            "exchange_currency");
 
     record Line(WinRow win, String cursor) {}
 
@@ -52,7 +55,9 @@ record WinPrinter(Table.Format format) implements Download.Printer<WinPrinter.Li
                     .money(win.chargedNanoUsd())
                     .money(win.writtenOffNanoUsd())
                     .words(win.flags())
-                    .text(line.cursor());
+                    .text(line.cursor())
+                    .money(win.exchangeCostNanos())
+                    .text(Currencies.code(bid.foreign().currency()));
         }
         table.finish();
     }

@@ -1,6 +1,7 @@
 package org.tamberlane.auction.request;
 
 import org.tamberlane.auction.key.KeySet;
+import org.tamberlane.campaign.Conversion;
 
 /** A {@code banner} object. */
 public final class BannerSlot extends Slot {

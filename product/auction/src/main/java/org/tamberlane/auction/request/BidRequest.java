@@ -5,6 +5,7 @@ import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.OwnCodes;
 import org.tamberlane.auction.text.MalformedRequest;
 import org.tamberlane.auction.text.Text;
+import org.tamberlane.campaign.Conversion;
 import org.tamberlane.campaign.Currencies;
 
 /**

@@ -1,6 +1,7 @@
 package org.tamberlane.auction.request;
 
 import org.tamberlane.auction.text.Text;
+import org.tamberlane.campaign.Conversion;
 import org.tamberlane.campaign.Currencies;
 
 /**

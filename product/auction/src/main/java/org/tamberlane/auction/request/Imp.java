@@ -3,6 +3,7 @@ package org.tamberlane.auction.request;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.text.Text;
+import org.tamberlane.campaign.Conversion;
 
 /** One impression on offer. */
 public final class Imp {

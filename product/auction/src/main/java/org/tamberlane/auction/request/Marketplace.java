@@ -1,5 +1,6 @@
 package org.tamberlane.auction.request;
 
+import org.tamberlane.campaign.Conversion;
 import org.tamberlane.campaign.Currencies;
 
 /** A {@code pmp} object. */

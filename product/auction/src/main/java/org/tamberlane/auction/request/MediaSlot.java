@@ -2,6 +2,7 @@ package org.tamberlane.auction.request;
 
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
+import org.tamberlane.campaign.Conversion;
 
 /** A {@code video} or {@code audio} object. */
 public final class MediaSlot extends Slot {

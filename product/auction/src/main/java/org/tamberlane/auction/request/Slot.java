@@ -1,6 +1,7 @@
 package org.tamberlane.auction.request;
 
 import org.tamberlane.auction.key.KeySet;
+import org.tamberlane.campaign.Conversion;
 
 /** One of the formats in which an imp is offered. Its other fields mean something only while it is offered. */
 public abstract sealed class Slot permits BannerSlot, MediaSlot, NativeSlot {

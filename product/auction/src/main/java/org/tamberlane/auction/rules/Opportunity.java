@@ -5,11 +5,11 @@ import org.tamberlane.auction.key.CategoryList;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.BillingIds;
-import org.tamberlane.auction.request.Conversion;
 import org.tamberlane.auction.request.Deal;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Marketplace;
 import org.tamberlane.auction.settings.ExchangeSettings;
+import org.tamberlane.campaign.Conversion;
 import org.tamberlane.campaign.ExchangeRules;
 import org.tamberlane.campaign.Rates;
 

@@ -4,6 +4,7 @@ import org.tamberlane.auction.Bid;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.auction.text.Text;
 import org.tamberlane.bidder.settings.Exchange;
+import org.tamberlane.campaign.Currencies;
 import org.tamberlane.escrow.bidder.Source;
 import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.token.Token;
@@ -38,7 +39,12 @@ final class BidTokens {
         view(exchange.auction().nameText(), token.exchangeText());
         view(bid.requestId(), token.requestIdText());
         view(bid.impId(), token.impIdText());
-        token.leastCpmNanoUsd = bid.leastCpmNanoUsd();
+        int currency = exchange.auction().rules().currency();
+        token.set(BidField.CURRENCY, currency);
+        token.set(
+                BidField.FOREIGN_COST,
+                currency == Currencies.USD ? 0 : Bid.costNanoUsd(bid.priceNanos(), bid.multiplierMillionths()));
+        token.leastCpmNanoUsd = bid.leastPriceNanos();
         return token;
     }
 

@@ -13,10 +13,13 @@ import org.tamberlane.auction.Reservation;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.url.NoticeUrls;
+import org.tamberlane.campaign.Rates;
 import org.tamberlane.escrow.bidder.Source;
+import org.tamberlane.escrow.message.RateTable;
 import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.wallet.FundingState;
 import org.tamberlane.escrow.wallet.Permit;
+import org.tamberlane.escrow.wallet.Wallet;
 import org.tamberlane.status.MatchCounts;
 
 /**
@@ -82,6 +85,8 @@ final class Reservations implements Buyer {
     private @Nullable Exchange exchange;
     private @Nullable Source source;
     private @Nullable NoticeUrls urls;
+    private RateTable rateTable = RateTable.NONE;
+    private Rates rates = Rates.NONE;
     private long nowNanos;
     private long sendByNanos;
 
@@ -143,6 +148,17 @@ final class Reservations implements Buyer {
     @Override
     public int winWindowSeconds() {
         return (int) (admission.winWindowMillis() / 1_000);
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public Rates rates() {
+        RateTable inForce = Wallet.ratesInForce(parts.wallets());
+        if (inForce != rateTable) {
+            rateTable = inForce;
+            rates = new Rates(inForce.picoUsdByCurrency());
+        }
+        return rates;
     }
 
     @Override

@@ -14,6 +14,9 @@ import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.settings.Settings;
+import org.tamberlane.campaign.Conversion;
+import org.tamberlane.campaign.Currencies;
+import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.notice.NoticeOutcome;
@@ -111,23 +114,36 @@ public final class NoticeUrls {
             }
         }
         if (cpmNanoUsd < 0 || cpmNanoUsd < token.leastCpmNanoUsd) {
-            token.setOutcome(
-                    Notice.Kind.UNPRICED_WIN, costAtBidNanoUsd(millionths, token), token.bidTimeMillis(), wallMillis);
+            setWin(token, Notice.Kind.UNPRICED_WIN, billAtBidNanos(millionths, token), wallMillis);
         } else {
             // Zero may only stand in for a price that is not known yet, so a later notice can correct it.
             boolean isFinal = cpmNanoUsd > 0 && (stated > 0 || token.quantityMillionths() == Imp.ONE_IN_MILLIONTHS);
             Notice.Kind kind = isFinal ? Notice.Kind.WIN : Notice.Kind.WIN_WITHOUT_MULTIPLIER;
-            token.setOutcome(kind, costNanoUsd(cpmNanoUsd, millionths), token.bidTimeMillis(), wallMillis);
+            setWin(token, kind, costNanoUsd(cpmNanoUsd, millionths), wallMillis);
         }
         return null;
     }
 
-    /** What the impressions won cost at the price bid. */
-    private static long costAtBidNanoUsd(long millionths, Token token) {
-        if (millionths == token.quantityMillionths()) {
-            return token.reservedNanoUsd();
+    /** The bill is in the currency that was bid in. */
+    private static void setWin(Token token, Notice.Kind kind, long billedNanos, long wallMillis) {
+        long foreignNanos = token.get(BidField.FOREIGN_COST);
+        if (foreignNanos == 0) {
+            token.setOutcome(kind, billedNanos, token.bidTimeMillis(), wallMillis);
+        } else {
+            long costNanoUsd = Conversion.costNanoUsd(token.reservedNanoUsd(), billedNanos, foreignNanos);
+            token.setOutcome(kind, costNanoUsd, token.bidTimeMillis(), wallMillis)
+                    .setBilled(billedNanos);
         }
-        return BigDecimal.valueOf(token.reservedNanoUsd())
+    }
+
+    /** What the impressions won cost at the price bid, in its currency. */
+    private static long billAtBidNanos(long millionths, Token token) {
+        long bidNanos =
+                token.get(token.get(BidField.CURRENCY) == Currencies.USD ? BidField.RESERVED : BidField.FOREIGN_COST);
+        if (millionths == token.quantityMillionths()) {
+            return bidNanos;
+        }
+        return BigDecimal.valueOf(bidNanos)
                 .multiply(BigDecimal.valueOf(millionths))
                 .divide(BigDecimal.valueOf(token.quantityMillionths()), 0, RoundingMode.CEILING)
                 .min(BEYOND_ANY_BUDGET)

@@ -33,7 +33,8 @@ public enum CommandType {
     WRITE_GROUP,
     COPY_GROUPS,
     YIELD_SHARES,
-    DIVIDE_SHARES;
+    DIVIDE_SHARES,
+    SET_RATES;
 
     Command read(WireReader in, int format) {
         return switch (this) {
@@ -61,6 +62,7 @@ public enum CommandType {
             case MARK_PLAN -> PacerCommand.MarkPlan.read(in);
             case RECALL -> PacerCommand.Recall.read(in);
             case COUNT_BIDS -> NoticeCommand.CountBids.read(in);
+            case SET_RATES -> EditCommand.SetRates.read(in);
             case COPY_TURNS -> EditCommand.CopyTurns.read(in);
             case RESTART_PLAN -> PacerCommand.RestartPlan.read(in);
             case WRITE_GROUP -> GroupCommand.Write.read(in);

@@ -3,10 +3,12 @@ package org.tamberlane.books.command;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.escrow.message.RateTable;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
@@ -278,6 +280,24 @@ public sealed interface EditCommand extends Command {
 
         static CopyTurns read(WireReader in) {
             return new CopyTurns(in.records(Turn::read));
+        }
+    }
+
+    /** Replaces the rates, if they are still at the version against which these were checked. */
+    record SetRates(SortedMap<Integer, Long> picoUsdByCurrency, long basedOnVersion, long key) implements EditCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.SET_RATES;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            RateTable.writeRates(out, picoUsdByCurrency);
+            out.number(basedOnVersion).number(key);
+        }
+
+        static SetRates read(WireReader in) {
+            return new SetRates(RateTable.readRates(in), in.amount(), in.number());
         }
     }
 

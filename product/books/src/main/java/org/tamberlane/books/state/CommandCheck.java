@@ -59,6 +59,8 @@ public final class CommandCheck {
                 whyNoRules(Stream.of(write.group().zoneName()), write.zones(), state.zones());
             case GroupCommand.Copy copy ->
                 whyNoRules(copy.groups().stream().map(Group::zoneName), copy.zones(), state.zones());
+            case EditCommand.SetRates _
+            when state.timeline().format() < Format.CURRENCIES -> Optional.of("rates need `ledger upgrade` first");
             default -> Optional.empty();
         };
     }

@@ -6,10 +6,13 @@ import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.wins.WinSink;
+import org.tamberlane.escrow.message.RateTable;
 
 /** Applies admins' edits and turns of the stop switch. */
 final class EditHandler {
     private final CampaignTable campaigns;
+    private final Timeline timeline;
+    private final EditOrder editOrder;
     private final Outcomes outcomes;
     private final Switches switches;
     private final RecentEdits recentEdits;
@@ -18,6 +21,8 @@ final class EditHandler {
 
     EditHandler(ShardState state) {
         campaigns = state.campaigns;
+        timeline = state.timeline;
+        editOrder = state.editOrder;
         outcomes = state.outcomes;
         switches = state.switches;
         recentEdits = state.recentEdits;
@@ -37,6 +42,7 @@ final class EditHandler {
             }
             case EditCommand.Reaffirm reaffirm -> edits.apply(reaffirm);
             case EditCommand.Switch flip -> switches.turn(flip);
+            case EditCommand.SetRates set -> setRates(set);
             case EditCommand.CopyTurns copy -> switches.copy(copy.turns());
         };
     }
@@ -54,5 +60,24 @@ final class EditHandler {
             }
         }
         return result;
+    }
+
+    /** The table's version is the mark of the edit that last changed it, so a fence can be held against it. */
+    private Result setRates(EditCommand.SetRates set) {
+        RateTable stored = timeline.rates;
+        if (stored.version() != set.basedOnVersion() && !recentEdits.knows(set.key())) {
+            return new Result.Fenced(Objects.requireNonNull(editOrder.position()));
+        }
+        return recentEdits.once(
+                set.key(),
+                () -> {
+                    boolean same = stored.picoUsdByCurrency().equals(set.picoUsdByCurrency());
+                    timeline.rates = new RateTable(
+                            same ? stored.version() : editOrder.nextMark(),
+                            timeline.wallMillis(),
+                            set.picoUsdByCurrency());
+                    return Result.DONE;
+                },
+                earlier -> earlier);
     }
 }

@@ -8,6 +8,7 @@ import org.tamberlane.books.history.HistoryLog;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.Snapshot;
 import org.tamberlane.books.snapshot.SnapshotReader;
+import org.tamberlane.escrow.message.RateTable;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
@@ -67,6 +68,7 @@ public final class SnapshotLayout {
             header.record(state.timeline, (out, timeline) -> {
                 timeline.wallClock.write(out);
                 timeline.keyVotes.write(out);
+                out.record(timeline.rates, RateTable::write);
             });
         }
         if (state.timeline.format() >= Format.GROUPS) {
@@ -151,6 +153,7 @@ public final class SnapshotLayout {
             header.recordInto(in -> {
                 state.timeline.wallClock.read(in);
                 state.timeline.keyVotes.read(in);
+                state.timeline.rates = in.more() ? in.record(RateTable::read) : RateTable.NONE;
             });
         }
         if (state.timeline.format() >= Format.GROUPS) {

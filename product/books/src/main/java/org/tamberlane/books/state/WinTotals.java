@@ -7,6 +7,7 @@ import org.tamberlane.books.wins.WinRow.Timing;
 import org.tamberlane.books.wins.WinSink;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.wire.Format;
 
 /** Writes each row of the win log, and counts it in its day's figures and the shard's. */
@@ -60,7 +61,9 @@ final class WinTotals {
             day.credits.add(exchange, more.minus(change));
         }
         count(exchange, more, book, day);
-        var asRecorded = new Notice(after.basis(), notice.notice().bid(), after.costNanoUsd(), notice.timeMillis());
+        Notice sent = notice.notice();
+        var asRecorded = new Notice(
+                after.basis(), sent.bid(), after.costNanoUsd(), sent.timeMillis(), TakenBy.NONE, sent.billedNanos());
         winLog.add(new WinRow(book.id, asRecorded, after, before, timeline.ledgerMillis()));
     }
 

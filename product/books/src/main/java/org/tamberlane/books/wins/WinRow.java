@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.report.Totals;
+import org.tamberlane.campaign.Rates;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
@@ -68,6 +69,23 @@ public record WinRow(
 
     public long costNanoUsd() {
         return recorded.costNanoUsd() - (corrected == null ? 0 : corrected.costNanoUsd());
+    }
+
+    /** As {@link #costNanoUsd}, in billionths of the currency that was bid in. */
+    public long exchangeCostNanos() {
+        return bid().foreign().exists()
+                ? billedNanos(recorded) - (corrected == null ? 0 : billedNanos(corrected))
+                : costNanoUsd();
+    }
+
+    /**
+     * The books remember only dollars of a win. So while a correction may follow, its bill is worked out from those, and the
+     * correction can take back just what was listed. That is exact for a win at the bid or at zero.
+     */
+    private long billedNanos(RecordedWin win) {
+        return win.mayBeRepriced() || win.costNanoUsd() == 0
+                ? Rates.scaleDown(bid().foreign().costNanos(), win.costNanoUsd(), bid().reservedNanoUsd())
+                : notice.billedNanos();
     }
 
     public long chargedNanoUsd() {

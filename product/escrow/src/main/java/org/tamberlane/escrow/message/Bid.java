@@ -35,7 +35,8 @@ public record Bid(
         String impId,
         long epoch,
         int source,
-        long user) {
+        long user,
+        ForeignBid foreign) {
 
     /** The epoch of books that began before epochs had tags. */
     public static final long UNTAGGED = 0;
@@ -46,7 +47,7 @@ public record Bid(
     /** The source of a bid from before bids named one. */
     public static final int NO_SOURCE = 0;
 
-    /** A bid that names no user. */
+    /** A bid in dollars that names no user. */
     public Bid(
             int shard,
             int campaign,
@@ -83,7 +84,8 @@ public record Bid(
                 impId,
                 epoch,
                 source,
-                0);
+                0,
+                ForeignBid.NONE);
     }
 
     /** A bid in the {@link #UNTAGGED} epoch. */
@@ -182,8 +184,10 @@ public record Bid(
         if (out.has(Format.SOURCES)) {
             out.number(bid.source());
         }
-        if (bid.user() != 0) {
-            out.number(bid.user());
+        if (bid.user() != 0 || bid.foreign().exists()) {
+            out.number(bid.user())
+                    .number(bid.foreign().currency())
+                    .number(bid.foreign().costNanos());
         }
     }
 
@@ -206,6 +210,7 @@ public record Bid(
                 in.text(),
                 in.more() ? in.number() : Bid.UNTAGGED,
                 in.more() ? in.index() : Bid.NO_SOURCE,
-                in.more() ? in.number() : 0);
+                in.more() ? in.number() : 0,
+                in.more() ? ForeignBid.of(in.index(), in.amount()) : ForeignBid.NONE);
     }
 }

@@ -24,7 +24,10 @@ public enum BidField {
     EPOCH(NoticeFields.EPOCH),
     SOURCE(NoticeFields.SOURCE),
     /** A record ends before this field unless it or a later one is set. */
-    USER(NoticeFields.USER);
+    USER(NoticeFields.USER),
+    // Of a ForeignBid.
+    CURRENCY(NoticeFields.CURRENCY),
+    FOREIGN_COST(NoticeFields.FOREIGN_COST);
 
     private static final int TEXT = -1;
 

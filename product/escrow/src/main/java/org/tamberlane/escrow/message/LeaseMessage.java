@@ -214,7 +214,7 @@ public sealed interface LeaseMessage extends Message {
             out.flag(wantsStanding);
             out.number(fleetBidders);
             out.number(wallMillis);
-            if (format >= Format.STEADY_TIME) {
+            if (out.has(Format.STEADY_TIME)) {
                 out.number(booksMillis);
             }
         }

@@ -29,7 +29,8 @@ public record LedgerTerms(
         long windowFromMillis,
         List<Winless> withoutWins,
         long wallMillis,
-        KeyPins keyPins) {
+        KeyPins keyPins,
+        RateTable rates) {
     /** Before the first reply. */
     public static final LedgerTerms UNKNOWN =
             new LedgerTerms(Format.OLDEST_LIVE, 0, 0, 0, Bid.UNTAGGED, 0, 0, List.of());
@@ -53,7 +54,8 @@ public record LedgerTerms(
                 windowFromMillis,
                 withoutWins,
                 0,
-                KeyPins.NONE);
+                KeyPins.NONE,
+                RateTable.NONE);
     }
 
     /** A broker that has yet to hear the ledger names no window. */
@@ -85,6 +87,7 @@ public record LedgerTerms(
                 .records(terms.withoutWins(), Winless::write)
                 .number(terms.wallMillis());
         terms.keyPins().write(out);
+        out.record(terms.rates(), RateTable::write);
     }
 
     public static LedgerTerms read(WireReader in) {
@@ -98,6 +101,7 @@ public record LedgerTerms(
                 in.more() ? in.amount() : 0,
                 in.more() ? in.records(Winless::read) : List.of(),
                 in.more() ? in.amount() : 0,
-                KeyPins.read(in));
+                KeyPins.read(in),
+                in.more() ? in.record(RateTable::read) : RateTable.NONE);
     }
 }

@@ -9,16 +9,21 @@ import org.tamberlane.escrow.wire.WireWriter;
  *
  * @param costNanoUsd what the exchange bills for a win, which may exceed the amount reserved
  * @param timeMillis the wall time at which a bidder took the notice, for the win log only
+ * @param billedNanos for a {@link ForeignBid}, what the exchange bills in its own currency
  */
-public record Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis, TakenBy takenBy) {
+public record Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis, TakenBy takenBy, long billedNanos) {
     private static final Kind[] KINDS = Kind.values();
 
     public Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis) {
         this(kind, bid, costNanoUsd, timeMillis, TakenBy.NONE);
     }
 
+    public Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis, TakenBy takenBy) {
+        this(kind, bid, costNanoUsd, timeMillis, takenBy, 0);
+    }
+
     public Notice in(TakenBy newTakenBy) {
-        return new Notice(kind, bid, costNanoUsd, timeMillis, newTakenBy);
+        return new Notice(kind, bid, costNanoUsd, timeMillis, newTakenBy, billedNanos);
     }
 
     public enum Kind {
@@ -47,6 +52,9 @@ public record Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis, Take
             TakenBy takenBy = notice.takenBy();
             out.number(takenBy.taker()).number(takenBy.takenStampMillis()).flag(takenBy.forwarded());
         }
+        if (notice.billedNanos() != 0) {
+            out.number(notice.billedNanos());
+        }
     }
 
     public static Notice read(WireReader in) {
@@ -55,6 +63,7 @@ public record Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis, Take
                 in.record(Bid::read),
                 in.amount(),
                 in.number(),
-                in.more() ? new TakenBy(in.amount(), in.amount(), in.flag()) : TakenBy.NONE);
+                in.more() ? new TakenBy(in.amount(), in.amount(), in.flag()) : TakenBy.NONE,
+                in.more() ? in.amount() : 0);
     }
 }

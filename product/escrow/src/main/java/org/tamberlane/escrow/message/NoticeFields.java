@@ -36,7 +36,10 @@ public class NoticeFields {
     static final int RESTART = 18;
 
     static final int USER = 19;
-    static final int NUMBERS = 20;
+    static final int CURRENCY = 20;
+    static final int FOREIGN_COST = 21;
+    static final int BILLED = 22;
+    static final int NUMBERS = 23;
 
     // These are packed in ways of their own.
     static final int CAMPAIGN = NUMBERS;
@@ -98,11 +101,14 @@ public class NoticeFields {
         setBid(bid.lease(), bid.thread(), bid.number(), bid.stampMillis(), bid.source());
         setAmounts(bid.reservedNanoUsd(), bid.quantityMillionths());
         numbers[USER] = bid.user();
+        numbers[CURRENCY] = bid.foreign().currency();
+        numbers[FOREIGN_COST] = bid.foreign().costNanos();
         exchange.set(bid.exchange());
         creative.set(bid.creative());
         requestId.set(bid.requestId());
         impId.set(bid.impId());
         return setOutcome(notice.kind(), notice.costNanoUsd(), bid.timeMillis(), notice.timeMillis())
+                .setBilled(notice.billedNanos())
                 .setTakenBy(notice.takenBy());
     }
 
@@ -133,11 +139,18 @@ public class NoticeFields {
     /** Call it once the bid, its amounts and its texts are set. */
     public final NoticeFields setOutcome(Notice.Kind kind, long newCostNanoUsd, long bidTimeMillis, long timeMillis) {
         numbers[KIND] = kind.ordinal();
+        numbers[BILLED] = 0;
         costNanoUsd = newCostNanoUsd;
         numbers[OTHER_COST] = costNanoUsd == usualCostNanoUsd() ? 0 : 1;
         set(BidField.TIME, bidTimeMillis);
         numbers[NOTICE_TIME] = timeMillis;
         numbers[HAS_TEXTS] = textBytes() == 0 ? 0 : 1;
+        return this;
+    }
+
+    /** See {@link Notice#billedNanos}. Call it after {@link #setOutcome}. */
+    public final NoticeFields setBilled(long nanos) {
+        numbers[BILLED] = nanos;
         return this;
     }
 
@@ -196,9 +209,15 @@ public class NoticeFields {
                 impId.toString(),
                 epoch(),
                 source(),
-                numbers[USER]);
+                numbers[USER],
+                ForeignBid.of((int) numbers[CURRENCY], numbers[FOREIGN_COST]));
         return new Notice(
-                kind(), bid, costNanoUsd, timeMillis(), new TakenBy(taker(), takenStampMillis(), isForwarded()));
+                kind(),
+                bid,
+                costNanoUsd,
+                timeMillis(),
+                new TakenBy(taker(), takenStampMillis(), isForwarded()),
+                numbers[BILLED]);
     }
 
     /** The oldest format whose readers drop none of it. */

@@ -7,7 +7,7 @@ import org.tamberlane.escrow.message.NoticeFields;
 
 /** What a token says: a notice's {@link BidField}s, and a least price. With an outcome, it is the notice. One thread fills it again and again. */
 public final class Token extends NoticeFields {
-    /** A notice's price below this is unreadable. It goes no further than the bidder that reads it. */
+    /** A notice's price below this, in the bid's currency, is unreadable. It goes no further than the bidder that reads it. */
     public long leastCpmNanoUsd;
 
     public static Token of(Bid bid, long leastCpmNanoUsd) {
@@ -26,6 +26,8 @@ public final class Token extends NoticeFields {
         set(BidField.QUANTITY, 0);
         set(BidField.TIME, 0);
         set(BidField.USER, 0);
+        set(BidField.CURRENCY, 0);
+        set(BidField.FOREIGN_COST, 0);
         exchangeText().set("");
         creativeText().set("");
         requestIdText().set("");

@@ -161,6 +161,11 @@ public final class Format {
     /** Shards keep advertisers and orders, and listings have their keys. */
     public static final int GROUPS = 7;
 
+    // Format 7: currencies
+
+    /** The first shard keeps rates, and a bid in another currency has its amounts there in its token, notice and win row. */
+    public static final int CURRENCIES = 7;
+
     // Format 7: links
 
     /** A report marks the exchange of its latest bid, which tells the pacer where a campaign bids before it wins. */

@@ -66,7 +66,12 @@ class PackedMessagesTest {
 
     @Example
     void aReaderOfFormatThreeGetsRecords() {
-        for (Message message : drawMessages(new Random(1))) {
+        List<Message> drawn = drawMessages(new Random(1));
+        assertThat(Wire.encode(drawn.getFirst(), Format.RECORDS))
+                .as("notices with fields that it would drop")
+                .startsWith(Format.ADDED_NUMBERS);
+        for (Message message :
+                List.of(new NoticeMessage.Notices(0, 1, List.of(usual(new Random(1), true))), drawn.getLast())) {
             assertThat(Wire.encode(message, Format.RECORDS)).startsWith(Format.RECORDS);
             assertThat(Wire.encode(message, Format.PACKED_MESSAGES)).startsWith(Format.PACKED_MESSAGES);
         }

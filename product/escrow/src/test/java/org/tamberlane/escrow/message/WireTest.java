@@ -7,6 +7,8 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -59,7 +61,10 @@ class WireTest {
                                 18,
                                 19,
                                 22,
-                                List.of(new Winless(20, -21, 23, List.of(new Winless.Run(24, -25)))))),
+                                List.of(new Winless(20, -21, 23, List.of(new Winless.Run(24, -25)))),
+                                26,
+                                KeyPins.NONE,
+                                new RateTable(27, 28, new TreeMap<>(Map.of(29, 30L, 31, 32L))))),
                 new NoticeMessage.BidsSent(1, -2, 3, List.of(new BidCount(4, 5))),
                 new LeaseMessage.Ended(1, 2),
                 new DefinitionMessage.FetchDefinitions(1, 2, true),

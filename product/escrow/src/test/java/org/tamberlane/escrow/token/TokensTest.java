@@ -18,6 +18,7 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.ForeignBid;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -105,10 +106,13 @@ class TokensTest {
                     "i".repeat(random.nextInt(2) * 256),
                     random.nextLong(),
                     random.nextInt(1 << 30),
-                    random.nextInt(2) * random.nextLong());
+                    random.nextInt(2) * random.nextLong(),
+                    random.nextBoolean()
+                            ? ForeignBid.NONE
+                            : new ForeignBid(random.nextInt(1, 1 << 15), random.nextLong(1, Long.MAX_VALUE)));
             long least = any.getAsLong();
             var out = new WireWriter()
-                    .number(bid.user() == 0 ? Format.RECORDS : Format.ADDED_NUMBERS)
+                    .number(bid.user() == 0 && !bid.foreign().exists() ? Format.RECORDS : Format.ADDED_NUMBERS)
                     .text("k")
                     .choice(WIN);
             byte[] signed = out.record(bid, Bid::write).number(least).toBytes();

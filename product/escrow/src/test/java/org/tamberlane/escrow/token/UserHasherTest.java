@@ -11,6 +11,7 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.ForeignBid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Wire;
@@ -49,7 +50,8 @@ class UserHasherTest {
     @Test
     void aNoticeWithAUserCrossesEveryWireWholeAndNoOlderNodeTakesIt() {
         List<Notice> wins = LongStream.of(-5, 0, Long.MAX_VALUE)
-                .mapToObj(user -> new Bid(0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, "x", "c", "r", "i", 1, 1, user))
+                .mapToObj(user ->
+                        new Bid(0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, "x", "c", "r", "i", 1, 1, user, ForeignBid.NONE))
                 .map(bid -> new Notice(Notice.Kind.WIN, bid, 1, 1))
                 .toList();
         byte[] bytes = Wire.encode(new NoticeMessage.Notices(0, 0, wins), Format.RECORDS);

@@ -33,6 +33,7 @@ final class ExchangeReader {
                 "price_encryption",
                 "verification_macro",
                 "category_map",
+                "currency",
                 "billing_ids",
                 "requires_approval",
                 "billing_notice");
@@ -67,7 +68,8 @@ final class ExchangeReader {
 
     private static ExchangeRules rules(Setting exchange) {
         return new ExchangeRules(
-                Currencies.USD,
+                Currencies.of(exchange.get("currency")
+                        .or("USD", s -> s.matching("[A-Z]{3}", "a code of three capitals, such as EUR"))),
                 exchange.get("billing_ids")
                         .or(
                                 List.of(),

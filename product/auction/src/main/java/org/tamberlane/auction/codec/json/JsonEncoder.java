@@ -83,7 +83,7 @@ public final class JsonEncoder implements ResponseEncoder {
         Fit fit = bid.fit;
         reservation.writeBidId(out);
         out.raw(IMP_ID).quoted(bid.impId());
-        out.raw(PRICE).nanoUsdAsDecimal(fit.cpmNanoUsd);
+        out.raw(PRICE).nanoUsdAsDecimal(bid.priceNanos());
         out.raw(EXPIRY).number(bid.expirySeconds());
         if (fit.width != 0) {
             out.raw(WIDTH).number(fit.width).raw(HEIGHT).number(fit.height);

@@ -1,8 +1,4 @@
-package org.tamberlane.auction.request;
-
-import org.tamberlane.auction.notice.PriceFormat;
-import org.tamberlane.campaign.Currencies;
-import org.tamberlane.campaign.Rates;
+package org.tamberlane.campaign;
 
 /**
  * Converts between dollars, in which auctions are held, and the currency that one exchange is bid in. A floor is rounded up
@@ -10,6 +6,9 @@ import org.tamberlane.campaign.Rates;
  * a deal's agreed price comes back as it was stated. Reused by one thread.
  */
 public final class Conversion {
+    /** The most that is bid, or read in a notice: a million units. */
+    public static final long MOST_CPM_NANOS = 1_000_000_000_000_000L;
+
     /** In billionths of a unit. */
     private static final long USUAL_STEP = 1000;
 
@@ -42,23 +41,28 @@ public final class Conversion {
     /** Whether the bid is above zero, and no more than a notice can state. */
     public boolean canBid(long nanoUsd) {
         long nanos = bidNanos(nanoUsd);
-        return nanos > 0 && nanos <= PriceFormat.MAX_CPM_NANO_USD;
+        return nanos > 0 && nanos <= MOST_CPM_NANOS;
     }
 
-    boolean changesNothing(int floorCurrency) {
+    public boolean changesNothing(int floorCurrency) {
         return floorCurrency == Currencies.USD && currency == Currencies.USD;
     }
 
-    boolean hasRate(int floorCurrency) {
+    public boolean hasRate(int floorCurrency) {
         return rates.of(floorCurrency) != Rates.MISSING;
     }
 
     /** The least price in dollars whose bid meets a floor. */
-    long floorNanoUsd(long nanos, int floorCurrency) {
+    public long floorNanoUsd(long nanos, int floorCurrency) {
         if (nanos <= 0) {
             return nanos;
         }
         long leastBid = Math.ceilDiv(Rates.scaleUp(nanos, rates.of(floorCurrency), rate), step) * step;
         return leastBid >= Rates.LARGEST ? Rates.LARGEST : Rates.scaleUp(leastBid, rate, Rates.OF_DOLLAR);
+    }
+
+    /** A win's cost is the share of its reservation that its bill is of its bid. So it needs no rate, and passes the one only if it passes the other. */
+    public static long costNanoUsd(long reservedNanoUsd, long billedNanos, long bidNanos) {
+        return Rates.scaleUp(reservedNanoUsd, billedNanos, bidNanos);
     }
 }

@@ -1,0 +1,52 @@
+package org.tamberlane.simulator.mutants;
+
+import java.util.List;
+import org.tamberlane.simulator.scenario.Scenario;
+
+/** The rules of bidding in other currencies. */
+final class CurrencyMutants {
+    private CurrencyMutants() {}
+
+    static List<Mutant> all() {
+        return List.of(
+                without(
+                        "a bid is rounded down to its currency's step",
+                        "campaign/Conversion",
+                        "/ step * step;",
+                        "/ step * step + step;"),
+                without(
+                        "a win costs its share of the reservation, rounded up",
+                        "campaign/Conversion",
+                        "Rates.scaleUp(reservedNanoUsd,",
+                        "Rates.scaleDown(reservedNanoUsd,"),
+                without(
+                        "a notice keeps the exchange's bill",
+                        "escrow/message/NoticeFields",
+                        "numbers[BILLED] = nanos;",
+                        ""),
+                without(
+                        "a correction takes back the bill that was listed",
+                        "books/wins/WinRow",
+                        "0 : billedNanos(corrected)",
+                        "0 : 0"),
+                without(
+                        "old rates stop the bids that need them",
+                        "escrow/wallet/Wallet",
+                        "if (table.isStale(",
+                        "if (false && table.isStale("),
+                without(
+                        "rates are replaced only at the version that was checked",
+                        "books/state/EditHandler",
+                        "stored.version() != set.basedOnVersion()",
+                        "false"),
+                without(
+                        "a snapshot keeps the rates",
+                        "books/state/SnapshotLayout",
+                        "out.record(timeline.rates,",
+                        "out.record(RateTable.NONE,"));
+    }
+
+    private static Mutant without(String rule, String source, String code, String replacement) {
+        return new Mutant(rule, new Mutant.Edit(source, code, replacement)).in(Scenario.RATES);
+    }
+}

@@ -1,0 +1,83 @@
+package org.tamberlane.auction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.auction.Market.BANNER;
+import static org.tamberlane.auction.Market.BANNER_IMP;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.campaign.Currencies;
+import org.tamberlane.campaign.ExchangeRules;
+import org.tamberlane.campaign.Rates;
+
+class CurrencyTest {
+    /** The campaigns bid $2.50, which is 2 euros or 400 yen. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            EUR | 'secure':0                                                                |                     | 2
+            EUR | 'secure':0                                                                | 'cur':['usd','eur'] | 2
+            EUR | 'secure':0                                                                | 'cur':['USD']       | CURRENCY
+            CHF | 'secure':0                                                                |                     | CURRENCY
+            GBP | 'secure':0                                                                |                     | 1.923076
+            EUR | 'bidfloor':2.5                                                            |                     | 2
+            GBP | 'bidfloor':2.5                                                            |                     | NO_FUNDED_MATCH
+            GBP | 'bidfloor':1.923076,'bidfloorcur':'GBP'                                   |                     | 1.923076
+            GBP | 'bidfloor':1.9230761,'bidfloorcur':'GBP'                                  |                     | NO_FUNDED_MATCH
+            USD | 'bidfloor':2,'bidfloorcur':'EUR'                                          |                     | 2.5
+            USD | 'bidfloor':2.000000001,'bidfloorcur':'EUR'                                |                     | NO_FUNDED_MATCH
+            EUR | 'bidfloor':400,'bidfloorcur':'JPY'                                        |                     | 2
+            EUR | 'bidfloor':401,'bidfloorcur':'JPY'                                        |                     | NO_FUNDED_MATCH
+            IDR | 'bidfloor':1e30,'bidfloorcur':'EUR'                                       |                     | NO_FUNDED_MATCH
+            USD | 'bidfloor':1,'bidfloorcur':'CHF'                                          |                     | CURRENCY
+            USD | 'bidfloor':0,'bidfloorcur':'CHF'                                          |                     | 2.5
+            USD | 'bidfloor':2.4,'ext':{'bidfloor':400,'bidfloorcur':'JPY'}                 |                     | 2.5
+            USD | 'bidfloor':2.6,'ext':{'bidfloor':1,'bidfloorcur':'JPY'}                   |                     | NO_FUNDED_MATCH
+            USD | 'ext':{'bidfloor':2.1},'bidfloorcur':'EUR'                                |                     | NO_FUNDED_MATCH
+            USD | 'ext':{'bidfloor':1},'bidfloorcur':'CHF'                                  |                     | CURRENCY
+            GBP | 'pmp':{'private_auction':1,'deals':[{'id':'d','at':3,'bidfloor':1.111111,'bidfloorcur':'GBP'}]} | | 1.111111
+            IDR | 'pmp':{'private_auction':1,'deals':[{'id':'d','at':3,'bidfloor':12345.67,'bidfloorcur':'IDR'}]} | | 12345.67
+            USD | 'pmp':{'private_auction':1,'deals':[{'id':'d','at':3,'bidfloor':1,'bidfloorcur':'EUR'}]}        | | 1.25
+            USD | 'pmp':{'private_auction':1,'deals':[{'id':'d','bidfloor':1,'bidfloorcur':'CHF'}]}               | | PRIVATE_AUCTION
+            JPY | 'bidfloorcur':'JPY','pmp':{'private_auction':1,'deals':[{'id':'d','bidfloor':3}]}               | | NO_FUNDED_MATCH
+            """)
+    void floorsAndBidsAreConverted(String currency, String imp, String request, String expected) {
+        Market market =
+                in(currency, Market.withCreative(BANNER).add("deal", "2.50", "'targeting':{'deals':['d']}", BANNER));
+        String answer = market.answer(BANNER_IMP + "," + imp, request == null ? "" : request);
+        if (Character.isDigit(expected.charAt(0))) {
+            assertThat(answer).isIn("c", "deal");
+            assertThat(market.firstBid().get("price").decimalValue()).isEqualByComparingTo(expected);
+            assertThat(market.response().get("cur").asText()).isEqualTo(currency);
+        } else {
+            assertThat(answer).isEqualTo(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'bidfloor':2                     | true
+            'bidfloor':2.1                   | false
+            'bidfloor':2.1,'bidfloorcur':'USD' | true
+            'mincpmpersec':0.13              | true
+            'mincpmpersec':0.14              | false
+            'durfloors':[{'bidfloor':2.1}]   | false
+            """)
+    void aFormatsFloorHasItsImpsCurrency(String floor, boolean bids) {
+        Market market = in("USD", Market.withCreative(Market.VIDEO));
+        assertThat(market.bids("'video':{'mimes':['video/mp4']," + floor + "},'bidfloorcur':'EUR'", ""))
+                .isEqualTo(bids);
+    }
+
+    private static Market in(String currency, Market market) {
+        market.rates = new Rates(Map.of(
+                Currencies.of("EUR"), 1_250_000_000_000L,
+                Currencies.of("GBP"), 1_300_000_000_000L,
+                Currencies.of("JPY"), 6_250_000_000L,
+                Currencies.of("IDR"), 61_234_567L));
+        market.exchange = market.exchange.withRules(new ExchangeRules(
+                Currencies.of(currency), List.of(), false, ExchangeRules.BillingNotice.BURL, "", false));
+        return market;
+    }
+}
