@@ -38,11 +38,11 @@ A mapping in `/dev/shm` can't stall, but it is outside the data folder, which is
 
 ## The options for the nap
 
-A shorter nap for all would give up the batching of bid requests. So the sockets that carry wins, and new ones, are also in a second epoll set. The nap waits on that, serves only them, and goes on. A win on a connection that mostly carries bid requests still waits for the turn.
+A shorter nap for all would give up the batching of bid requests. So the sockets that carry wins, and new ones, are also in a second epoll set. The nap waits on that, serves only them, and goes on. That left out a win on a connection of bid requests, [until later](#the-last-four-waits).
 
 ## The sync
 
-The first win after a quiet spell is synced at once, and later ones at most every 10 ms, on a thread of their own so that writes never wait for a sync. We did not measure syncs with no gap. They would shorten the 10 ms to the disk's own time, and keep that thread and the disk busy without pause.
+Syncs have a thread of their own, so that writes never wait for one. At first they began at most every 10 ms, for fear that a stream of wins would keep a core busy. That gap is [gone](#the-last-four-waits).
 
 ## What it costs
 
@@ -58,16 +58,55 @@ The first win after a quiet spell is synced at once, and later ones at most ever
 That is 6 to 10% at this small load, or about 0.3 ms for each win. The syncs are at most 100 a second for each shard, so their share should fall at higher loads, which we did not measure.
 In the second run 1% of the answers were late, all of them no-bids, which amounts to one stall of about 150 ms. The machine was shared, and we did not find the cause. The third run's audit and floor overlapped a build.
 
+## The last four waits
+
+An independent reader, which was a model, held that three waits were still longer than the hardware requires. Measuring them showed a fourth. These runs are on 4 vCPUs of a machine with a load of 40, with the optimising compiler and G1.
+
+### A killed process kept its sockets while it died
+
+Our first measurement missed this, by counting only the wins that were sent before the kill. Linux frees a process's memory before it closes its files, and the kernel takes wins all that time. We had put it at 20 to 100 ms, but that was with ZGC, on a local cluster's settings for small machines.
+
+| Option | Outcome |
+|---|---|
+| A supervisor holds the listening socket | Not built. It saves only wins on new connections, and bid requests would wait there for the restart too |
+| A second process holds every socket, and reads what is left in them | Not built. It could read nothing that is encrypted, without a copy of every session's state after every record |
+| The listener's threads get a table of files of their own, which closes as they exit | Not built. The JVM assumes one table, as when a thread loads a class from a jar that another opened |
+| **A second process shares the memory**, so that freeing it falls to that one | Chosen, as `MemoryHolder` |
+
+| ms from `kill -9` until the first and the last of 200 sockets close, with 190 MB resident | First | Last |
+|---|---|---|
+| Alone | 10.9, 17.1, 14.7 | 12.8, 20.5, 16.5 |
+| **With the holder**, here a prototype in C | 1.5, 0.6, 1.0 | 4.5, 2.7, 3.8 |
+| Both killed, as by systemd or the OOM killer | 23.2, 1.0 | 26.0, 3.4 |
+
+With both killed, whichever ends last frees the memory. Under load, `wire_crash_under_load --kill` sent 146, 86 and 166 wins after the kill was due without the holder, and 76, 14 and 20 with it. That includes the killer's own wait for a processor.
+
+We had turned this down as needing native code. It does not: `clone` can start the child in `setcontext`, and a chain of contexts then makes its six system calls. It costs a line in `ps`. It has run only on x86-64.
+
+### The gap between syncs
+
+| Wins lost to a simulated loss of power, at 2,000 a second | Count | The oldest, ms |
+|---|---|---|
+| A sync at most every 10 ms | 2, 13, 1 | 0.8, 6.0, 0.3 |
+| **One sync after another** | 0, 0, 1 | Under 0.1 |
+
+`duel` at 12,000 requests and 260 wins a second could not see a cost: the bidder's other threads took 17.6 µs a request before, and 14.3 and 15.7 in two bidders after. So the noise was larger than any cost. The most that it can cost is one thread for each shard, which mostly waits for the disk.
+
+### Wins on connections of bid requests
+
+A client that has one pool for a host sends a win on any idle connection, so watching the connections that have carried one would miss most. Instead, a thread that has seen both kinds on one connection takes no nap for ten minutes. In the same `duel` it took 34.1 µs a request against 29.2. Capacity is the same, since a full thread never naps, and fleets whose notices have their own connections pay nothing.
+Connections that have carried only losses are now watched in naps too.
+
+We expected that to end it, and it changed nothing. The script pipelines, and a connection was not read at all while a bid request waited behind an unanswered win. It is now read until 32 KiB of them wait.
+
+| `wire_crash_under_load --kill --mixed`, at 4,000 wins a second | Lost | The oldest, ms |
+|---|---|---|
+| Before | 59, 418, 417 | 14, 104, 104 |
+| No naps | 392, 153, 224 | 96, 34, 56 |
+| **And reading on** | 0, 0, 0 | |
+
 ## What is left
 
-**The kernel acknowledges bytes before any process has them.** A frozen bidder's kernel goes on taking wins, and a kill then loses them all, as `wire_kill_at_arrival` shows. No server can prevent that, since the sender of a win that got no answer has to retry or to accept the loss.
+**The kernel acknowledges bytes before any process has them.** A frozen bidder's kernel goes on taking wins, and a kill then loses them all, as `wire_kill_at_arrival` shows. So does a killed one's, until it has closed the sockets, and no code of ours runs by then. No server can prevent that: the sender of a win that got no answer has to retry or to accept the loss.
 
-**A killed process keeps its sockets while it dies.** We had missed this, and our first measurement left it out by counting only the wins that were sent before the kill. It showed when the balancer still lost 2 to 4 wins on new connections at each kill.
-By our reading, Linux frees a process's memory before it closes its files. In three kills on busy processors, 88, 414 and 294 of 4,000 wins a second were sent in that time, which is 20 to 100 ms. Those senders pipelined. One that waits for each answer loses at most one win on each connection, and gets a reset.
-
-That part could be narrowed, and neither way is built:
-
-| Idea | Would save | Against it |
-|---|---|---|
-| A supervisor holds the listening socket, as systemd can | Wins on new connections, which would wait for the restart | Bid requests would wait there too, and the drain and the dating of that queue both assume that it is the bidder's own |
-| A second process shares the bidder's memory, so that the files close first | Nearly all | A raw `clone` from a JVM, and a supervisor or the OOM killer ends both at once |
+A win also waits in its socket while its thread works through a turn, or while its sender is held back because memory is bounded. And the first notice that a thread gets among bid requests in ten minutes can wait for one nap. Only never napping would end that, at 15% or more of every fleet's CPU.

@@ -3,11 +3,13 @@
 
 It gets 2,000 wins and 2,000 bid requests a second, and nothing is sent twice. Each crash's figures are the wins that
 were lost, the age of the oldest, and the wins that were sent after the kill but before the kernel had closed its
-sockets. With --kill it is only killed, and its broker is well. ROUNDS and RATE vary it.
+sockets. With --kill it is only killed, and its broker is well. With --mixed the wins share the connections of the bid
+requests. ROUNDS and RATE vary it.
 """
 
 import os
 import random
+import select
 import signal
 import sys
 import tempfile
@@ -22,6 +24,7 @@ from lib.fixtures import campaign
 from wire_tools import Wire, bid_request, get_bids, notice_request, port_of
 
 KILL = "--kill" in sys.argv
+MIXED = "--mixed" in sys.argv
 ROUNDS = int(os.environ.get("ROUNDS", 1))
 RATE = int(os.environ.get("RATE", 2000))
 LOAD_S = 2.0  # less than a win waits before it is spooled
@@ -37,12 +40,20 @@ def kill_at(pid: int, moment: float) -> int:
     return killer
 
 
+def has_ended(wire: Wire) -> bool:
+    poll = select.poll()
+    poll.register(wire.socket, select.POLLRDHUP)
+    return bool(poll.poll(0))
+
+
 def crash(cluster: Cluster, name: str) -> tuple[int, float, int]:
     cluster.create([campaign(name)])
     (bidder,), (broker,) = cluster.bidders, [node for node in cluster.nodes if node.role == "broker"]
     wins, request = get_bids(bidder, name, int(RATE * LOAD_S)), bid_request(bidder, "unknown", tmax=80)
     notices, sent = list(map(notice_request, wins)), {}
     for_wins, for_bids = ([Wire(port_of(bidder.bid_url)) for _ in range(count)] for count in (20, 200))
+    if MIXED:
+        for_wins = for_bids[100:] + for_bids[:100]
     with ExitStack() as stack:
         if not KILL:
             stack.enter_context(broker.frozen())
@@ -50,6 +61,8 @@ def crash(cluster: Cluster, name: str) -> tuple[int, float, int]:
         killer = kill_at(bidder.process.pid, crashed := began + LOAD_S * random.uniform(0.8, 0.95))
         for number, win in enumerate(wins):
             time.sleep(max(0, began + number / RATE - time.monotonic()))
+            if has_ended(for_wins[number % len(for_wins)]):
+                continue
             with suppress(OSError):
                 for_wins[number % len(for_wins)].send(notices[number])
                 sent[win["id"]] = time.monotonic()

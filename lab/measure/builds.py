@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlsplit
 
 HOME = Path(__file__).resolve().parents[2]
@@ -27,7 +28,7 @@ class Build:
         self.cluster = folder / "cluster"
         self.pids: dict[str, int] = {}
         self.paths: dict[str, str] = {}
-        self.port = 0
+        self.port = self.campaigns = 0
         source, _, own_options = name.partition(" ")
         self.java_options = f"{java_options} {own_options}"
         home = Path(source).resolve()
@@ -39,16 +40,40 @@ class Build:
         shape = "--regions 1 --ledgers 1 --bidder-threads 1 --win-window 10s --states-gdpr"
         self.run("cluster", "up", *shape.split(), *(["--https"] if https else []))
         self.run("campaigns", "import", str(campaigns))
-        nodes = {node["role"]: node for node in json.loads((self.cluster / "cluster.json").read_text())["nodes"]}
+        self.campaigns = campaigns.read_bytes().count(b"\n")
+        self.await_bidder()
+
+    def describe(self) -> Any:
+        return json.loads((self.cluster / "cluster.json").read_text())
+
+    def nodes(self) -> dict[str, Any]:
+        return {node["role"]: node for node in self.describe()["nodes"]}
+
+    def restart_bidder(self) -> None:
+        for verb in ("stop", "start"):
+            self.run("cluster", verb, self.nodes()["bidder"]["name"])
+        self.await_bidder()
+
+    def await_bidder(self) -> None:
+        nodes = self.nodes()
         self.pids = {role: node["pid"] for role, node in nodes.items()}
         for exchange, text in nodes["bidder"]["bid_urls"].items():
             url = urlsplit(text)
             self.paths[exchange], self.port = f"{url.path}?{url.query}", url.port or 0
-        wanted, end = campaigns.read_bytes().count(b"\n"), time.monotonic() + INDEXING_SECONDS
-        while metric(nodes["bidder"]["url"], "tamberlane_bidder_campaigns") < wanted:
+        end = time.monotonic() + INDEXING_SECONDS
+        while self.metric("tamberlane_bidder_campaigns") < self.campaigns:
             if time.monotonic() > end:
                 raise SystemExit(f"{self.name}: the bidder did not get all campaigns")
             time.sleep(0.3)
+
+    def metric(self, name: str, label: str = "") -> float:
+        """The sum of the bidder's series."""
+        lines = get_lines(self.nodes()["bidder"]["url"] + "/metrics", {})
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(name) and label in line)
+
+    def wins_on_record(self) -> int:
+        headers = {"Authorization": f"Bearer {self.describe()['admin_token']}", "Accept": "application/x-ndjson"}
+        return sum('"bid_id"' in line for line in get_lines(self.nodes()["ledger"]["admin_url"] + "/v1/wins", headers))
 
     def stop(self) -> None:
         if self.cluster.exists():
@@ -66,10 +91,10 @@ class Build:
             raise SystemExit(f"{self.name}: {' '.join(arguments)} failed: {done.stderr}")
 
 
-def metric(url: str, name: str) -> float:
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"{url}/metrics") as page:
-        lines: list[str] = page.read().decode().splitlines()
-    return sum(float(line.split()[-1]) for line in lines if line.startswith(name))
+def get_lines(url: str, headers: dict[str, str]) -> list[str]:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(urllib.request.Request(url, headers=headers)) as page:
+        return [line.decode() for line in page]
 
 
 @contextmanager

@@ -81,6 +81,7 @@ class Load:
     def __init__(self, options: argparse.Namespace, folder: Path) -> None:
         self.options = options
         self.folder = folder
+        self.builds: list[builds.Build] = []
         self.program = compile_c(Path(__file__).with_name("slices.c"), folder)
         field = options.workload == "field"
         dearer = sum([options.https or options.gzip, options.request_bytes > 4000, 2 * field])
@@ -139,6 +140,7 @@ def warm_bidders(options: argparse.Namespace, java_options: str = "") -> Iterato
         print(f"Starting the builds, with seed {options.seed}", file=sys.stderr)
         load = Load(options, folder)
         with builds.running(options.builds, folder, options.https, java_options) as started:
+            load.builds = started
             print(f"Warming them for {options.warm_up} s at {load.rate:,} requests a second", file=sys.stderr)
             cold = [Server(build.name, build.port, build.paths, build.pids, build.pids["bidder"]) for build in started]
             with ThreadPoolExecutor() as pool:

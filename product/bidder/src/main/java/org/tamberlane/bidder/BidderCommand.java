@@ -6,6 +6,7 @@ import org.tamberlane.bidder.rehearsal.WarmUp;
 import org.tamberlane.command.Subcommand;
 import org.tamberlane.command.UserError;
 import org.tamberlane.http.NativeLibraries;
+import org.tamberlane.http.linux.MemoryHolder;
 import org.tamberlane.node.BidderOptions;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.NodeOptions;
@@ -23,6 +24,7 @@ public final class BidderCommand implements Subcommand, Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
+        MemoryHolder.start();
         var warmUp = new WarmUp();
         Node.run(
                 node,

@@ -18,6 +18,8 @@ final class AnswerQueue implements Responder {
     private static final Logger LOG = LoggerFactory.getLogger(AnswerQueue.class);
     private static final int MOST_WAITING = 1024;
     private static final int MOST_SPARE_BYTES = 8 * 1024;
+    /** Up to here it reads on, since wins may follow. */
+    private static final int MOST_POSTPONED_BYTES = 32 * 1024;
 
     /** Where an answer goes. */
     private enum Route {
@@ -162,8 +164,7 @@ final class AnswerQueue implements Responder {
     }
 
     boolean hasRoom() {
-        // A lone request waits only a moment, which is not worth two changes of the poll set.
-        return waiting < MOST_WAITING && (postponedBytes == 0 || waiting == 1);
+        return waiting < MOST_WAITING && postponedBytes < MOST_POSTPONED_BYTES;
     }
 
     int heldBytes() {
@@ -191,11 +192,6 @@ final class AnswerQueue implements Responder {
         return worker().rations.hasQueue()
                 ? Math.min(nowNanos - socket.arrivalNanos(), nowNanos - connection.openedNanos)
                 : 0;
-    }
-
-    @Override
-    public void expectWins() {
-        connection.traffic.sawWin();
     }
 
     @Override

@@ -145,6 +145,9 @@ final class Connection {
         if (!traffic.endRead(handled)) {
             worker.rations.countRead(to - from, handled);
         }
+        if (traffic.isMixed()) {
+            worker.gathering.sawNoticesAmongBids();
+        }
         if (!wasKeyed && traffic.isKeyed()) {
             socket.markKeyed();
         }

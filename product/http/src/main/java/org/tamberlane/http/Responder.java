@@ -18,9 +18,6 @@ public interface Responder {
     /** How long the whole request may have waited in a queue of others; zero if the worker has no queue. */
     long backlogNanos(long nowNanos);
 
-    /** Says that this client sends wins, so that its next requests do not wait for the end of a nap. */
-    void expectWins();
-
     void send(Answer answer);
 
     /**

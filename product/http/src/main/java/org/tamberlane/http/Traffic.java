@@ -18,7 +18,7 @@ final class Traffic {
     private boolean patient;
 
     private boolean pipelines;
-    private boolean sentWin;
+    private boolean sentNotice;
 
     /** Read since it last showed a key. */
     private long keylessBytes;
@@ -38,6 +38,7 @@ final class Traffic {
             others++;
         }
         patient = others > (best == Kind.URGENT ? 1 : 0);
+        sentNotice |= kind == Kind.PATIENT;
         headKind = null;
         if (kind != Kind.KEYLESS) {
             sawKey();
@@ -49,13 +50,14 @@ final class Traffic {
         pipelines = true;
     }
 
-    void sawWin() {
-        sentWin = true;
+    /** Whether it has carried both bid requests and notices, so that a win may come on any connection of its pool. */
+    boolean isMixed() {
+        return sentNotice && best == Kind.URGENT;
     }
 
     /** Whether its next request may be a win, as that of a new connection may. */
     boolean mayBringWins() {
-        return patient ? sentWin : best != Kind.URGENT;
+        return patient ? sentNotice : best != Kind.URGENT;
     }
 
     boolean pipelines() {

@@ -37,8 +37,8 @@ class ConnectionEndTest extends ListenerRig {
 
     @Test
     void aSenderThatWaitsAtAClosedWindowHearsOfTheEnd() throws Exception {
-        // Nothing is read while a bid request waits behind a notice.
-        RawClient client = connect().send(WIN + echo("a"));
+        // Nothing is read while a large bid request waits behind a notice.
+        RawClient client = connect().send(WIN + echo("a".repeat(40_000)));
         await(() -> wins.get() == 1);
         var sent = new AtomicInteger();
         var sending = new FutureTask<>(() -> {

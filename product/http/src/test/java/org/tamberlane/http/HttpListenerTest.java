@@ -161,6 +161,20 @@ class HttpListenerTest extends ListenerRig {
     }
 
     @Test
+    void aWinBehindAPostponedRequestIsReadAtOnce() throws Exception {
+        RawClient client = connect().send(post("/win", "", "") + echo("a"));
+        await(() -> wins.get() == 1);
+        client.send(post("/win", "", ""));
+        await(() -> wins.get() == 2);
+
+        deferred.take().accept(GONE);
+        deferred.take().accept(Answer.NO_CONTENT);
+        assertThat(client.read().status()).isEqualTo(410);
+        assertThat(client.read().body()).isEqualTo("a");
+        assertThat(client.read().status()).isEqualTo(204);
+    }
+
+    @Test
     void clientsThatLeaveWhileRequestsMustWaitKeepNoPlace() throws Exception {
         patientMustWait = true;
         for (int i = 0; i < 5; i++) {

@@ -108,7 +108,6 @@ abstract class ListenerRig {
         public Kind handle(Request request, Responder responder) throws RefusedException {
             switch (request.target().split("\\?")[0]) {
                 case "/win", "/defer" -> {
-                    responder.expectWins();
                     int ticket = responder.defer();
                     wins.incrementAndGet();
                     bodyLengths.add(request.body().remaining());

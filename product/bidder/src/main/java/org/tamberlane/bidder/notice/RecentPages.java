@@ -10,7 +10,6 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +18,7 @@ import org.tamberlane.escrow.message.PackedNotices;
 
 /**
  * The files that hold copies of one shard's recent wins. One thread writes each win as soon as it comes, which saves it from a
- * kill, and another syncs, which saves it from a loss of power. The threads that bid never touch the disk, not even through a
+ * kill, and another syncs as often as the disk allows, which saves it from a loss of power. The threads that bid never touch the disk, not even through a
  * mapping, since a disk can stall: see journal/first-write.md.
  */
 final class RecentPages implements AutoCloseable {
@@ -27,9 +26,6 @@ final class RecentPages implements AutoCloseable {
 
     /** Past this many, the disk is stalled, and further ones are left out. */
     private static final int MOST_UNWRITTEN_WINS = 200_000;
-
-    /** From the start of one sync to the next. Without it, a stream of wins keeps a core busy with them. */
-    private static final long SYNC_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private record Run(long page, PackedNotices wins) {}
 
@@ -152,12 +148,10 @@ final class RecentPages implements AutoCloseable {
     private void keepSyncing() {
         long lastNamed = 0;
         while (!closed) {
-            long nextNanos = System.nanoTime() + SYNC_GAP_NANOS;
             if (unsynced.isEmpty() && removed.isEmpty()) {
                 LockSupport.park(this);
                 continue;
             }
-            boolean synced = false;
             try {
                 for (FileChannel file; (file = removed.poll()) != null; ) {
                     file.close();
@@ -165,7 +159,6 @@ final class RecentPages implements AutoCloseable {
                 for (long page : List.copyOf(unsynced.keySet())) {
                     FileChannel file = unsynced.remove(page);
                     if (file != null && page > lastUnwanted) {
-                        synced = true;
                         file.force(false);
                         if (page > lastNamed) {
                             spool.syncFolder();
@@ -176,15 +169,6 @@ final class RecentPages implements AutoCloseable {
             } catch (IOException e) {
                 LOG.debug("Cannot sync recent wins; the spool reports a disk that fails", e);
             }
-            if (synced) {
-                sleepUntil(nextNanos);
-            }
-        }
-    }
-
-    private static void sleepUntil(long nanos) {
-        for (long leftNanos; (leftNanos = nanos - System.nanoTime()) > 0; ) {
-            LockSupport.parkNanos(leftNanos);
         }
     }
 

@@ -174,9 +174,6 @@ public final class Router implements RequestHandler {
             meters.countMalformedNotice(target.kind());
             return refuse(refusal, responder);
         }
-        if (target.kind().equals(NoticeUrls.WIN)) {
-            responder.expectWins();
-        }
         return notices.handle(target, urls, responder) ? Kind.PATIENT : Kind.KEYLESS;
     }
 

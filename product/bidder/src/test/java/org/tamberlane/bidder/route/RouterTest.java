@@ -342,9 +342,6 @@ class RouterTest {
         }
 
         @Override
-        public void expectWins() {}
-
-        @Override
         public void allow(long nanos) {}
 
         @Override

@@ -7,7 +7,8 @@ import java.util.concurrent.TimeUnit;
  * requests, so the lighter the load, the longer a turn.
  *
  * <p>A thread that is behind never naps. Nor does one whose naps gather too few requests to save anything, or whose
- * clients seem to be waiting for answers before they can send more.
+ * clients seem to be waiting for answers before they can send more. Nor does one that gets notices on connections of bid requests,
+ * since a kill would lose the wins that had gathered: see journal/first-write.md.
  */
 public final class Gathering {
     static final long SHORTEST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -16,6 +17,7 @@ public final class Gathering {
     public static final int TICK_MILLIS = 4;
 
     static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    static final long WAKEFUL_NANOS = TimeUnit.MINUTES.toNanos(10);
     /** The turn of a thread that is half busy. Others are in proportion to their idle time over their busy time. */
     private static final long HALF_BUSY_TURN_NANOS = TimeUnit.MICROSECONDS.toNanos(2_700);
 
@@ -50,6 +52,12 @@ public final class Gathering {
     /** Hears how long after its arrival a request had to be answered. */
     public void allow(long allowedNanos) {
         shortestAllowedNanos = Math.clamp(allowedNanos, 0, shortestAllowedNanos);
+    }
+
+    /** Hears that a win may come on a connection that no nap watches. */
+    public void sawNoticesAmongBids() {
+        retryNanos = lastStartNanos + WAKEFUL_NANOS;
+        napped = false;
     }
 
     /**

@@ -80,6 +80,17 @@ class GatheringTest {
         assertThat(napAfter(5, 5)).isZero();
     }
 
+    @Test
+    void aThreadDoesNotNapWhileWinsMayComeAmongBidRequests() {
+        turnAt(2_000);
+        gathering.sawNoticesAmongBids();
+        assertThat(napAfter(connections, connections)).isZero();
+        now += Gathering.WAKEFUL_NANOS / 2;
+        assertThat(napAfter(20, 20)).isZero();
+        now += Gathering.WAKEFUL_NANOS / 2;
+        assertThat(turnAt(2_000)).isEqualTo(LONGEST_TURN_NANOS);
+    }
+
     /** The length at which turns settle under this many requests a second. */
     private long turnAt(int rate) {
         long turnNanos = SHORTEST_TURN_NANOS;
