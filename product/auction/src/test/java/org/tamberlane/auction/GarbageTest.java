@@ -13,6 +13,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.auction.codec.json.JsonDecoder;
 import org.tamberlane.auction.codec.json.JsonEncoder;
+import org.tamberlane.auction.codec.json.ProtobufEncoder;
+import org.tamberlane.auction.protobuf.ProtobufValues;
+import org.tamberlane.auction.protobuf.Shape;
+import org.tamberlane.auction.protobuf.Transcoder;
 import org.tamberlane.auction.text.Output;
 
 /** Matching, pricing and writing the answer make no garbage, even before they are compiled. */
@@ -28,7 +32,7 @@ class GarbageTest implements Buyer, Reservation {
                 "'banner':{'w':300,'h':250},'exp':30,'qty':{'multiplier':2.5}",
                 "'banner':{'w':300,'h':250},'pmp':{'private_auction':1,'deals':[{'id':'d','bidfloor':1}]}",
                 "'video':{'mimes':['video/mp4']}",
-                "'native':{'request':{'assets':[{'id':1,'title':{'len':90}},{'id':2,'img':{'type':3}}]}}"
+                "'native':{'request_native':{'assets':[{'id':1,'title':{'len':90}},{'id':2,'img':{'type':3}}]}}"
             })
     void aBidMakesNone(String imp) {
         String hours =
@@ -69,9 +73,17 @@ class GarbageTest implements Buyer, Reservation {
     }
 
     private void assertNoGarbage(Market market, byte[] body, boolean withReading) {
+        assertNoGarbage(market, body, withReading, new JsonDecoder(), new JsonEncoder());
+        var values = new ProtobufValues();
+        byte[] protobuf = new Transcoder()
+                .transcode(Shape.BID_REQUEST, body, 0, body.length)
+                .toByteArray();
+        assertNoGarbage(market, protobuf, withReading, new JsonDecoder(values), new ProtobufEncoder(values));
+    }
+
+    private void assertNoGarbage(
+            Market market, byte[] body, boolean withReading, JsonDecoder decoder, ResponseEncoder encoder) {
         var auctioneer = new Auctioneer(this, 1);
-        var decoder = new JsonDecoder();
-        var encoder = new JsonEncoder();
         LongList garbage = new LongArrayList();
         int bids = 0;
         for (int i = -REQUESTS; i < REQUESTS; i++) {

@@ -214,7 +214,7 @@ final class AnswerQueue implements Responder {
             long deadlineMillis = request.receivedMillis() == Request.NOT_STAMPED
                     ? Request.NOT_STAMPED
                     : request.receivedMillis() + TimeUnit.NANOSECONDS.toMillis(deadlineNanos - arrivalNanos);
-            worker().outbox.add(socket, json, length, request.acceptsGzip(), last, deadlineNanos, deadlineMillis, tag);
+            worker().outbox.add(socket, json, length, request, last, deadlineNanos, deadlineMillis, tag);
             added = true;
         } finally {
             if (!added) {

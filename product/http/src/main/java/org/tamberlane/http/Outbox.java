@@ -6,6 +6,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.http.framing.Answer;
 import org.tamberlane.http.framing.JsonResponseEncoder;
+import org.tamberlane.http.framing.Request;
 import org.tamberlane.http.socket.ClientSocket;
 import org.tamberlane.http.tls.Records;
 
@@ -64,14 +65,13 @@ final class Outbox {
             ClientSocket socket,
             byte[] json,
             int length,
-            boolean acceptsGzip,
+            Request request,
             boolean last,
             long deadlineNanos,
             long deadlineMillis,
             int tag) {
         makeRoom(length + JsonResponseEncoder.MOST_HEAD_BYTES);
-        Entry entry =
-                addEntry(socket, encoder.encode(json, length, acceptsGzip, last, deadlineMillis, bytes, usedBytes));
+        Entry entry = addEntry(socket, encoder.encode(json, length, request, last, deadlineMillis, bytes, usedBytes));
         entry.timed = true;
         entry.deadlineNanos = deadlineNanos;
         entry.tag = tag;

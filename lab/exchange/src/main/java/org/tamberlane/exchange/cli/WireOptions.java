@@ -17,6 +17,9 @@ public final class WireOptions {
     @Option(names = "--gzip", description = "Compresses requests, and accepts compressed answers.")
     private boolean gzip;
 
+    @Option(names = "--protobuf", description = "Sends requests in protobuf, and reads their answers so.")
+    private boolean protobuf;
+
     @Option(
             names = "--request-bytes",
             paramLabel = "N",
@@ -35,6 +38,6 @@ public final class WireOptions {
     }
 
     public Plan applyTo(Plan plan) {
-        return plan.bodies(gzip, requestBytes == null ? 0 : requestBytes);
+        return plan.protobuf(protobuf).bodies(gzip, requestBytes == null ? 0 : requestBytes);
     }
 }

@@ -21,7 +21,7 @@ public final class Text {
         return add(text, 0, text.length());
     }
 
-    Text add(ByteBuffer more) {
+    public Text add(ByteBuffer more) {
         int count = more.remaining();
         makeRoom(count);
         more.get(bytes, length, count);
@@ -50,7 +50,7 @@ public final class Text {
         return cutTo(0);
     }
 
-    Text cutTo(int shorter) {
+    public Text cutTo(int shorter) {
         length = shorter;
         return this;
     }
@@ -59,7 +59,7 @@ public final class Text {
         return length;
     }
 
-    byte[] bytes() {
+    public byte[] bytes() {
         return bytes;
     }
 

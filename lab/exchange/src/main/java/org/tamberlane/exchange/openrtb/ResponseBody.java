@@ -22,9 +22,17 @@ public record ResponseBody(
 
     /** Returns a response without bids if the bytes are not one. */
     public static ResponseBody read(byte[] bytes, int from, int to) {
+        return read(bytes, from, to, false);
+    }
+
+    public static ResponseBody read(byte[] bytes, int from, int to, boolean protobuf) {
         var empty = new ResponseBody(null, null, null);
         try {
-            return Objects.requireNonNullElse(READER.readValue(bytes, from, to - from), empty);
+            return Objects.requireNonNullElse(
+                    protobuf
+                            ? READER.readValue(Protobuf.decodeResponse(bytes, from, to))
+                            : READER.readValue(bytes, from, to - from),
+                    empty);
         } catch (IOException e) {
             return empty;
         }

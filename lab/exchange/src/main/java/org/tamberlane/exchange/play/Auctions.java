@@ -12,6 +12,7 @@ import org.tamberlane.exchange.net.ResponseHead;
 import org.tamberlane.exchange.net.Sockets;
 import org.tamberlane.exchange.net.Text;
 import org.tamberlane.exchange.openrtb.ExchangeRates;
+import org.tamberlane.exchange.openrtb.Protobuf;
 import org.tamberlane.exchange.openrtb.RequestBody;
 import org.tamberlane.exchange.openrtb.ResponseBody;
 import org.tamberlane.exchange.openrtb.SeatBid;
@@ -44,6 +45,7 @@ final class Auctions {
     private final EventWriter record;
     private final Notices notices;
     private final @Nullable Gzip gzip;
+    private final boolean protobuf;
     private final int requestBytes;
     private final ExchangeRates rates;
     private final String currencies;
@@ -51,15 +53,16 @@ final class Auctions {
 
     /** Where one exchange's requests to one bidder go. The head ends with a length that is yet to be filled in. */
     private record Endpoint(Bidder bidder, String exchange, String head) {
-        static Endpoint of(Target target, boolean finalLosses, boolean gzip) {
+        static Endpoint of(Target target, boolean finalLosses, Plan plan) {
             String exchange = target.bidPaths().isEmpty() ? "" : target.exchangeFor(finalLosses);
             return new Endpoint(
                     target.bidder(),
                     exchange,
                     "POST " + target.bidPaths().get(exchange) + " HTTP/1.1\r\nHost: "
                             + target.address().getHostString()
-                            + "\r\nContent-Type: application/json\r\nx-openrtb-version: 2.6\r\n"
-                            + (gzip ? "Content-Encoding: gzip\r\nAccept-Encoding: gzip\r\n" : "")
+                            + "\r\nContent-Type: " + (plan.protobuf ? Protobuf.CONTENT_TYPE : "application/json")
+                            + "\r\nx-openrtb-version: 2.6\r\n"
+                            + (plan.gzip ? "Content-Encoding: gzip\r\nAccept-Encoding: gzip\r\n" : "")
                             + "Content-Length: 00000\r\n\r\n");
         }
     }
@@ -71,12 +74,13 @@ final class Auctions {
         this.record = record;
         this.notices = notices;
         this.gzip = plan.gzip ? new Gzip() : null;
+        this.protobuf = plan.protobuf;
         this.requestBytes = plan.requestBytes;
         this.rates = plan.rates;
         this.currencies = rates.accepted();
         for (Target target : targets) {
-            endpoints.add(Endpoint.of(target, false, plan.gzip));
-            endpoints.add(Endpoint.of(target, true, plan.gzip));
+            endpoints.add(Endpoint.of(target, false, plan));
+            endpoints.add(Endpoint.of(target, true, plan));
             int connections = target.bidPaths().isEmpty() ? 0 : Math.ceilDiv(plan.connections, plan.lanes);
             pools.add(target.pool(sockets, new Pool.Limits(connections, connections, 1, ANSWER_PATIENCE_MICROS)));
         }
@@ -130,6 +134,9 @@ final class Auctions {
             out.add(endpoint.head());
             int bodyStart = out.length();
             RequestBody.write(workload.spec().seed(), id, request, requestBytes, currencies, out);
+            if (protobuf) {
+                Protobuf.encodeRequest(out, bodyStart);
+            }
             if (gzip != null) {
                 gzip.compress(out, bodyStart);
             }
@@ -159,10 +166,10 @@ final class Auctions {
         /** One that is compressed unasked is unreadable. */
         private ResponseBody body(ResponseHead head, byte[] bytes) {
             if (gzip == null || !head.gzipped()) {
-                return ResponseBody.read(bytes, head.bodyStart(), head.bodyEnd());
+                return ResponseBody.read(bytes, head.bodyStart(), head.bodyEnd(), protobuf);
             }
             byte[] plain = gzip.decompress(bytes, head.bodyStart(), head.bodyEnd());
-            return ResponseBody.read(plain, 0, plain.length);
+            return ResponseBody.read(plain, 0, plain.length, protobuf);
         }
 
         private Bid judge(SeatBid sent, String responseFlaw, String currency, List<Bid> earlier, long kernelMicros) {

@@ -28,6 +28,7 @@ public final class Plan {
     int generator;
     boolean gzip;
     ExchangeRates rates = ExchangeRates.NONE;
+    boolean protobuf;
     int requestBytes;
     int lanes;
     int connections = DEFAULT_CONNECTIONS;
@@ -91,6 +92,13 @@ public final class Plan {
         return this;
     }
 
+    /** Whether requests and answers are in protobuf. Also chooses the number of threads anew. */
+    public Plan protobuf(boolean protobuf) {
+        this.protobuf = protobuf;
+        lanes = lanesNeeded();
+        return this;
+    }
+
     /** How long answers are awaited and notices retried after the last notice was first due. */
     public Plan drain(Duration longest) {
         drain = longest;
@@ -116,9 +124,10 @@ public final class Plan {
                 .mapToDouble(phase -> phase.rate() + phase.replayRate())
                 .max()
                 .orElse(0);
-        // In plain requests: TLS costs the generator half of one, and compressing 2 KB a whole one.
+        // In plain requests: TLS costs the generator half of one, and compressing or encoding 2 KB a whole one.
         // A request of the field workload brings three times the bids, and ten times the notices.
         double cost = (workload.field() == null ? 1 : 3)
+                + (protobuf ? 1 : 0)
                 + (targets.stream().anyMatch(target -> target.tls() != null) ? 0.5 : 0)
                 + (gzip ? Math.max(1, requestBytes / 2000.0) : 0);
         return Math.clamp(

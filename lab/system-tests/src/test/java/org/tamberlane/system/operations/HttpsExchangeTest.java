@@ -10,7 +10,7 @@ class HttpsExchangeTest {
     private static final String SOME_WINS = "0 failed[\\s\\S]* [1-9][\\d,]* wins acknowledged";
 
     @Test
-    void theExchangeBidsAndBillsOverHttpsWithGzip() throws Exception {
+    void theExchangeBidsAndBillsOverHttpsWithGzipAndProtobuf() throws Exception {
         var spec = TestCluster.spec().regions(1).ledgers(1).statesGdpr().https(true);
         try (var cluster = TestCluster.up("https", spec)) {
             ClusterFile file = cluster.nodes().file();
@@ -20,6 +20,8 @@ class HttpsExchangeTest {
 
             assertThat(cluster.succeed((load + " --request-bytes=16000").split(" ")))
                     .containsPattern(SOME_WINS);
+
+            assertThat(cluster.succeed((load + " --protobuf").split(" "))).containsPattern(SOME_WINS);
 
             String remote = load + " --no-admin --bid-url="
                     + file.withRole("bidder").getFirst().bidUrls().get("default");

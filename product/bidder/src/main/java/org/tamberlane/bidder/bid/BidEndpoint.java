@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.Auctioneer;
 import org.tamberlane.auction.codec.json.JsonDecoder;
 import org.tamberlane.auction.codec.json.JsonEncoder;
+import org.tamberlane.auction.codec.json.ProtobufEncoder;
+import org.tamberlane.auction.protobuf.ProtobufValues;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.bidder.metrics.Decline;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
@@ -17,6 +19,7 @@ import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wallet.Permit;
 import org.tamberlane.http.Responder;
 import org.tamberlane.http.framing.Answer;
+import org.tamberlane.http.framing.BodyType;
 import org.tamberlane.http.framing.RefusedException;
 import org.tamberlane.http.framing.Request;
 
@@ -35,7 +38,11 @@ public final class BidEndpoint {
     private final Auctioneer auctioneer;
     private final JsonDecoder decoder = new JsonDecoder();
     private final JsonEncoder encoder = new JsonEncoder();
+    private final ProtobufValues protobuf = new ProtobufValues();
+    private final JsonDecoder protobufDecoder = new JsonDecoder(protobuf);
+    private final ProtobufEncoder protobufEncoder = new ProtobufEncoder(protobuf);
     private final List<Unsettled> unsettled = new ArrayList<>();
+    private boolean isJson;
     private int tags;
     private int settled;
 
@@ -65,7 +72,12 @@ public final class BidEndpoint {
     private boolean read(Request request, ExchangeMeters meters) throws RefusedException {
         try {
             ByteBuffer body = request.body();
-            return auctioneer.read(decoder, body.array(), body.arrayOffset() + body.position(), body.remaining());
+            isJson = request.bodyType() == BodyType.JSON;
+            return auctioneer.read(
+                    isJson ? decoder : protobufDecoder,
+                    body.array(),
+                    body.arrayOffset() + body.position(),
+                    body.remaining());
         } catch (RefusedException e) {
             meters.countMalformed();
             throw e;
@@ -105,8 +117,8 @@ public final class BidEndpoint {
                 responder.send(Answer.NO_CONTENT);
                 return;
             }
-            Output<?> json = auctioneer.writeResponse(encoder, exchange.auction());
-            responder.sendBefore(reservations.sendByNanos(), json.bytes(), json.length(), tagResponse(bids, meters));
+            Output<?> body = auctioneer.writeResponse(isJson ? encoder : protobufEncoder, exchange.auction());
+            responder.sendBefore(reservations.sendByNanos(), body.bytes(), body.length(), tagResponse(bids, meters));
         } finally {
             reservations.settle(reservations.take(), false); // Left only if the auction threw.
         }

@@ -28,6 +28,8 @@ import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.Auctioneer;
 import org.tamberlane.auction.privacy.PrivacyTerms;
+import org.tamberlane.auction.protobuf.Shape;
+import org.tamberlane.auction.protobuf.Transcoder;
 import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.bidder.bid.BidEndpoint;
 import org.tamberlane.bidder.bid.BidderParts;
@@ -67,6 +69,7 @@ public final class Rehearsal {
     private static final int REQUESTS_PER_LARGE = 50;
     private static final int LARGE_BYTES = 8_000;
     private static final int REQUESTS_PER_GZIPPED = 3;
+    private static final int REQUESTS_PER_PROTOBUF = 4;
 
     /** More than the shortest tmax in the requests, which then miss their deadlines. */
     private static final Duration ALLOWANCE = Duration.ofMillis(2);
@@ -229,21 +232,29 @@ public final class Rehearsal {
         String exchange =
                 random.nextInt(REQUESTS_PER_HURRIED) == 0 ? "hurried" : random.nextBoolean() ? "plain" : "losses";
         boolean gzip = random.nextInt(REQUESTS_PER_GZIPPED) == 0;
-        byte[] content = gzip ? gzip(body) : body.getBytes(UTF_8);
+        boolean protobuf = random.nextInt(REQUESTS_PER_PROTOBUF) == 0;
+        byte[] json = body.getBytes(UTF_8);
+        byte[] plain = protobuf
+                ? new Transcoder()
+                        .transcode(Shape.BID_REQUEST, json, 0, json.length)
+                        .toByteArray()
+                : json;
+        byte[] content = gzip ? gzip(plain) : plain;
         String head = "POST /bid/" + exchange + "?key=" + key + " HTTP/1.1\r\nHost: localhost\r\n"
                 + (random.nextBoolean() ? "x-openrtb-version: 2.6\r\nConnection: keep-alive\r\nAccept: */*\r\n" : "")
                 + (gzip ? "Content-Encoding: gzip\r\nAccept-Encoding: gzip\r\n" : "")
-                + "Content-Type: application/json\r\nContent-Length: " + content.length + "\r\n\r\n";
+                + "Content-Type: application/" + (protobuf ? "octet-stream" : "json") + "\r\nContent-Length: "
+                + content.length + "\r\n\r\n";
         return ByteBuffer.allocate(head.length() + content.length)
                 .put(head.getBytes(UTF_8))
                 .put(content)
                 .array();
     }
 
-    private static byte[] gzip(String text) throws IOException {
+    private static byte[] gzip(byte[] plain) throws IOException {
         var compressed = new ByteArrayOutputStream();
         try (var out = new GZIPOutputStream(compressed)) {
-            out.write(text.getBytes(UTF_8));
+            out.write(plain);
         }
         return compressed.toByteArray();
     }

@@ -4,14 +4,12 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 /** Encodes 200 responses for one thread. */
 public final class JsonResponseEncoder {
-    /** The most by which a response is longer than its JSON. */
+    /** The most by which a response is longer than its body. */
     public static final int MOST_HEAD_BYTES = 256;
 
     /** Compression would save a smaller body one packet at most, and cost more than sending that packet. */
     private static final int LEAST_GZIPPED_BYTES = 2048;
 
-    private static final byte[] HEAD =
-            ascii("HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nx-openrtb-version: 2.6\r\nContent-Length: ");
     private static final byte[] GZIP = ascii("\r\nContent-Encoding: gzip");
     private static final byte[] DEADLINE = ascii("\r\nTamberlane-Deadline: ");
     private static final byte[] CLOSE = ascii("\r\nConnection: close");
@@ -20,17 +18,17 @@ public final class JsonResponseEncoder {
     private final Gzip compressor = new Gzip();
 
     /**
-     * Writes the response for the first {@code length} bytes of {@code json} at {@code at}, and returns its end.
+     * Writes the response for the first {@code length} bytes of {@code body} at {@code at}, and returns its end.
      *
      * @param last announces that the connection closes after it
      * @param deadlineMillis for a proxy to check on its own clock, or {@link Request#NOT_STAMPED}
      */
-    public int encode(
-            byte[] json, int length, boolean acceptsGzip, boolean last, long deadlineMillis, byte[] out, int at) {
-        int gzippedLength = acceptsGzip && length >= LEAST_GZIPPED_BYTES ? compressor.compress(json, length) : length;
+    public int encode(byte[] body, int length, Request request, boolean last, long deadlineMillis, byte[] out, int at) {
+        int gzippedLength =
+                request.acceptsGzip() && length >= LEAST_GZIPPED_BYTES ? compressor.compress(body, length) : length;
         boolean gzip = gzippedLength < length;
         int bodyLength = Math.min(gzippedLength, length);
-        at = put(bodyLength, out, put(HEAD, out, at));
+        at = put(bodyLength, out, put(request.bodyType().answerHead, out, at));
         if (gzip) {
             at = put(GZIP, out, at);
         }
@@ -41,7 +39,7 @@ public final class JsonResponseEncoder {
             at = put(CLOSE, out, at);
         }
         at = put(HEAD_END, out, at);
-        System.arraycopy(gzip ? compressor.bytes() : json, 0, out, at, bodyLength);
+        System.arraycopy(gzip ? compressor.bytes() : body, 0, out, at, bodyLength);
         return at + bodyLength;
     }
 

@@ -145,6 +145,10 @@ public final class Request {
         return bodyEnd - bodyStart > 1 && bytes[bodyStart] == 0x1f && bytes[bodyStart + 1] == (byte) 0x8b;
     }
 
+    public BodyType bodyType() {
+        return head.bodyType;
+    }
+
     public boolean acceptsGzip() {
         return head.acceptsGzip;
     }

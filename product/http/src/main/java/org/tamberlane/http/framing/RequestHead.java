@@ -28,6 +28,7 @@ final class RequestHead {
     boolean gzipped;
     boolean unknownEncoding;
     boolean acceptsGzip;
+    BodyType bodyType = BodyType.JSON;
     long receivedMillis;
     private boolean http10;
 
@@ -39,6 +40,7 @@ final class RequestHead {
         copy.gzipped = gzipped;
         copy.unknownEncoding = unknownEncoding;
         copy.acceptsGzip = acceptsGzip;
+        copy.bodyType = bodyType;
         copy.receivedMillis = receivedMillis;
     }
 
@@ -62,6 +64,7 @@ final class RequestHead {
 
     void reset() {
         contentLength = NO_LENGTH;
+        bodyType = BodyType.JSON;
         receivedMillis = Request.NOT_STAMPED;
         closes = http10 = chunked = expectsContinue = gzipped = unknownEncoding = acceptsGzip = false;
     }
@@ -94,6 +97,8 @@ final class RequestHead {
             expectsContinue = !http10 && Ascii.equalsIgnoreCase(bytes, from, to, "100-continue");
         } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "accept-encoding")) {
             acceptsGzip |= lists(bytes, from, to, "gzip");
+        } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "content-type")) {
+            bodyType = BodyType.of(bytes, from, to);
         } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "content-encoding")) {
             readCodings(bytes, from, to);
         } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "tamberlane-received")) {
