@@ -15,7 +15,15 @@ class QuickSeedsTest {
     private static final int BIDDERS = 3;
 
     @ParameterizedTest
-    @CsvSource({"FAULTS, 30", "GAPS, 8", "RESTORES, 4", "MALFORMED, 4", "WRONG_DATE, 2", "ODD_MIDNIGHT, 2"})
+    @CsvSource({
+        "FAULTS, 30",
+        "BILLING_WINDOWS, 6",
+        "GAPS, 8",
+        "RESTORES, 4",
+        "MALFORMED, 4",
+        "WRONG_DATE, 2",
+        "ODD_MIDNIGHT, 2"
+    })
     void thePromisesHold(Scenario scenario, int seeds) {
         int bidders = scenario == Scenario.FAULTS ? BIDDERS : 0;
         var plan = new Simulation.Plan(scenario, List.of(), bidders);

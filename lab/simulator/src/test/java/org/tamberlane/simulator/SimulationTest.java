@@ -62,6 +62,8 @@ class SimulationTest {
         "ODD_MIDNIGHT, 30, RESTORES",
         "LATE_EDITS, 100, EDITS_REFUSED",
         "WINDOWS, 40, EXPIRED_LEASES",
+        "BILLING_WINDOWS, 100, MIDNIGHTS",
+        "LONG_RESTORES, 10, RESTORES",
         "SLOW_LINK, 8, WINS",
         "ELECTION, 8, FAULTS",
         "OVERLOAD, 3, WINS_SPOOLED",

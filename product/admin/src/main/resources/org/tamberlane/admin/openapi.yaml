@@ -925,6 +925,7 @@ components:
         budget: {$ref: "#/components/schemas/Dollars", description: What was asked for}
         limit: {$ref: "#/components/schemas/Dollars", description: What is in force}
         held: {$ref: "#/components/schemas/Dollars", description: "Leased out, or awaiting an outcome"}
+        held_long: {$ref: "#/components/schemas/Dollars", description: The part of that which is for billing windows longer than the win window}
         charged: {$ref: "#/components/schemas/Dollars"}
         written_off: {$ref: "#/components/schemas/Dollars"}
         written_off_above_bid: {$ref: "#/components/schemas/Dollars"}

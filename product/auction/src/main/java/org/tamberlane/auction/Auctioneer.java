@@ -9,10 +9,12 @@ import org.tamberlane.auction.index.Candidates;
 import org.tamberlane.auction.index.Work;
 import org.tamberlane.auction.privacy.DsaTerms;
 import org.tamberlane.auction.request.BidRequest;
+import org.tamberlane.auction.request.Feedback;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.request.RequestDecoder;
 import org.tamberlane.auction.response.AdView;
+import org.tamberlane.auction.rules.Ad;
 import org.tamberlane.auction.rules.Opportunity;
 import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.auction.text.MalformedRequest;
@@ -85,6 +87,11 @@ public final class Auctioneer {
         request.context.privacy.forbid();
     }
 
+    /** Of the request last read. */
+    public Feedback feedback() {
+        return request.feedback;
+    }
+
     /** Why the last body was refused. */
     public String problem() {
         return problem;
@@ -110,7 +117,11 @@ public final class Auctioneer {
             return 0;
         }
         noBidReason = NoBidReason.CURRENCY;
-        long[] fundedSlots = buyer.fundedSlots();
+        int windowSeconds = buyer.longestWindowSeconds();
+        for (int i = 0; i < request.imps.size(); i++) {
+            windowSeconds = Math.min(windowSeconds, shortestWindowSeconds(request.imps.get(i)));
+        }
+        long[] fundedSlots = buyer.fundedSlots(windowSeconds);
         work.start();
         losers.start();
         long postings = candidates.start(index, fundedSlots);
@@ -163,7 +174,7 @@ public final class Auctioneer {
         if (!imp.understood) {
             return NoBidReason.UNREADABLE_RESTRICTION;
         }
-        if (imp.billingDelaySeconds(opportunity.wallMillis) > buyer.winWindowSeconds()) {
+        if (shortestWindowSeconds(imp) > buyer.longestWindowSeconds()) {
             return NoBidReason.EXPIRY;
         }
         if (!imp.offersAnyFormat()) {
@@ -178,6 +189,15 @@ public final class Auctioneer {
         return imp.floor.inDollars() ? NoBidReason.BILLING_ID : NoBidReason.CURRENCY;
     }
 
+    /** Of the billing windows that the imp's formats need. */
+    private int shortestWindowSeconds(Imp imp) {
+        int seconds = imp.offersAnyFormat() ? Integer.MAX_VALUE : 0;
+        for (int format = 0; format < Ad.FORMATS && seconds > 0; format++) {
+            seconds = Ad.slot(format, imp).offered ? Math.min(seconds, buyer.billingWindowSeconds(format)) : seconds;
+        }
+        return Math.max(seconds, imp.billingDelaySeconds(opportunity.wallMillis));
+    }
+
     /** Bids on the selected imp and returns null, or says why not. */
     private @Nullable NoBidReason auction(int imp, Bid bid) {
         NoBidReason reason = NoBidReason.NO_FUNDED_MATCH;
@@ -185,6 +205,11 @@ public final class Auctioneer {
         ranking.startImp();
         while (ranking.next(bid.fit)) {
             bid.workOutCost(imp);
+            bid.workOutWindow(buyer);
+            if (bid.windowSeconds() > buyer.longestWindowSeconds()) {
+                reason = NoBidReason.EXPIRY;
+                continue;
+            }
             long bytes = bid.adBytes();
             if (adBytes + bytes > MOST_AD_BYTES) {
                 work.add(bytes / MOST_AD_BYTES * BYTES_PER_WORK);

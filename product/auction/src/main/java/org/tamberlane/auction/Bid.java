@@ -13,6 +13,7 @@ import org.tamberlane.auction.request.Deal;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.response.AdView;
+import org.tamberlane.auction.rules.Ad;
 import org.tamberlane.auction.rules.Fit;
 import org.tamberlane.auction.rules.Opportunity;
 import org.tamberlane.auction.rules.Seats;
@@ -48,6 +49,7 @@ public final class Bid {
     private long multiplierMillionths;
     private long costNanoUsd;
     private int winWindowSeconds;
+    private int windowSeconds;
 
     Bid(Opportunity opportunity, Candidates candidates, AdView ad) {
         this.ad = ad;
@@ -74,6 +76,15 @@ public final class Bid {
         imp = impPlace;
         multiplierMillionths = request.multiplierMillionths(imp(), fit.durationSeconds);
         costNanoUsd = costNanoUsd(fit.cpmNanoUsd, multiplierMillionths);
+    }
+
+    void workOutWindow(Buyer buyer) {
+        windowSeconds = Math.max(billingDelaySeconds(), buyer.billingWindowSeconds(Ad.format(page(), fit.ad)));
+    }
+
+    /** How long its money must be held, by its imp and its exchange. It is held for the win window in any case. */
+    public int windowSeconds() {
+        return windowSeconds;
     }
 
     /** Roughly the most bytes that its ad takes in a response. */
@@ -201,7 +212,7 @@ public final class Bid {
     /** Its {@code exp}. */
     public int expirySeconds() {
         int usual = Math.max(winWindowSeconds - RETRY_SECONDS, Math.ceilDiv(winWindowSeconds, 2));
-        return Math.max(usual, billingDelaySeconds());
+        return Math.max(usual, windowSeconds);
     }
 
     /** Whether the request is a test, whose wins are not billable. */

@@ -12,8 +12,23 @@ public interface Buyer {
      */
     long[] fundedSlots();
 
-    /** How long the money behind this request's bids will be held for their wins. */
+    /** The same for bids whose billing window is this long. */
+    default long[] fundedSlots(int windowSeconds) {
+        return fundedSlots();
+    }
+
+    /** The least time for which the money behind this request's bids will be held for their wins. */
     int winWindowSeconds();
+
+    /** The most. */
+    default int longestWindowSeconds() {
+        return winWindowSeconds();
+    }
+
+    /** How late the exchange may bill an ad of a format, whatever its requests say. The formats are banner, video, audio and native. */
+    default int billingWindowSeconds(int format) {
+        return 0;
+    }
 
     /** Those that may be bid at now. */
     default Rates rates() {

@@ -1,5 +1,6 @@
 package org.tamberlane.auction;
 
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.text.Output;
 
 /** The money behind one bid, which gives the bid its names. They are ASCII that needs no JSON or XML escaping. */
@@ -11,4 +12,12 @@ public interface Reservation {
 
     /** Called just after {@link #writeWinUrl}, and only for exchanges whose losses are final. */
     void writeLossUrl(Bid bid, Output<?> out);
+
+    /**
+     * For {@code ext.event_notification_token.payload}, or null if the bid has none. Called after {@link #writeWinUrl}, and
+     * valid until the next call.
+     */
+    default byte @Nullable [] feedbackToken() {
+        return null;
+    }
 }

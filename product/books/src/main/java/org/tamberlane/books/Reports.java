@@ -160,6 +160,7 @@ public final class Reports {
                 day.date(),
                 day.budgetNanoUsd(),
                 day.heldNanoUsd(),
+                book.heldLongNanoUsd(day),
                 day.totalsByExchange(),
                 day.refused(),
                 day.isFinal(state.timeline().oldestStampMillis()));

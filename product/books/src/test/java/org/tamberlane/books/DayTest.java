@@ -128,6 +128,7 @@ class DayTest {
                                 LocalDate.parse("2027-01-05"),
                                 3 * DOLLAR,
                                 0,
+                                0,
                                 new TreeMap<>(),
                                 Refused.NONE,
                                 true));

@@ -38,6 +38,7 @@ import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.LeaseMessage.Open;
 import org.tamberlane.escrow.message.LeaseMessage.Opened;
@@ -215,8 +216,14 @@ final class Story {
 
     /** A broker with a new lease and an account of the campaign's current generation. */
     Holder holder() {
+        return holder(0);
+    }
+
+    /** The same in a long billing window. */
+    Holder holder(int windowSeconds) {
         var answer = (Result.Answer) apply(new LeaseCommand.OpenLease("broker", new Open(0, KEY, "broker", "east")));
-        return new Holder(((Opened) answer.message()).lease(), book().listing());
+        return new Holder(
+                ((Opened) answer.message()).lease(), book().listing(), Windows.covering(windowSeconds, windowSeconds));
     }
 
     /** The dollars that the pacer gives a new broker, which wants any amount. */
@@ -249,6 +256,7 @@ final class Story {
     final class Holder {
         final long lease;
         final Listing listing;
+        final int generation;
         long granted;
         long used;
         long returned;
@@ -264,7 +272,8 @@ final class Story {
         long stampMillis;
         private long epoch;
 
-        private Holder(long lease, Listing listing) {
+        private Holder(long lease, Listing listing, int window) {
+            this.generation = listing.generation(window);
             this.lease = lease;
             this.listing = listing;
         }
@@ -278,17 +287,17 @@ final class Story {
         Message renew() {
             var report = new Report(
                     listing.campaign(),
-                    listing.generation(),
+                    generation,
                     used * DOLLAR,
                     returned * DOLLAR,
                     wanted * DOLLAR,
                     false,
-                    stampMillis);
+                    Windows.stampMillis(generation, stampMillis));
             var renewal = new Renewal(0, lease, ++sequence, lastReply, listingsSeen, false, List.of(report))
                     .withTimes(0, countedMillis);
             // Totals wrap around, so this is far above any that was granted.
             long plenty = wanted * DOLLAR + Long.MAX_VALUE / 2;
-            var all = new Allotment(listing.campaign(), listing.generation(), plenty, Long.MAX_VALUE);
+            var all = new Allotment(listing.campaign(), generation, plenty, Long.MAX_VALUE);
             Message answer = ((Result.Answer) apply(new LeaseCommand.Renew("broker", renewal, List.of(all)))).message();
             if (answer instanceof Reply reply && !deaf) {
                 lastReply = sequence;
@@ -319,12 +328,12 @@ final class Story {
             return new Bid(
                     0,
                     listing.campaign(),
-                    listing.generation(),
+                    generation,
                     epochDay,
                     Terms.bidderLease(lease, 0),
                     0,
                     nextBid++,
-                    stampMillis,
+                    Windows.stampMillis(generation, stampMillis),
                     DOLLAR,
                     1_000_000,
                     0,

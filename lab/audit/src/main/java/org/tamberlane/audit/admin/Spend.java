@@ -12,7 +12,8 @@ public record Spend(
         long held,
         long writtenOff,
         long writtenOffAsLate,
-        long wins) {
+        long wins,
+        long heldLong) {
     public static Spend from(JsonNode json) {
         return new Spend(
                 json.required("campaign").asText(),
@@ -25,7 +26,8 @@ public record Spend(
                 Dollars.nanoUsd(json.required("written_off_after_loss"))
                         + Dollars.nanoUsd(json.required("written_off_after_window"))
                         + (json.has("written_off_restore") ? Dollars.nanoUsd(json.get("written_off_restore")) : 0),
-                json.required("wins").asLong());
+                json.required("wins").asLong(),
+                json.has("held_long") ? Dollars.nanoUsd(json.get("held_long")) : 0);
     }
 
     public CampaignDay campaignDay() {

@@ -3,6 +3,7 @@ package org.tamberlane.audit.check;
 import static org.tamberlane.audit.summary.Times.SECOND;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.tamberlane.audit.admin.Dollars;
 import org.tamberlane.audit.admin.Spend;
 import org.tamberlane.audit.summary.Summary;
@@ -25,6 +26,9 @@ final class HeldMoneyCheck {
     private final List<Reach.Span> outages;
     private final Tally stranded = new Tally();
     private final Tally wrongLimits = new Tally();
+    /** How much longer than other money that of long billing windows may be held. */
+    private final long longHoldNanos;
+
     private int returnsTimed;
     private long worstReturnNanos;
     private int pollsAboveBudget;
@@ -33,6 +37,16 @@ final class HeldMoneyCheck {
         outages = reach.withoutMajority();
         this.summary = summary;
         faults = summary.events().faults();
+        long longest = summary.accounts().stream()
+                .mapToLong(account -> account.longestWindowNanos)
+                .reduce(0, Math::max);
+        // A window is rounded up to one of the documented classes, and its money lapses in sixtieths of that.
+        longHoldNanos = LongStream.of(0, 60, 600, 3_600, 10_800, 21_600, 86_400)
+                .map(seconds -> seconds * SECOND)
+                .filter(nanos -> nanos >= longest)
+                .map(nanos -> nanos + nanos / 60)
+                .findFirst()
+                .orElseThrow();
     }
 
     void checkLimit(Spend spend) {
@@ -126,7 +140,7 @@ final class HeldMoneyCheck {
             }
             everHeld = true;
             long waited = elapsed - (poll.answered() - poll.asked());
-            if (waited > allowed()) {
+            if (waited > allowed() + (excess > spend.heldLong() ? 0 : longHoldNanos)) {
                 stranded.add(() -> "%s still held %s at %s, %s after it was cut"
                         .formatted(
                                 spend.campaignDay(),

@@ -130,7 +130,7 @@ final class WinCheck {
         for (ListedWin listed : summary.listedWins()) {
             Settlement win = listed.settlement();
             boolean logged = listedAndLogged.contains(win.bidId());
-            boolean isLate = win.winSent() > win.received() + summary.windowNanos();
+            boolean isLate = win.winSent() > win.received() + win.windowNanos(summary.windowNanos());
             if (win.refusal() != 0 && !(isLate && win.refusal() == 410)) {
                 (isLate ? lostLate : offences).add(() -> describe(win) + " was refused with " + win.refusal());
             }

@@ -78,7 +78,7 @@ final class WriteOffCheck {
 
     /** Whether the notice may have reached no connected region within its window. */
     private boolean missedWindow(Settlement win) {
-        long windowEnd = win.asked() + windowNanos;
+        long windowEnd = win.asked() + win.windowNanos(windowNanos);
         if (win.winSent() > windowEnd) {
             return true;
         }

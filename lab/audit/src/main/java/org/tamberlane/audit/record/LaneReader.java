@@ -134,7 +134,7 @@ final class LaneReader {
     }
 
     private void settle(OpenBid open) {
-        summariser.add(open.settlement(), open.campaign);
+        summariser.add(open.settlement(workload.windowSeconds(open.request) * SECOND), open.campaign);
     }
 
     private String flaw(Bid bid, @Nullable Terms campaign, Request request, Answer answer) {

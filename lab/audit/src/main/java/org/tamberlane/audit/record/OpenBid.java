@@ -17,7 +17,7 @@ final class OpenBid {
     final Timing timing;
     long acknowledged = NEVER;
 
-    private final Request request;
+    final Request request;
     private long cost;
     private long lossSent = NEVER;
     private long winSent = NEVER;
@@ -53,7 +53,7 @@ final class OpenBid {
         }
     }
 
-    Settlement settlement() {
+    Settlement settlement(long statedWindowNanos) {
         return new Settlement(
                 bid.id(),
                 campaign.id(),
@@ -65,6 +65,7 @@ final class OpenBid {
                 winSent,
                 deferred,
                 acknowledged,
-                refusal);
+                refusal,
+                statedWindowNanos);
     }
 }

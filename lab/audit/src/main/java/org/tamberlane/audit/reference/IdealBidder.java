@@ -84,15 +84,16 @@ public final class IdealBidder {
     public void bid(int place, Workload workload, Request request, int slot, long now) {
         long price = prices[place];
         Outcome outcome = workload.outcome(request, slot, price);
+        long window = Math.max(windowNanos, workload.windowSeconds(request) * 1_000_000_000L);
         long wait = outcome.won() || request.finalLosses()
-                ? Math.min(windowNanos, workload.noticeDelayMillis(request, outcome, now / 1_000_000) * 1_000_000L)
-                : windowNanos;
+                ? Math.min(window, workload.noticeDelayMillis(request, outcome, now / 1_000_000) * 1_000_000L)
+                : window;
         long cost = outcome.won() ? request.imps().get(slot).costNanoUsd(price, outcome.clearingNanoUsd(price)) : 0;
-        counter.bid(place, price, now + wait + (wait < windowNanos ? 0 : graceNanos), cost);
+        counter.bid(place, price, now + wait + (wait < window ? 0 : graceNanos), cost);
         bids[place]++;
         Pace pace = paces[place];
         if (pace != null) {
-            pace.count(wait < windowNanos, cost);
+            pace.count(wait < window, cost);
         }
         spend[place] += cost;
     }

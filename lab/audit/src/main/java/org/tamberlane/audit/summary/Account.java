@@ -12,6 +12,9 @@ public final class Account {
     public final boolean activeAtStart;
 
     public long bidMoney;
+    /** That any of its bids' imps stated. */
+    public long longestWindowNanos;
+
     public Exposure exposure = new Exposure();
     /** The wins that are not listed one by one. */
     public WinDigest unlistedWins = WinDigest.EMPTY;
@@ -30,6 +33,7 @@ public final class Account {
 
     Account addAll(Account other) {
         bidMoney += other.bidMoney;
+        longestWindowNanos = Math.max(longestWindowNanos, other.longestWindowNanos);
         exposure.addAll(other.exposure);
         unlistedWins = unlistedWins.plus(other.unlistedWins);
         return this;

@@ -13,6 +13,7 @@ import static org.tamberlane.audit.witness.Event.NEVER;
  * @param deferred when the win first got 503
  * @param acknowledged when the win first got 204
  * @param refusal the status of an answer to the win that was neither, or zero
+ * @param statedWindowNanos its imp's {@code exp}, or zero
  */
 public record Settlement(
         String bidId,
@@ -25,7 +26,12 @@ public record Settlement(
         long winSent,
         long deferred,
         long acknowledged,
-        int refusal) {
+        int refusal,
+        long statedWindowNanos) {
+    /** Its billing window, under this win window. */
+    public long windowNanos(long winWindowNanos) {
+        return Math.max(winWindowNanos, statedWindowNanos);
+    }
 
     public boolean won() {
         return winSent != NEVER;
@@ -41,7 +47,7 @@ public record Settlement(
     }
 
     /** Whether nothing could excuse the ledger from charging it. */
-    public boolean mustBeCharged(long windowNanos) {
-        return acknowledged <= asked + windowNanos && !wonAfterLoss();
+    public boolean mustBeCharged(long winWindowNanos) {
+        return acknowledged <= asked + windowNanos(winWindowNanos) && !wonAfterLoss();
     }
 }

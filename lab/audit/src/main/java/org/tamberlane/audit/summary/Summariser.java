@@ -49,6 +49,7 @@ public final class Summariser {
         }
         Account account = day.account();
         account.bidMoney += bid.reserved();
+        account.longestWindowNanos = Math.max(account.longestWindowNanos, bid.statedWindowNanos());
         if (day.contains(bid)) {
             expose(bid, account.exposure);
         }
@@ -77,7 +78,7 @@ public final class Summariser {
 
     /** Counts money for the shortest time that the exchange can be sure of, so that no excess is invented. */
     private void expose(Settlement bid, Exposure exposure) {
-        long windowEnd = bid.asked() + run.windowNanos();
+        long windowEnd = bid.asked() + bid.windowNanos(run.windowNanos());
         long outcome = Math.max(bid.received(), Math.min(windowEnd, Math.min(bid.lossSent(), bid.winSent())));
         exposure.addBid(bid.asked(), bid.received(), bid.reserved());
         exposure.change(outcome, -bid.reserved());

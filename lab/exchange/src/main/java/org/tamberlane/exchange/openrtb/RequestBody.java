@@ -53,10 +53,12 @@ public final class RequestBody {
     private final Request request;
     private final Dice dice;
     private final String currencies;
+    private final int windowSeconds;
     private final Text out;
 
-    private RequestBody(Request request, Dice dice, String currencies, Text out) {
+    private RequestBody(Request request, Dice dice, String currencies, int windowSeconds, Text out) {
         this.currencies = currencies;
+        this.windowSeconds = windowSeconds;
         this.request = request;
         this.dice = dice;
         this.out = out;
@@ -68,12 +70,18 @@ public final class RequestBody {
 
     /** Pads the body with extended ids to about {@code bytes}, or if that is 0 to a random size. */
     public static void write(long seed, String id, Request request, int bytes, Text out) {
-        write(seed, id, request, bytes, "\"USD\"", out);
+        write(seed, id, request, bytes, "\"USD\"", 0, out);
     }
 
-    /** With these JSON strings in its {@code cur}. */
-    public static void write(long seed, String id, Request request, int bytes, String currencies, Text out) {
-        new RequestBody(request, new Dice(seed, Dice.Subject.BODY, request.stream(), request.number()), currencies, out)
+    /** With these JSON strings in its {@code cur}, and an {@code exp} in each imp unless that is zero. */
+    public static void write(
+            long seed, String id, Request request, int bytes, String currencies, int windowSeconds, Text out) {
+        new RequestBody(
+                        request,
+                        new Dice(seed, Dice.Subject.BODY, request.stream(), request.number()),
+                        currencies,
+                        windowSeconds,
+                        out)
                 .write(id, bytes);
     }
 
@@ -123,6 +131,9 @@ public final class RequestBody {
             }
             out.add("}],\"pos\":").add(dice.below(4)).add(",\"topframe\":1,\"api\":[3,5,7]},\"tagid\":\"");
             noise(12).add("\",\"secure\":1,\"instl\":0");
+            if (windowSeconds > 0) {
+                out.add(",\"exp\":").add(windowSeconds);
+            }
             int cents = (int) (imp.floorNanoUsd() / 10_000);
             if (cents > 0) {
                 out.add(",\"bidfloor\":")

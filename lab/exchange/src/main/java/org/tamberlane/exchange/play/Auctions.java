@@ -133,7 +133,14 @@ final class Auctions {
         protected void write(Text out) {
             out.add(endpoint.head());
             int bodyStart = out.length();
-            RequestBody.write(workload.spec().seed(), id, request, requestBytes, currencies, out);
+            RequestBody.write(
+                    workload.spec().seed(),
+                    id,
+                    request,
+                    requestBytes,
+                    currencies,
+                    workload.windowSeconds(request),
+                    out);
             if (protobuf) {
                 Protobuf.encodeRequest(out, bodyStart);
             }
@@ -179,8 +186,12 @@ final class Auctions {
             for (Bid other : earlier) {
                 flaw = other.impIndex() == impIndex ? "a second bid for one imp" : flaw;
             }
+            if (flaw.isEmpty() && sent.exp() < workload.windowSeconds(request)) {
+                flaw = "exp is shorter than the imp's";
+            }
             long priceNanoUsd = rates.nanoUsd(currency, sent.priceNanoUsd());
             Outcome outcome = workload.outcome(request, Math.max(0, impIndex), priceNanoUsd);
+
             boolean onTime = kernelMicros - writtenMicros <= request.tmaxMillis() * 1000L;
             var bid = new Bid(
                     requireNonNullElse(sent.id(), ""),

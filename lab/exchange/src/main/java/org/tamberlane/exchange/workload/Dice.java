@@ -17,7 +17,8 @@ public final class Dice {
         ARRIVALS,
         SESSION,
         PAGE,
-        ROUTE
+        ROUTE,
+        WINDOW
     }
 
     public Dice(long seed, Subject subject, long stream, long number) {

@@ -30,8 +30,21 @@ public record Workload(WorkloadSpec spec) {
                 : outcome;
     }
 
+    /** The {@code exp} of a request's imps, or zero if they state none. */
+    public int windowSeconds(Request request) {
+        return spec.longWindowShare() > 0 && windowDice(request).chance(spec.longWindowShare())
+                ? spec.longWindowSeconds()
+                : 0;
+    }
+
     /** From an answer at this wall time to its first notice. A win that goes in a batch waits for the next one. */
     public int noticeDelayMillis(Request request, Outcome outcome, long answerMillis) {
+        if (outcome.won() && windowSeconds(request) > 0) {
+            Dice dice = windowDice(request);
+            var _ = dice.fraction();
+            // The second that is left is for the notice's way.
+            return (int) (dice.fraction() * 1000 * (windowSeconds(request) - 1));
+        }
         FieldSpec field = spec.field();
         int mostMillis = spec.maxNoticeDelaySeconds() * 1000;
         int batchMillis = field == null ? 0 : (int) Math.min(mostMillis, field.noticeBatchSeconds() * 1000L);
@@ -45,5 +58,9 @@ public record Workload(WorkloadSpec spec) {
         return field == null || Advertisers.isCatchAll(spec, index)
                 ? Advertisers.campaign(spec, index)
                 : FieldAdvertisers.campaign(spec.seed(), field, index);
+    }
+
+    private Dice windowDice(Request request) {
+        return new Dice(spec.seed(), Dice.Subject.WINDOW, request.stream(), request.number());
     }
 }

@@ -23,6 +23,7 @@ import org.tamberlane.exchange.Json;
  * @param neverRetriedShare of wins, whose notice is not sent again after a failure
  * @param overdueShare of wins, whose notice waits {@code overdueSeconds}: set that beyond the win window
  * @param withoutDiscounts raises any clearing price to its floor, for bidders of 0.2.0-beta.2, which charge the bid for a lower one
+ * @param longWindowShare of requests, whose imps state {@code longWindowSeconds} as their {@code exp}, and whose wins come at any time within that
  * @param field present in the {@code field} workload
  */
 public record WorkloadSpec(
@@ -39,6 +40,8 @@ public record WorkloadSpec(
         double overdueShare,
         int overdueSeconds,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withoutDiscounts,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) double longWindowShare,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int longWindowSeconds,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldSpec field) {
     public static final int VERSION = 1;
     public static final int MAX_CAMPAIGNS = 1_000_000;
@@ -48,19 +51,28 @@ public record WorkloadSpec(
         require(campaigns >= 1 && campaigns <= MAX_CAMPAIGNS, "campaigns must be from 1 to " + MAX_CAMPAIGNS);
         require(maxNoticeDelaySeconds >= 0, "max_notice_delay_seconds must not be negative");
         require(overdueSeconds >= 0, "overdue_seconds must not be negative");
+        require(longWindowSeconds >= 0 && longWindowSeconds <= 86_400, "long_window_seconds must be from 0 to 86400");
         Map.of(
-                        "win_share", winShare,
-                        "final_losses_share", finalLossesShare,
-                        "repeated_share", repeatedShare,
-                        "other_region_share", otherRegionShare,
-                        "never_retried_share", neverRetriedShare,
-                        "overdue_share", overdueShare)
+                        "win_share",
+                        winShare,
+                        "final_losses_share",
+                        finalLossesShare,
+                        "repeated_share",
+                        repeatedShare,
+                        "other_region_share",
+                        otherRegionShare,
+                        "never_retried_share",
+                        neverRetriedShare,
+                        "long_window_share",
+                        longWindowShare,
+                        "overdue_share",
+                        overdueShare)
                 .forEach((name, share) -> require(share >= 0 && share <= 1, name + " must be from 0 to 1"));
     }
 
     /** The default workload. Benchmarks of different versions are compared on it, so it must not change. */
     public static WorkloadSpec standard(long seed) {
-        return new WorkloadSpec(VERSION, seed, 40_000, false, 0.055, 0.25, 8, 0.02, 0.1, 0.15, 0, 0, false, null);
+        return new WorkloadSpec(VERSION, seed, 40_000, false, 0.055, 0.25, 8, 0.02, 0.1, 0.15, 0, 0, false, 0, 0, null);
     }
 
     /** Traffic as it comes to a real bidder: sessions, pages, crowds and rivals. */

@@ -9,6 +9,8 @@ import java.util.function.LongPredicate;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.state.BrokerLease;
+import org.tamberlane.books.state.LedgerAccount;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.simulator.check.Tally.Figure;
 
 /** Checks that a silent broker's money comes back after the window that it was leased under, but for what a backlog's own wins could claim. */
@@ -67,13 +69,34 @@ public final class ReturnChecks {
         return MOST_CLAIMS_OF_A_WIN * taken.claimableNanoUsd(campaign, brokerLeases, ledgerMillis);
     }
 
+    /** How much longer than other money that of a long billing window may be held. */
+    public static long longHoldMillis(long windowMillis) {
+        return windowMillis + windowMillis / 60;
+    }
+
+    /** Its ordinary money. */
     static Map<String, Long> heldByCampaign(BrokerLease lease) {
         Map<String, Long> held = new TreeMap<>();
-        lease.accounts().forEach(account -> held.merge(account.book().terms().id(), account.heldNanoUsd(), Long::sum));
+        lease.accounts().stream()
+                .filter(account -> account.window() == Windows.ORDINARY)
+                .forEach(account -> held.merge(account.book().terms().id(), account.heldNanoUsd(), Long::sum));
         return held;
     }
 
     private void checkHeld(BrokerLease lease, WindowHistory windows, long expiredForMillis, long ledgerMillis) {
+        for (LedgerAccount account : lease.accounts()) {
+            String campaign = account.book().terms().id();
+            if (account.window() != Windows.ORDINARY
+                    && expiredForMillis
+                            > RETURN_MILLIS
+                                    + windows.longestMillis()
+                                    + longHoldMillis(Windows.leadMillis(account.window()))
+                    && account.heldNanoUsd() > claimableNanoUsd(campaign, id -> id == lease.id(), ledgerMillis)) {
+                throw new Violation(
+                        "lease %d still holds %d of %s in a long window, %d ms after it expired",
+                        lease.id(), account.heldNanoUsd(), campaign, expiredForMillis);
+            }
+        }
         heldByCampaign(lease).forEach((campaign, held) -> {
             long waiting = windows.waitingNanoUsd(lease, campaign, ledgerMillis - LEASE_MILLIS - RETURN_MILLIS);
             if (held > 0 && held <= waiting) {

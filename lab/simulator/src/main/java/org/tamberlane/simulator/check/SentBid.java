@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.books.wins.WinRow;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.simulator.check.CampaignModel.DayModel;
@@ -55,6 +56,11 @@ final class SentBid {
 
     long ageMillis() {
         return uptime.millis() - sentUptimeMillis;
+    }
+
+    /** The horizon runs from the end of a long billing window. */
+    long horizonAgeMillis() {
+        return ageMillis() - (Windows.isLong(bid.generation()) ? windowMillis : 0);
     }
 
     long windowEndMillis() {

@@ -41,6 +41,7 @@ final class TakenWins {
         final Notice notice;
         final BidderNode bidder;
         final long ageMillis;
+        final long horizonAgeMillis;
         boolean timely;
         boolean onDisk;
         boolean keptInMemory;
@@ -53,6 +54,7 @@ final class TakenWins {
             this.notice = notice;
             this.bidder = bidder;
             this.ageMillis = sent.ageMillis();
+            this.horizonAgeMillis = sent.horizonAgeMillis();
         }
 
         boolean is(Notice other) {
@@ -202,7 +204,7 @@ final class TakenWins {
         return copiesByBid.entrySet().stream()
                 .filter(each -> each.getKey().recorded == null)
                 .flatMap(each -> each.getValue().stream())
-                .filter(copy -> (copy.onDisk || copy.keptInMemory) && copy.ageMillis < sureHorizonMillis())
+                .filter(copy -> (copy.onDisk || copy.keptInMemory) && copy.horizonAgeMillis < sureHorizonMillis())
                 .map(copy -> copy.sent.bid.id() + " at " + copy.bidder)
                 .toList();
     }
@@ -231,7 +233,7 @@ final class TakenWins {
 
     /** A win that is on record needs no money, unless it can still change. Past the horizon the books can't tell. */
     private boolean couldBeCharged(SentBid sent) {
-        return sent.recorded == null || sent.recorded.isCorrectable() || sent.ageMillis() >= sureHorizonMillis();
+        return sent.recorded == null || sent.recorded.isCorrectable() || sent.horizonAgeMillis() >= sureHorizonMillis();
     }
 
     private long sureHorizonMillis() {

@@ -1,7 +1,9 @@
 package org.tamberlane.simulator.check;
 
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.wins.RecordedWin;
@@ -19,6 +21,8 @@ final class WinChecks {
     private final TakenWins taken;
     private final Tally tally;
     private final long horizonMillis;
+    private final Map<Integer, Integer> winsBySource = new HashMap<>();
+    private final Map<Integer, Integer> winsAfterLossBySource = new HashMap<>();
 
     WinChecks(SentBids bids, TakenWins taken, Tally tally, long horizonMillis) {
         this.bids = bids;
@@ -33,9 +37,7 @@ final class WinChecks {
             Notice notice = notices.get(i);
             SentBid sent = bids.get(notice.bid());
             if (notice.kind() == Notice.Kind.FINAL_LOSS) {
-                tally.add(Figure.FINAL_LOSSES, sent.lost ? 0 : 1);
-                sent.lost = true;
-                sent.lostInWindow |= sent.isInWindow();
+                lost(sent);
             } else if (receipts.get(i) == Receipt.GONE) {
                 refused(sent, notice);
             } else {
@@ -67,6 +69,17 @@ final class WinChecks {
         return row.bid().equals(notice.bid())
                 && row.notice().timeMillis() == notice.timeMillis()
                 && (row.isCorrection() || row.notice().kind() == notice.kind());
+    }
+
+    /** Once 20 of a source's wins, and over 1%, have followed losses, its losses must free nothing. Later they may again. */
+    private void lost(SentBid sent) {
+        int wins = winsBySource.getOrDefault(sent.bid.source(), 0);
+        int afterLoss = winsAfterLossBySource.getOrDefault(sent.bid.source(), 0);
+        if (afterLoss < 20 || 100 * afterLoss <= wins || wins >= 10_000) {
+            tally.add(Figure.FINAL_LOSSES, sent.lost ? 0 : 1);
+            sent.lost = true;
+            sent.lostInWindow |= sent.isInWindow() && afterLoss < 20;
+        }
     }
 
     private void refused(SentBid sent, Notice notice) {
@@ -134,9 +147,11 @@ final class WinChecks {
             throw new Violation("the late win of %s was written off, though free money covered it", sent.bid.id());
         }
         tally.add(Figure.WINS, 1);
+        winsBySource.merge(sent.bid.source(), 1, Integer::sum);
+        winsAfterLossBySource.merge(sent.bid.source(), row.timing() == WinRow.Timing.AFTER_LOSS ? 1 : 0, Integer::sum);
         tally.add(Figure.WINS_AFTER_LOSS, row.timing() == WinRow.Timing.AFTER_LOSS ? 1 : 0);
         tally.add(Figure.WINS_AFTER_WINDOW, row.timing() == WinRow.Timing.AFTER_WINDOW ? 1 : 0);
-        tally.add(Figure.WINS_PAST_HORIZON, sent.ageMillis() > horizonMillis + HORIZON_MARGIN_MILLIS ? 1 : 0);
+        tally.add(Figure.WINS_PAST_HORIZON, sent.horizonAgeMillis() > horizonMillis + HORIZON_MARGIN_MILLIS ? 1 : 0);
     }
 
     /** A further row may give a win the cost that a more detailed notice named, or charge one that was written off. */
@@ -214,6 +229,6 @@ final class WinChecks {
     }
 
     private boolean isSurelyBeforeHorizon(SentBid sent) {
-        return sent.ageMillis() < horizonMillis - HORIZON_MARGIN_MILLIS;
+        return sent.horizonAgeMillis() < horizonMillis - HORIZON_MARGIN_MILLIS;
     }
 }

@@ -30,6 +30,9 @@ final class Exchange implements Observer {
     private final double zeroRate;
     private final double noRetryRate;
     private final long meanGapMillis;
+    /** Each request has one of these billing windows, in seconds. Zero is the win window. */
+    private List<Integer> windows = List.of();
+
     private boolean sending = true;
     private boolean punctual;
     private int unansweredWins;
@@ -48,6 +51,10 @@ final class Exchange implements Observer {
         noRetryRate = Math.min(1, dice.rate(2));
         meanGapMillis = Math.max(2, dice.spread(60, 600) / world.bidders().size());
         zeroRate = dice.rate(0.5);
+    }
+
+    void mixWindows(List<Integer> seconds) {
+        windows = seconds;
     }
 
     void start() {
@@ -116,14 +123,16 @@ final class Exchange implements Observer {
                 dice.pick(NAMES),
                 impressions,
                 slow ? dice.spread(1, 2_000) : 0,
-                !slow || dice.chance(0.5));
+                !slow || dice.chance(0.5),
+                windows.isEmpty() ? 0 : dice.pick(windows));
     }
 
     private long delayMillis(long windowMillis) {
         if (!punctual && dice.chance(lateRate)) {
+            long lateMillis = windows.isEmpty() ? 0 : windowMillis;
             return dice.between(
                     windowMillis,
-                    Math.max(windowMillis, world.layout().settings().horizonMillis()) + 10_000);
+                    Math.max(windowMillis, world.layout().settings().horizonMillis() + lateMillis) + 10_000);
         }
         return dice.chance(0.5) ? dice.between(0, 300) : dice.between(0, windowMillis);
     }

@@ -2,6 +2,7 @@ package org.tamberlane.simulator.scenario;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.state.CampaignBook;
@@ -33,6 +34,8 @@ final class FaultScript extends Script {
     private final Advertisers advertisers = new Advertisers(world, operator, new Dice(dice.seed()));
     private final Exchange exchange = new Exchange(world, new Dice(dice.seed()), advertisers::popularId);
     private final Faults faults;
+    /** How much longer than other money that of its longest billing window may be held. */
+    private long longHoldMillis;
 
     FaultScript(Setup setup) {
         this(setup, layout(setup, false), setup.plan().faults());
@@ -42,6 +45,16 @@ final class FaultScript extends Script {
     static FaultScript withLongWindow(Setup setup) {
         return new FaultScript(
                 setup, layout(setup, true), List.of(Fault.CHANGE_WINDOW, Fault.CRASH, Fault.TURN_AWAY_NOTICES));
+    }
+
+    /** Requests of up to three billing windows. One of ten minutes lapses in steps of two periods. */
+    static FaultScript withMixedWindows(Setup setup) {
+        var script = new FaultScript(setup);
+        int longest = script.dice.chance(0.03) ? 600 : 5 * script.dice.count(8, 18);
+        script.exchange.mixWindows(
+                List.of(script.dice.chance(0.8) ? 0 : longest, 5 * script.dice.count(3, 8), longest));
+        script.longHoldMillis = ReturnChecks.longHoldMillis(1_000L * longest);
+        return script;
     }
 
     private FaultScript(Setup setup, Layout layout, List<Fault> kinds) {
@@ -116,7 +129,10 @@ final class FaultScript extends Script {
         advertisers.pauseAll();
         BooksSettings settings = world.layout().settings();
         long promisedMillis = ReturnChecks.LEASE_MILLIS + ReturnChecks.RETURN_MILLIS + books.longestWindowMillis();
-        awaitSettled(promisedMillis, books::claimableNanoUsd, "all bidding stopped");
+        awaitSettled(promisedMillis, id -> books.claimableNanoUsd(id) + heldLongNanoUsd(id), "all bidding stopped");
+        if (longHoldMillis > 0) {
+            awaitSettled(longHoldMillis, books::claimableNanoUsd, "the ordinary money was due");
+        }
         boolean answered = scheduler.runUntil(
                 () -> {
                     world.nodes().forEach(Node::start);
@@ -138,6 +154,12 @@ final class FaultScript extends Script {
                 throw new Violation("the ledger's wall time is still %d ms behind", behindMillis);
             }
         }
+    }
+
+    private long heldLongNanoUsd(String id) {
+        CampaignBook book = Objects.requireNonNull(
+                world.shardOf(id).books().state().campaignsById().get(id));
+        return book.recentDays().stream().mapToLong(book::heldLongNanoUsd).sum();
     }
 
     private boolean spoolsAreEmpty() {

@@ -37,13 +37,16 @@ final class RestoreScript extends Script implements Observer {
     private final RestoreChecks checks = new RestoreChecks(world);
     private final List<Backup> backups = new ArrayList<>();
     private final List<Bid> allBids = new ArrayList<>();
+    private final int windowSeconds;
     private List<Bid> pastBids = new ArrayList<>();
     private long restoredWaitUntilMillis;
     private int campaignsMade;
     private boolean stopped;
 
-    RestoreScript(Setup setup) {
+    /** @param windowSeconds the long billing window that half of the bids have, or zero */
+    RestoreScript(Setup setup, int windowSeconds) {
         super(setup, layout(setup));
+        this.windowSeconds = windowSeconds;
         world.observe(checks);
         world.observe(this);
     }
@@ -93,6 +96,11 @@ final class RestoreScript extends Script implements Observer {
             operator.put(campaign(id, "3", "1000"));
             awaitBids(List.of(id), PATIENCE_MILLIS);
             awaitBids(campaigns(), Math.max(restoredWaitUntilMillis - scheduler.millis(), PATIENCE_MILLIS));
+            if (windowSeconds > 0
+                    && !scheduler.runUntil(
+                            () -> campaigns().stream().allMatch(each -> bidsLong(each, false)), 3 * PATIENCE_MILLIS)) {
+                throw new Stall("a campaign gets no money in the long window");
+            }
             scheduler.runFor(dice.between(0, 2_000));
             if (backups.isEmpty() || dice.chance(0.6)) {
                 backups.add(backUp());
@@ -154,7 +162,8 @@ final class RestoreScript extends Script implements Observer {
         world.shards().forEach(shard -> shard.restore(backup.shards.get(shard.number())));
         pastBids = new ArrayList<>(backup.pastBids);
         stopped = true;
-        restoredWaitUntilMillis = scheduler.millis() + world.layout().settings().winWindowMillis() + 30_000;
+        restoredWaitUntilMillis =
+                scheduler.millis() + world.layout().settings().winWindowMillis() + 1_000L * windowSeconds + 30_000;
         checks.restored(campaigns());
         world.ledgers().forEach(node -> node.setWallError(0));
         if (dice.chance(0.5)) {
@@ -192,7 +201,14 @@ final class RestoreScript extends Script implements Observer {
         List<String> campaigns = campaigns();
         if (!campaigns.isEmpty()) {
             dice.pick(world.bidders()).bid(dice.pick(campaigns));
+            if (windowSeconds > 0 && !campaigns.contains(RAISED)) {
+                var _ = bidsLong(dice.pick(campaigns), true);
+            }
         }
+    }
+
+    private boolean bidsLong(String campaign, boolean sends) {
+        return world.bidders().getFirst().bid(campaign, "default", 1, 0, sends, windowSeconds) != null;
     }
 
     private List<String> campaigns() {

@@ -4,7 +4,9 @@ import java.util.function.Function;
 
 /** The kinds of run, each with its share of the seeds. */
 public enum Scenario {
-    FAULTS(815, FaultScript::new),
+    FAULTS(700, FaultScript::new),
+    BILLING_WINDOWS(107, FaultScript::withMixedWindows),
+    LONG_RESTORES(8, setup -> new RestoreScript(setup, 120)),
     RATES(4, RatesScript::new),
     SLOW_COMMITS(4, SlowCommitsScript::new),
     SLOW_LINK(1, SlowLinkScript::new),
@@ -13,7 +15,7 @@ public enum Scenario {
     OVERLOAD(1, OverloadScript::new),
     GAPS(75, GapScript::new),
     LATE_EDITS(5, LateEditsScript::new),
-    RESTORES(36, RestoreScript::new),
+    RESTORES(36, setup -> new RestoreScript(setup, 0)),
     LOST_ARCHIVE(2, LostArchiveScript::new),
     MALFORMED(30, MalformedScript::new),
     WRONG_DATE(8, WrongDateScript::new),

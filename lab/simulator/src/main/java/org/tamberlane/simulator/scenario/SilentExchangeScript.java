@@ -40,6 +40,9 @@ final class SilentExchangeScript extends Script implements Observer {
     /** Its last win is for one campaign, and just enough bids follow it. */
     private static final String STOPPED = "stopped";
 
+    /** It sends no notices for its first bids, whose billing window is six minutes. */
+    private static final String LATE = "late";
+
     private static final long PATIENCE_MILLIS = 600_000;
 
     /** Ledger time stands still in an election, and bids that were sent in one may go uncounted. */
@@ -50,6 +53,7 @@ final class SilentExchangeScript extends Script implements Observer {
     private @Nullable Notice oldWin;
     private boolean noticesArrive = true;
     private boolean winsOnce;
+    private int lateBids;
 
     SilentExchangeScript(Setup setup) {
         super(setup, layout(setup));
@@ -78,6 +82,7 @@ final class SilentExchangeScript extends Script implements Observer {
         scheduler.every(0, 3_000, () -> deliver(oldWin));
         scheduler.every(
                 0, 20_000, () -> world.shards().forEach(shard -> shard.store().capture()));
+        scheduler.every(0, 25, this::bidLate);
         bidFor(FADING, 30_000);
         bidFor(STOPPED, 3_000);
         scheduler.runFor(15_000);
@@ -98,7 +103,8 @@ final class SilentExchangeScript extends Script implements Observer {
             requireShares(1);
         }
         // A new process judges an exchange only once it has had a request of it.
-        struck.forEach(bidder -> List.of(FADING, STOPPED).forEach(bidder::bidShare));
+        struck.forEach(bidder -> List.of(FADING, STOPPED, LATE).forEach(bidder::bidShare));
+        scheduler.after(10_000, () -> requireLateShare(1));
         scheduler.runFor(SLACK_MILLIS);
         requireShares(0.01);
         if (struck.stream().anyMatch(bidder -> bidder.bidShare(STOPPED) == 1)) {
@@ -111,8 +117,22 @@ final class SilentExchangeScript extends Script implements Observer {
 
         trace("wins come again");
         noticesArrive = true;
+        struck.forEach(bidder -> bidder.bidShare(LATE));
         scheduler.runFor(SLACK_MILLIS);
         requireShares(1);
+        requireLateShare(0.01);
+    }
+
+    private void bidLate() {
+        for (int left = 25; left > 0 && lateBids < 11_000; left--) {
+            lateBids += struck.getFirst().bid(CAMPAIGNS.getLast(), LATE, 1, 0, true, 360) == null ? 0 : 1;
+        }
+    }
+
+    private void requireLateShare(double due) {
+        if (struck.stream().anyMatch(bidder -> bidder.bidShare(LATE) != due)) {
+            throw new Violation("'%s' does not have %s of its bids after %d ms", LATE, due, scheduler.millis());
+        }
     }
 
     private void restart(Node node) {

@@ -47,6 +47,7 @@ class RemovedRulesTest {
                         QuorumMutants.all(),
                         BooksMutants.all(),
                         FenceMutants.all(),
+                        WindowMutants.all(),
                         SourceMutants.all())
                 .flatMap(List::stream);
     }

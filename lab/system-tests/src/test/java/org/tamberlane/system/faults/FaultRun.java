@@ -255,7 +255,8 @@ final class FaultRun implements AutoCloseable {
         AdminApi admin = Audit.adminApi(nodes.file());
         LocalDate today = LocalDate.now(ZoneOffset.UTC);
         Set<String> paused = Set.copyOf(campaigns);
-        Duration promised = WIN_WINDOW.plusSeconds(nodes.file().leaseSeconds() + 30);
+        Duration promised = WIN_WINDOW.plusSeconds(
+                nodes.file().leaseSeconds() + 30 + exchange.part().workload().longWindowSeconds());
         TestCluster.await("paused campaigns to hold nothing", promised, () -> {
             Thread.sleep(Duration.ofSeconds(1));
             return admin.spend(today.minusDays(1), today.plusDays(1)).stream()

@@ -30,14 +30,15 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
             "limit",
             "charged",
             "held",
+            "held_long",
             "written_off",
             "refused",
             "refused_earlier",
             "wins",
             "final");
-    private static final Set<String> MONEY =
-            Set.of("cost", "budget", "limit", "charged", "held", "written_off", "refused", "refused_earlier");
-    private static final Set<String> RARE = Set.of("refused", "refused_earlier");
+    private static final Set<String> MONEY = Set.of(
+            "cost", "budget", "limit", "charged", "held", "held_long", "written_off", "refused", "refused_earlier");
+    private static final Set<String> RARE = Set.of("held_long", "refused", "refused_earlier");
 
     @Option(names = "--from", paramLabel = "DATE", description = "The first day. Default: the current day or month.")
     private @Nullable String from;

@@ -15,6 +15,7 @@ record Sum(
         BigInteger budget,
         BigInteger limit,
         BigInteger held,
+        BigInteger heldLong,
         BigInteger charged,
         BigInteger aboveBid,
         BigInteger afterLoss,
@@ -42,7 +43,7 @@ record Sum(
     static final List<String> COLUMNS = Stream.of(
                     List.of("budget", "limit", "held"),
                     SHARED_COLUMNS,
-                    List.of("refused", "refused_earlier", "written_off_restore"))
+                    List.of("refused", "refused_earlier", "written_off_restore", "held_long"))
             .flatMap(List::stream)
             .toList();
 
@@ -52,18 +53,25 @@ record Sum(
             .toList();
 
     static Sum of(DaySpend spend) {
-        return of(spend.budgetNanoUsd(), spend.limitNanoUsd(), spend.heldNanoUsd(), spend.totals(), spend.refused());
+        return of(
+                spend.budgetNanoUsd(),
+                spend.limitNanoUsd(),
+                spend.heldNanoUsd(),
+                spend.heldLongNanoUsd(),
+                spend.totals(),
+                spend.refused());
     }
 
     static Sum of(Totals totals) {
-        return of(0, 0, 0, totals, Refused.NONE);
+        return of(0, 0, 0, 0, totals, Refused.NONE);
     }
 
-    private static Sum of(long budget, long limit, long held, Totals totals, Refused refused) {
+    private static Sum of(long budget, long limit, long held, long heldLong, Totals totals, Refused refused) {
         return new Sum(
                 BigInteger.valueOf(budget),
                 BigInteger.valueOf(limit),
                 BigInteger.valueOf(held),
+                BigInteger.valueOf(heldLong),
                 BigInteger.valueOf(totals.chargedNanoUsd()),
                 totals.aboveBidNanoUsd(),
                 totals.afterLossNanoUsd(),
@@ -80,6 +88,7 @@ record Sum(
                 budget.add(other.budget),
                 limit.add(other.limit),
                 held.add(other.held),
+                heldLong.add(other.heldLong),
                 charged.add(other.charged),
                 aboveBid.add(other.aboveBid),
                 afterLoss.add(other.afterLoss),
@@ -101,6 +110,7 @@ record Sum(
                 asked,
                 asked.max(charged.add(held)),
                 held,
+                heldLong,
                 charged,
                 aboveBid,
                 afterLoss,
@@ -116,7 +126,7 @@ record Sum(
     void write(Table table, boolean isFinal) throws IOException {
         table.money(budget).money(limit).money(held);
         writeShared(table).flag(isFinal);
-        table.money(refused).money(refusedEarlier).money(restore);
+        table.money(refused).money(refusedEarlier).money(restore).money(heldLong);
     }
 
     /** Writes {@link #WIN_COLUMNS}. */

@@ -133,6 +133,11 @@ public final class Field {
     public static final int EXCLUDED_CREATIVES = 119;
     public static final int PUBRENDER = 120;
 
+    public static final int BID_FEEDBACK = 121;
+    public static final int CREATIVE_STATUS_CODE = 122;
+    public static final int EVENT_NOTIFICATION_TOKEN = 123;
+    public static final int PAYLOAD = 124;
+
     private Field() {}
 
     /** {@link #NONE} if no reader acts on that name. */

@@ -17,6 +17,7 @@ public final class BidRequest {
     public final Pool<Imp> imps = new Pool<>(Imp::new, Limits.IMPS, "imps");
     public final Context context = new Context();
     public final CreativeLimits creativeLimits = new CreativeLimits();
+    public final Feedback feedback = new Feedback();
     public final KeySet allowedSeats = new KeySet();
     public final KeySet blockedSeats = new KeySet();
 
@@ -105,6 +106,7 @@ public final class BidRequest {
         imps.clear();
         context.clear();
         creativeLimits.clear();
+        feedback.clear();
         allowedSeats.clear();
         blockedSeats.clear();
         sharedMarketplace.clear();

@@ -25,7 +25,9 @@ import org.tamberlane.campaign.meaning.TrackerPlaces;
  * The rules for one creative, as one of the {@link Clauses}. Its code is the format and its operand the duration in
  * seconds. Its body is a clause of the format's own, and then those that all formats share.
  */
-final class Ad {
+public final class Ad {
+    public static final int FORMATS = 4;
+
     private static final int BANNER = 0;
     private static final int VIDEO = 1;
     private static final int AUDIO = 2;
@@ -114,6 +116,11 @@ final class Ad {
         return fitsFormat && meetsShared(words, to, Clauses.end(words, ad), slot, opportunity);
     }
 
+    /** From 0 to 3: banner, video, audio or native. */
+    public static int format(long[] words, int ad) {
+        return Clauses.code(words[ad]);
+    }
+
     static int durationSeconds(long[] words, int ad) {
         return Clauses.operand(words[ad]);
     }
@@ -134,7 +141,7 @@ final class Ad {
                         : imp.floor.flatCpmNanoUsd);
     }
 
-    private static Slot slot(int format, Imp imp) {
+    public static Slot slot(int format, Imp imp) {
         return switch (format) {
             case BANNER -> imp.banner;
             case VIDEO -> imp.video;

@@ -10,6 +10,7 @@ import org.tamberlane.auction.codec.json.JsonDecoder;
 import org.tamberlane.auction.codec.json.JsonEncoder;
 import org.tamberlane.auction.codec.json.ProtobufEncoder;
 import org.tamberlane.auction.protobuf.ProtobufValues;
+import org.tamberlane.auction.request.Feedback;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.bidder.metrics.Decline;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
@@ -53,8 +54,11 @@ public final class BidEndpoint {
         auctioneer = new Auctioneer(reservations, ThreadLocalRandom.current().nextLong());
     }
 
-    public void handle(Request request, Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters)
+    /** Returns the losses that the request reported, if it was read. */
+    public @Nullable Feedback handle(
+            Request request, Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters)
             throws RefusedException {
+        Feedback feedback = null;
         if (exchange.sheds(responder.backlogNanos(System.nanoTime()))) {
             decline(Decline.OVERLOAD, responder, meters);
         } else if (read(request, meters)) {
@@ -62,11 +66,13 @@ public final class BidEndpoint {
                 auctioneer.forbidPersonalData();
             }
             auction(responder, exchange, urls, meters);
+            feedback = auctioneer.feedback();
         } else {
             meters.countMalformed();
             responder.send(Answer.error(400, auctioneer.problem()));
         }
         meters.observe(responder.arrivalNanos(), System.nanoTime());
+        return feedback;
     }
 
     private boolean read(Request request, ExchangeMeters meters) throws RefusedException {
@@ -158,5 +164,10 @@ public final class BidEndpoint {
     public boolean isPastWindow(NoticeFields bid) {
         Permit permit = parts.wallets().get(bid.shard()).permit();
         return permit.stampMillis() - bid.stampMillis() > permit.winWindowMillis();
+    }
+
+    /** The tag of a shard's books, as far as this bidder has heard. */
+    public long epochOf(int shard) {
+        return shard < parts.wallets().size() ? parts.wallets().get(shard).epoch() : 0;
     }
 }

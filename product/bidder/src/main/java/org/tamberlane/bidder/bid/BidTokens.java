@@ -31,7 +31,7 @@ final class BidTokens {
                         permit.generation(row),
                         permit.day(row, bid.wallMillis()),
                         permit.epoch())
-                .setBid(permit.lease(), thread, number, permit.stampMillis(), source.id())
+                .setBid(permit.lease(), thread, number, permit.stampMillis(row), source.id())
                 .setAmounts(bid.test() ? 0 : bid.costNanoUsd(), bid.multiplierMillionths())
                 .set(BidField.TIME, bid.wallMillis());
         Output<?> creative = bid.creativeId();

@@ -19,6 +19,7 @@ import org.tamberlane.auction.index.RowWriter;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.wallet.Wallet;
 
@@ -60,7 +61,7 @@ public final class CampaignIndexer {
     private final IndexWriter writer = new IndexWriter();
     private final Digests digests = new Digests();
     private final AtomicLong finishedRuns = new AtomicLong();
-    private final FundedSlots funded = new FundedSlots();
+    private final FundedWindows funded = new FundedWindows();
     private final Prices prices = new Prices();
     private final PacedPrices pacedPrices = new PacedPrices();
     private final Object queue = new Object();
@@ -109,12 +110,17 @@ public final class CampaignIndexer {
 
             @Override
             public void worthTrying(int campaign) {
-                funded.markWorthTrying(slot(shard, campaign));
+                worthTryingIn(Windows.ORDINARY, campaign, false);
             }
 
             @Override
             public void funded(int campaign) {
-                funded.markFunded(slot(shard, campaign));
+                worthTryingIn(Windows.ORDINARY, campaign, true);
+            }
+
+            @Override
+            public void worthTryingIn(int window, int campaign, boolean isFunded) {
+                funded.mark(window, slot(shard, campaign), isFunded);
             }
         };
     }
@@ -141,7 +147,7 @@ public final class CampaignIndexer {
         rationed = true;
     }
 
-    FundedSlots funded() {
+    FundedWindows funded() {
         return funded;
     }
 

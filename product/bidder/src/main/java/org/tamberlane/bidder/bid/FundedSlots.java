@@ -67,6 +67,16 @@ final class FundedSlots {
         }
     }
 
+    /** Hints for another window, in which every campaign is still to be tried. */
+    synchronized FundedSlots untried() {
+        var other = new FundedSlots();
+        other.indexedRevisions = indexedRevisions.clone();
+        for (int slot = indexedRevisions.length - 1; slot >= 0; slot--) {
+            other.worthTrying.add(slot);
+        }
+        return other;
+    }
+
     private void unmark(int slot) {
         funded.remove(slot);
         worthTrying.remove(slot);

@@ -14,12 +14,14 @@ import org.tamberlane.auction.text.Output;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.url.NoticeUrls;
 import org.tamberlane.campaign.Rates;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.bidder.Source;
 import org.tamberlane.escrow.message.RateTable;
 import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.wallet.FundingState;
 import org.tamberlane.escrow.wallet.Permit;
 import org.tamberlane.escrow.wallet.Wallet;
+import org.tamberlane.node.config.BillingConfig;
 import org.tamberlane.status.MatchCounts;
 
 /**
@@ -36,6 +38,7 @@ final class Reservations implements Buyer {
         private @Nullable Permit permit;
         private int row;
         private int delaySeconds;
+        private int window;
         private @Nullable Source ofSource;
         private int slot;
         private int shard;
@@ -60,6 +63,17 @@ final class Reservations implements Buyer {
         public void writeLossUrl(Bid bid, Output<?> out) {
             Objects.requireNonNull(urls).writeLoss(tokens.last(), out);
         }
+
+        @Override
+        public byte @Nullable [] feedbackToken() {
+            return billing().hasFeedback() && !test
+                    ? Objects.requireNonNull(urls)
+                            .feedback()
+                            .sign(
+                                    tokens.last(),
+                                    Objects.requireNonNull(exchange).name())
+                    : null;
+        }
     }
 
     /** The ids of this thread's bids in one shard. */
@@ -73,7 +87,7 @@ final class Reservations implements Buyer {
     private static final long MAX_MATCHING_NANOS = 2_000_000;
 
     private final BidderParts parts;
-    private final FundedSlots funded;
+    private final FundedWindows funded;
     private final MissAllowance misses = new MissAllowance(System.nanoTime());
     private final int thread;
     private final Shard[] shards;
@@ -89,14 +103,16 @@ final class Reservations implements Buyer {
     private Rates rates = Rates.NONE;
     private long nowNanos;
     private long sendByNanos;
+    /** Of the bid that was last refused. */
+    private int refusedWindow;
 
     Reservations(BidderParts parts, int thread) {
         this.parts = parts;
         funded = parts.campaigns().funded();
         this.thread = thread;
         shards = parts.wallets().stream().map(_ -> new Shard()).toArray(Shard[]::new);
-        latestFunding =
-                slot -> parts.wallets().get(slot % shards.length).permit().fundingState(slot / shards.length);
+        latestFunding = slot ->
+                parts.wallets().get(slot % shards.length).permit().fundingState(slot / shards.length, refusedWindow);
         admission = new Admission(parts.region(), parts.wallets());
         tokens = new BidTokens(thread, shards.length);
     }
@@ -133,10 +149,10 @@ final class Reservations implements Buyer {
             if (sent && !each.test) {
                 Source ofBid = Objects.requireNonNull(each.ofSource);
                 permit.commit(each.row, each.nanoUsd, each.delaySeconds, ofBid.exchangeMark());
-                ofBid.countBid(each.shard);
+                ofBid.countBid(each.shard, each.window);
             } else {
                 permit.cancel(each.row, each.nanoUsd);
-                funded.markFunded(each.slot);
+                funded.in(each.window).markFunded(each.slot);
             }
             earlier = each.earlier;
             each.permit = null;
@@ -168,7 +184,33 @@ final class Reservations implements Buyer {
 
     @Override
     public long[] fundedSlots() {
-        return funded.words(misses.isLeft(nowNanos));
+        return fundedSlots(0);
+    }
+
+    @Override
+    public long[] fundedSlots(int windowSeconds) {
+        return funded.in(windowFor(windowSeconds)).words(misses.isLeft(nowNanos));
+    }
+
+    @Override
+    public int longestWindowSeconds() {
+        return Math.max(
+                winWindowSeconds(), admission.allowsLongWindows() ? billing().mostSeconds() : 0);
+    }
+
+    @Override
+    public int billingWindowSeconds(int format) {
+        return billing().seconds(format);
+    }
+
+    private int windowFor(int seconds) {
+        return seconds <= winWindowSeconds()
+                ? Windows.ORDINARY
+                : Windows.covering(seconds, billing().mostSeconds());
+    }
+
+    private BillingConfig billing() {
+        return Objects.requireNonNull(exchange).billing();
     }
 
     @Override
@@ -188,8 +230,10 @@ final class Reservations implements Buyer {
             return null;
         }
         Permit permit = admission.permit(shardNumber);
-        int row = permit.reserve(campaign, bid.revision(), bid.costNanoUsd());
+        int window = windowFor(bid.windowSeconds());
+        int row = permit.reserve(campaign, window, bid.revision(), bid.costNanoUsd(), bid.wallMillis());
         if (row == Permit.REFUSED) {
+            refusedWindow = window;
             noteRefusal(slot, campaign, bid.revision(), permit);
             return null;
         }
@@ -208,6 +252,7 @@ final class Reservations implements Buyer {
         held = money;
         money.permit = permit;
         money.row = row;
+        money.window = window;
         money.delaySeconds = bid.billingDelaySeconds();
         money.ofSource = source;
         money.slot = slot;
@@ -220,13 +265,13 @@ final class Reservations implements Buyer {
 
     private void noteRefusal(int slot, int campaign, long revision, Permit permit) {
         if (permit.isSuperseded(campaign, revision)) {
-            funded.unmarkUntilReindexed(slot, revision);
+            funded.in(refusedWindow).unmarkUntilReindexed(slot, revision);
             return;
         }
-        if (permit.fundingState(campaign) != FundingState.FUNDED) {
+        if (permit.fundingState(campaign, refusedWindow) != FundingState.FUNDED) {
             misses.spend(nowNanos);
         }
-        funded.recheck(slot, latestFunding);
+        funded.in(refusedWindow).recheck(slot, latestFunding);
     }
 
     @Override

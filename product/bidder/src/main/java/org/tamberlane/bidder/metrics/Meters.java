@@ -28,6 +28,7 @@ public final class Meters {
     private final Counter notices;
     private final List<CounterDataPoint> winOutcomes;
     private final List<CounterDataPoint> lossOutcomes;
+    private final List<CounterDataPoint> feedbackOutcomes;
     private final PrometheusRegistry registry;
 
     public Meters(PrometheusRegistry registry) {
@@ -48,6 +49,11 @@ public final class Meters {
         registry.register(latency);
         winOutcomes = outcomesOf(NoticeUrls.WIN);
         lossOutcomes = outcomesOf(NoticeUrls.LOSS);
+        Counter feedback = counter(
+                "feedback_losses_total", "Final losses that came in bid requests, by what became of them.", "outcome");
+        feedbackOutcomes = Stream.of(NoticeOutcome.values())
+                .map(outcome -> feedback.labelValues(label(outcome)))
+                .toList();
     }
 
     private List<CounterDataPoint> outcomesOf(String kind) {
@@ -65,6 +71,10 @@ public final class Meters {
         (kind.equals(NoticeUrls.WIN) ? winOutcomes : lossOutcomes)
                 .get(outcome.ordinal())
                 .inc();
+    }
+
+    public void countFeedback(NoticeOutcome outcome) {
+        feedbackOutcomes.get(outcome.ordinal()).inc();
     }
 
     public void countMalformedNotice(String kind) {

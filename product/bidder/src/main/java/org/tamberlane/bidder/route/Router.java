@@ -7,9 +7,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.tamberlane.auction.request.Feedback;
 import org.tamberlane.bidder.bid.BidEndpoint;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
 import org.tamberlane.bidder.metrics.Meters;
+import org.tamberlane.bidder.notice.FeedbackLosses;
 import org.tamberlane.bidder.notice.NoticeEndpoint;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.settings.Settings;
@@ -44,6 +46,7 @@ public final class Router implements RequestHandler {
     private final Supplier<Settings> latestSettings;
     private final BidEndpoint bids;
     private final NoticeEndpoint notices;
+    private final FeedbackLosses losses;
     private final Meters meters;
     private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
     private final List<BidRoute> knownRoutes = new ArrayList<>();
@@ -61,6 +64,7 @@ public final class Router implements RequestHandler {
         this.latestSettings = latestSettings;
         this.bids = bids;
         notices = new NoticeEndpoint(committersByShard, answers, bids::isPastWindow, meters);
+        losses = new FeedbackLosses(committersByShard, bids::epochOf, meters);
         this.meters = meters;
         settings = latestSettings.get();
         urls = new NoticeUrls(settings);
@@ -164,7 +168,12 @@ public final class Router implements RequestHandler {
         if (request.method() != Request.Method.POST) {
             responder.send(ONLY_POST);
         } else if (!responder.postponeIfBehind()) {
-            bids.handle(request, responder, route.exchange, urls, route.meters);
+            Feedback feedback = bids.handle(request, responder, route.exchange, urls, route.meters);
+            if (feedback != null
+                    && feedback.losses() > 0
+                    && route.exchange.billing().hasFeedback()) {
+                losses.take(feedback, route.exchange.name(), urls.feedback());
+            }
         }
         return Kind.URGENT;
     }

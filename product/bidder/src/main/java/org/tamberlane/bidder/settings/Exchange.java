@@ -15,6 +15,7 @@ import org.tamberlane.auction.privacy.PrivacyTerms;
 import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.command.UserError;
 import org.tamberlane.http.framing.Request;
+import org.tamberlane.node.config.BillingConfig;
 import org.tamberlane.node.config.ExchangeConfig;
 
 /** One exchange's settings, in the form that serving it needs. */
@@ -26,6 +27,7 @@ public final class Exchange {
     private final ExchangeSettings auction;
     private final long allowanceNanos;
     private final boolean expectsNotices;
+    private final BillingConfig billing;
     private final String keyHeader;
     private final List<byte[]> keys;
 
@@ -35,6 +37,17 @@ public final class Exchange {
             String keyHeader,
             List<String> keys,
             boolean expectsNotices) {
+        this(auction, allowanceNanos, keyHeader, keys, expectsNotices, BillingConfig.DEFAULT);
+    }
+
+    public Exchange(
+            ExchangeSettings auction,
+            long allowanceNanos,
+            String keyHeader,
+            List<String> keys,
+            boolean expectsNotices,
+            BillingConfig billing) {
+        this.billing = billing;
         this.expectsNotices = expectsNotices;
         this.auction = auction;
         this.allowanceNanos = allowanceNanos;
@@ -68,7 +81,8 @@ public final class Exchange {
                     config.networkAllowance().toNanos(),
                     config.keyHeader(),
                     config.keys().stream().map(key -> key.text()).toList(),
-                    config.expectsNotices());
+                    config.expectsNotices(),
+                    config.billing());
         } catch (IllegalArgumentException e) {
             throw new UserError("exchange " + config.name() + ": " + e.getMessage(), e);
         }
@@ -80,6 +94,10 @@ public final class Exchange {
 
     public boolean expectsNotices() {
         return expectsNotices;
+    }
+
+    public BillingConfig billing() {
+        return billing;
     }
 
     public ExchangeSettings auction() {

@@ -20,6 +20,7 @@ import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.notice.NoticeOutcome;
+import org.tamberlane.escrow.token.FeedbackTokens;
 import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.token.Tokens;
 import org.tamberlane.escrow.token.Tokens.Purpose;
@@ -39,12 +40,14 @@ public final class NoticeUrls {
 
     private final Settings settings;
     private final Tokens tokens;
+    private final FeedbackTokens feedback;
     private final byte[] winStart;
     private final byte[] lossStart;
 
     public NoticeUrls(Settings settings) {
         this.settings = settings;
         tokens = settings.newTokens();
+        feedback = new FeedbackTokens(settings.signingSecretsById(), settings.signingKeyId());
         winStart = (settings.noticeUrl() + "/" + WIN + "/").getBytes(ISO_8859_1);
         lossStart = (settings.noticeUrl() + "/" + LOSS + "/").getBytes(ISO_8859_1);
     }
@@ -90,6 +93,11 @@ public final class NoticeUrls {
             return null;
         }
         return readWin(token, target, from, to, wallMillis);
+    }
+
+    /** For the losses that come in bid requests. */
+    public FeedbackTokens feedback() {
+        return feedback;
     }
 
     public NoticeFields notice() {

@@ -76,6 +76,7 @@ public final class CampaignHistory {
                         date,
                         day.budgetNanoUsd(),
                         0,
+                        0,
                         day.totalsByExchange(),
                         day.refused(),
                         true);
@@ -130,6 +131,7 @@ public final class CampaignHistory {
                             day.advertiser(),
                             date,
                             day.budgetNanoUsd(),
+                            0,
                             0,
                             new TreeMap<>(),
                             Refused.NONE,

@@ -62,4 +62,16 @@ public record AwaitedWins(
                 Math.max(0, unheardNanoUsd + unheard),
                 overdueNanoUsd);
     }
+
+    /** With those of another billing window, which has this share of the bids. */
+    AwaitedWins and(AwaitedWins other, double part) {
+        return new AwaitedWins(
+                part > 0.5 ? other.basis : basis,
+                share + part * (other.share - share),
+                paidShare + part * (other.paidShare - paidShare),
+                openNanoUsd + other.openNanoUsd,
+                youngNanoUsd + other.youngNanoUsd,
+                unheardNanoUsd + other.unheardNanoUsd,
+                overdueNanoUsd + other.overdueNanoUsd);
+    }
 }

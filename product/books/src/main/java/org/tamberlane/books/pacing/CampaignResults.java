@@ -101,6 +101,10 @@ final class CampaignResults {
         return cohorts.recentBids(millis, nowMillis);
     }
 
+    double wonOfLast(double millis, long nowMillis) {
+        return cohorts.recent(Cohorts.WON, millis, nowMillis);
+    }
+
     double openOfLast(double millis, long nowMillis) {
         return cohorts.openOfLast(millis, nowMillis);
     }

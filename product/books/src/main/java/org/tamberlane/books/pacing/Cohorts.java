@@ -50,9 +50,14 @@ final class Cohorts {
 
     /** The bids of the last so long, counted for less as they age, and so for half on average. */
     double recentBids(double millis, long nowMillis) {
+        return recent(BID, millis, nowMillis);
+    }
+
+    /** The same for any cell. */
+    double recent(int cell, double millis, long nowMillis) {
         double sum = 0;
         for (int i = count - 1; i >= 0 && ageMillis(i, nowMillis) < millis; i--) {
-            sum += bid(i) * (1 - Math.max(0, ageMillis(i, nowMillis)) / millis);
+            sum += get(i, cell) * (1 - Math.max(0, ageMillis(i, nowMillis)) / millis);
         }
         return sum;
     }

@@ -22,6 +22,7 @@ import org.tamberlane.books.state.Timeline;
  * @param awaited what its open bids should bring
  * @param savingFor the least that a large bid is waiting for
  * @param bid what one bid reserves
+ * @param winWindowMillis the billing window that its bids usually have
  */
 public record DayMoney(
         long wallMillis,
@@ -44,10 +45,10 @@ public record DayMoney(
         long bid,
         long winWindowMillis) {
     public static DayMoney of(CampaignBook book, Timeline timeline, WinEstimator estimator) {
-        return of(book, timeline, estimator.awaited(book));
+        return of(book, timeline, estimator.awaited(book), estimator.usualWindowMillis(book.number()));
     }
 
-    static DayMoney of(CampaignBook book, Timeline timeline, AwaitedWins awaited) {
+    static DayMoney of(CampaignBook book, Timeline timeline, AwaitedWins awaited, long windowMillis) {
         Day day = book.today();
         long billed = day.chargedNanoUsd() + book.budget().lateWriteOffsNanoUsd(day);
         long billedBefore =
@@ -75,7 +76,7 @@ public record DayMoney(
                 awaited,
                 book.isWanted() ? book.leastLargeWantNanoUsd() : 0,
                 Math.max(1, book.terms().bidNanoUsd()),
-                timeline.settings().winWindowMillis());
+                windowMillis);
     }
 
     /** The most that the day's wins can come to. Pacing counts that as spent, since a zero says nothing of the price. */

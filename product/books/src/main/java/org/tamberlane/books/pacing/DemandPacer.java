@@ -1,11 +1,12 @@
 package org.tamberlane.books.pacing;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import org.tamberlane.books.command.Allotment;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.PacerCommand;
@@ -13,6 +14,7 @@ import org.tamberlane.books.state.BrokerLease;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.LedgerAccount;
 import org.tamberlane.books.state.ShardState;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.LargeWant;
 import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 import org.tamberlane.escrow.message.Report;
@@ -65,15 +67,44 @@ public final class DemandPacer implements Pacer {
         long restsUntilMillis;
     }
 
+    /**
+     * A campaign's urgent wants, or its others.
+     *
+     * @param allowedLong the part of those in long billing windows that may be met
+     */
+    private record Wants(boolean urgent, long prompt, long longer, long allowedLong) {
+        static Wants of(CampaignBook book, boolean urgent, LongSupplier longRoomNanoUsd) {
+            long prompt = 0;
+            long longer = 0;
+            for (LedgerAccount account : book.accounts()) {
+                prompt += unmetNanoUsd(account, urgent, false);
+                longer += unmetNanoUsd(account, urgent, true);
+            }
+            long room = longer == 0 ? 0 : longRoomNanoUsd.getAsLong();
+            return new Wants(
+                    urgent,
+                    prompt,
+                    longer,
+                    longer <= room
+                            ? longer
+                            : room - room % Math.max(1, book.terms().bidNanoUsd()));
+        }
+
+        long nanoUsd() {
+            return prompt + allowedLong;
+        }
+    }
+
     private final FleetSize fleet = new FleetSize();
     private final Throttles throttles;
     private final StandingBids standingBids;
+    private final LongHolds longHolds;
     private final List<Note> notes = new ArrayList<>();
 
     /** The campaigns that are wanted or scarce, or soon may be. Each has a turn every {@link #DIVIDE_MILLIS}. */
     private final RowSet watched = new RowSet();
 
-    private final Long2ObjectOpenHashMap<Int2ObjectLinkedOpenHashMap<Allotment>> sharesByLease =
+    private final Long2ObjectOpenHashMap<Long2ObjectLinkedOpenHashMap<Allotment>> sharesByLease =
             new Long2ObjectOpenHashMap<>();
     private final SplittableRandom random = new SplittableRandom(0);
     private long reviewedMillis;
@@ -88,6 +119,7 @@ public final class DemandPacer implements Pacer {
 
     public DemandPacer(WinEstimator estimator) {
         throttles = new Throttles(fleet, estimator);
+        longHolds = new LongHolds(estimator);
         standingBids = new StandingBids(fleet, throttles);
     }
 
@@ -104,7 +136,7 @@ public final class DemandPacer implements Pacer {
             }
             long unmet = report.wantedNanoUsd() - (account == null ? 0 : account.grantedNanoUsd());
             boolean isMet = unmet <= 0 && report.large().isNone();
-            if (isMet || book == null || book.listing().generation() != report.generation()) {
+            if (isMet || book == null || !book.listing().isCurrent(report.generation())) {
                 continue;
             }
             Note note = watch(book, state.timeline().ledgerMillis());
@@ -113,13 +145,19 @@ public final class DemandPacer implements Pacer {
             }
             long roomNanoUsd = Math.min(
                     book.budget().grantableNanoUsd(), limit(book, state).roomNanoUsd());
-            if (unmet <= roomNanoUsd / liveLeases) {
-                allotments.add(allotment(book, report.wantedNanoUsd(), roomNanoUsd));
+            long part = (Windows.isLong(report.generation())
+                            ? Math.min(roomNanoUsd, longHolds.roomNanoUsd(book, state.timeline()))
+                            : roomNanoUsd)
+                    / liveLeases;
+            if (unmet <= part) {
+                allotments.add(allotment(book, report.generation(), report.wantedNanoUsd(), roomNanoUsd));
             } else if (account == null) {
                 // A broker that has nothing to bid with gets its part without waiting for the division.
-                long part = roomNanoUsd / liveLeases;
-                allotments.add(
-                        allotment(book, part - part % Math.max(1, book.terms().bidNanoUsd()), roomNanoUsd));
+                allotments.add(allotment(
+                        book,
+                        report.generation(),
+                        part - part % Math.max(1, book.terms().bidNanoUsd()),
+                        roomNanoUsd));
             }
         }
         return allotments;
@@ -238,21 +276,20 @@ public final class DemandPacer implements Pacer {
             // Only its pacing holds it back, and has nothing to let out yet.
             return Need.LATER;
         }
-        long urgent = 0;
-        long standing = 0;
-        for (LedgerAccount account : book.accounts()) {
-            urgent += unmetNanoUsd(account, true);
-            standing += unmetNanoUsd(account, false);
-        }
+        LongSupplier longRoom = () -> longHolds.roomNanoUsd(book, state.timeline());
+        Wants urgentWants = Wants.of(book, true, longRoom);
+        Wants otherWants = Wants.of(book, false, () -> longRoom.getAsLong() - urgentWants.allowedLong);
+        long urgent = urgentWants.nanoUsd();
+        long standing = otherWants.nanoUsd();
         long needed = urgent > 0 && room >= bid ? bid : large <= largeRoom ? large : 0;
         if (needed > book.sharedDays().freeYesterdayNanoUsd()) {
             // Only yesterday's budget is in the way, and a new generation is free of it.
             marks.add(new PacerCommand.Recall(book.number(), book.listing().generation()));
             return Need.SOON;
         }
-        share(book, true, urgent, room, room);
+        share(book, urgentWants, room, room);
         long forLarge = large == 0 ? 0 : shareWhole(book, largeRoom - Math.min(urgent, room), largeRoom);
-        share(book, false, standing, room - urgent - forLarge, room);
+        share(book, otherWants, room - urgent - forLarge, room);
 
         long now = state.timeline().ledgerMillis();
         boolean budgetIsTheLimit = !hasPlenty || room >= free;
@@ -279,14 +316,38 @@ public final class DemandPacer implements Pacer {
             return Need.MONEY;
         }
         // A spent budget gains nothing from more turns.
-        return (urgent + standing > 0 && free >= bid) || (large > 0 && large <= free) ? Need.SOON : Need.ON_CHANGE;
+        if ((urgent + standing > 0 && free >= bid) || (large > 0 && large <= free)) {
+            return Need.SOON;
+        }
+        // Time alone can make room in long windows.
+        return urgentWants.longer + otherWants.longer > 0 && free >= bid ? Need.LATER : Need.ON_CHANGE;
+    }
+
+    /** Divides an amount between the win window and the longer ones, in proportion. */
+    private void share(CampaignBook book, Wants wants, long amountNanoUsd, long roomNanoUsd) {
+        long forLong = wants.allowedLong;
+        if (forLong > 0 && amountNanoUsd < wants.nanoUsd()) {
+            long bid = Math.max(1, book.terms().bidNanoUsd());
+            long bids = Math.max(0, amountNanoUsd) / bid;
+            forLong = Math.min(
+                    forLong,
+                    bid * (long) ((double) bids * (double) forLong / (double) wants.nanoUsd() + random.nextDouble()));
+        }
+        share(book, wants.urgent, false, wants.prompt, amountNanoUsd - forLong, roomNanoUsd);
+        share(book, wants.urgent, true, wants.longer, forLong, roomNanoUsd);
     }
 
     /**
      * Divides an amount among one kind of want, in proportion and in lumps of whole bids. The
      * rounding starts at a random point, so that single lumps too go to each broker in proportion.
      */
-    private void share(CampaignBook book, boolean urgent, long wantedNanoUsd, long amountNanoUsd, long roomNanoUsd) {
+    private void share(
+            CampaignBook book,
+            boolean urgent,
+            boolean isLong,
+            long wantedNanoUsd,
+            long amountNanoUsd,
+            long roomNanoUsd) {
         long bid = Math.max(1, book.terms().bidNanoUsd());
         if (wantedNanoUsd == 0 || amountNanoUsd < Math.min(bid, wantedNanoUsd)) {
             return;
@@ -295,7 +356,7 @@ public final class DemandPacer implements Pacer {
         long lumps = amountNanoUsd / lump;
         double position = random.nextDouble();
         for (LedgerAccount account : book.accounts()) {
-            long more = unmetNanoUsd(account, urgent);
+            long more = unmetNanoUsd(account, urgent, isLong);
             if (amountNanoUsd < wantedNanoUsd) {
                 double next = position + (double) lumps * (double) more / (double) wantedNanoUsd;
                 more = Math.min(more, ((long) next - (long) position) * lump);
@@ -325,17 +386,19 @@ public final class DemandPacer implements Pacer {
 
     /** A share waits for its lease's next renewal. A smaller one must not replace that of a large want meanwhile. */
     private void allot(LedgerAccount account, long moreNanoUsd, long roomNanoUsd) {
-        Allotment share = allotment(account.book(), account.grantedNanoUsd() + moreNanoUsd, roomNanoUsd);
-        var shares = sharesByLease.computeIfAbsent(account.lease().id(), id -> new Int2ObjectLinkedOpenHashMap<>());
-        Allotment other = shares.get(share.campaign());
+        Allotment share =
+                allotment(account.book(), account.generation(), account.grantedNanoUsd() + moreNanoUsd, roomNanoUsd);
+        var shares = sharesByLease.computeIfAbsent(account.lease().id(), id -> new Long2ObjectLinkedOpenHashMap<>());
+        long key = (long) account.window() << Integer.SIZE | share.campaign();
+        Allotment other = shares.get(key);
         if (other == null || account.unmetLargeWant().isNone() || share.grantedNanoUsd() - other.grantedNanoUsd() > 0) {
-            shares.put(share.campaign(), share);
+            shares.put(key, share);
         }
     }
 
     /** Capped at the budget, and so that the sum over a campaign's accounts can't overflow. */
-    private static long unmetNanoUsd(LedgerAccount account, boolean urgent) {
-        if (!account.isCurrent() || account.isUrgent() != urgent) {
+    private static long unmetNanoUsd(LedgerAccount account, boolean urgent, boolean isLong) {
+        if (!account.isCurrent() || account.isUrgent() != urgent || Windows.isLong(account.generation()) != isLong) {
             return 0;
         }
         long most = Math.min(
@@ -344,11 +407,8 @@ public final class DemandPacer implements Pacer {
         return Math.min(account.unmetNanoUsd(), most);
     }
 
-    private static Allotment allotment(CampaignBook book, long grantedNanoUsd, long roomNanoUsd) {
+    private static Allotment allotment(CampaignBook book, int generation, long grantedNanoUsd, long roomNanoUsd) {
         return new Allotment(
-                book.number(),
-                book.listing().generation(),
-                grantedNanoUsd,
-                book.today().committedNanoUsd() + roomNanoUsd);
+                book.number(), generation, grantedNanoUsd, book.today().committedNanoUsd() + roomNanoUsd);
     }
 }

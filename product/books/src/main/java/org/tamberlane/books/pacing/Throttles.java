@@ -105,7 +105,7 @@ final class Throttles {
         Latest latest = byCampaign.get(book.number());
         BiddingHours hours =
                 latest != null && latest.isFor(book) ? latest.hours : hoursOf(BiddingHours.Schedule.of(book));
-        return DayMoney.of(book, timeline, Caution.applyTo(money, hours));
+        return DayMoney.of(book, timeline, Caution.applyTo(money, hours), money.winWindowMillis());
     }
 
     /** A plan needs a new mark only before money is granted by it, so idle campaigns add nothing to the log. */

@@ -9,6 +9,7 @@ import org.tamberlane.books.state.BidObserver;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.Timeline;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.Report;
 
 /**
@@ -27,10 +28,17 @@ public final class WinEstimator implements BidObserver {
     /** A stamp is about this far ahead of its bid. */
     private static final long STAMP_LEAD_MILLIS = 700;
 
+    /** A plan goes by a long window while that has so many times the ordinary bids. */
+    private static final int MOSTLY = 10;
+
     private final Timeline timeline;
     private final Int2ObjectOpenHashMap<CampaignResults> campaigns = new Int2ObjectOpenHashMap<>();
     private final List<ExchangeDelays> exchanges = new ArrayList<>();
     private final Int2IntOpenHashMap exchangeNumbers = new Int2IntOpenHashMap();
+    private final long leadMillis;
+    /** Each long billing window has an estimator of its own. */
+    private final Int2ObjectOpenHashMap<WinEstimator> longer = new Int2ObjectOpenHashMap<>();
+
     private Hold hold = new Hold(0);
 
     /** Bids with older stamps may have had wins before this estimator began. */
@@ -39,8 +47,20 @@ public final class WinEstimator implements BidObserver {
     private long measuredMillis;
 
     public WinEstimator(Timeline timeline) {
+        this(timeline, 0);
+    }
+
+    private WinEstimator(Timeline timeline, long leadMillis) {
+        this.leadMillis = leadMillis;
         this.timeline = timeline;
         followWindow();
+    }
+
+    @Override
+    public WinEstimator in(int window) {
+        return window == Windows.ORDINARY
+                ? this
+                : longer.computeIfAbsent(window, (int each) -> new WinEstimator(timeline, Windows.leadMillis(each)));
     }
 
     @Override
@@ -75,8 +95,63 @@ public final class WinEstimator implements BidObserver {
         }
     }
 
-    /** Only today's bids count as unheard, since a win is charged to the day of its bid. */
+    /** Over all billing windows. Only today's bids count as unheard, since a win is charged to the day of its bid. */
     public AwaitedWins awaited(CampaignBook book) {
+        AwaitedWins all = awaitedHere(book);
+        if (longer.isEmpty()) {
+            return all;
+        }
+        double weight = weight(book.number());
+        for (WinEstimator each : longer.values()) {
+            double more = each.weight(book.number());
+            weight += more;
+            all = more > 0 ? all.and(each.awaitedHere(book), more / weight) : all;
+        }
+        return all;
+    }
+
+    /** How long a campaign's bids usually wait for their wins. */
+    long usualWindowMillis(int campaign) {
+        long winWindowMillis = timeline.settings().winWindowMillis();
+        if (longer.isEmpty()) {
+            return winWindowMillis;
+        }
+        double weight = 0;
+        double millis = 0;
+        for (WinEstimator each : longer.values()) {
+            double more = each.weight(campaign);
+            weight += more;
+            millis += more * (double) each.leadMillis;
+        }
+        return winWindowMillis + (weight > MOSTLY * weight(campaign) ? (long) (millis / weight) : 0);
+    }
+
+    /** What a campaign's recent bids in the win window alone should cost for each millisecond, at most. */
+    double promptCostPerMilli(CampaignBook book) {
+        CampaignResults results = campaigns.get(book.number());
+        if (results == null) {
+            return 0;
+        }
+        AwaitedWins awaited = awaitedHere(book);
+        double most = 0;
+        // A start shows first in the shortest span, and in wins, which can come 15 s before the report of their bids.
+        for (double millis = (double) hold.millis(); millis > 2 * MEASURE_MILLIS; millis /= 4) {
+            double won = Math.max(
+                    awaited.share() * results.bidInLast(millis, timeline.ledgerMillis()),
+                    results.wonOfLast(millis, timeline.ledgerMillis()));
+            most = Math.max(most, 2 * awaited.paidShare() * won / millis);
+        }
+        return most;
+    }
+
+    /** What a campaign has bid in this window for each millisecond of the last hold. */
+    private double weight(int campaign) {
+        CampaignResults results = campaigns.get(campaign);
+        double millis = (double) hold.millis();
+        return results == null ? 0 : 2 * results.bidInLast(millis, timeline.ledgerMillis()) / millis;
+    }
+
+    private AwaitedWins awaitedHere(CampaignBook book) {
         measureIfDue();
         CampaignResults results = campaigns.get(book.number());
         if (results == null) {
@@ -104,7 +179,11 @@ public final class WinEstimator implements BidObserver {
     /** What a campaign has bid in the last so long, up to a hold, as {@link Cohorts#recentBids} counts it. */
     double bidInLast(int campaign, double millis) {
         CampaignResults results = campaigns.get(campaign);
-        return results == null ? 0 : results.bidInLast(millis, timeline.ledgerMillis());
+        double sum = results == null ? 0 : results.bidInLast(millis, timeline.ledgerMillis());
+        for (WinEstimator each : longer.values()) {
+            sum += each.bidInLast(campaign, millis);
+        }
+        return sum;
     }
 
     private int numberOf(int exchangeMark) {

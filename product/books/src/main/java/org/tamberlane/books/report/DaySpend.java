@@ -8,6 +8,7 @@ import java.util.SortedMap;
  *
  * @param budgetNanoUsd what was asked for
  * @param heldNanoUsd leased out, or bid and awaiting an outcome
+ * @param heldLongNanoUsd the part of that which is for billing windows longer than the win window
  * @param isFinal whether the day can no longer change
  */
 public record DaySpend(
@@ -16,6 +17,7 @@ public record DaySpend(
         LocalDate day,
         long budgetNanoUsd,
         long heldNanoUsd,
+        long heldLongNanoUsd,
         SortedMap<String, Totals> totalsByExchange,
         Refused refused,
         boolean isFinal) {

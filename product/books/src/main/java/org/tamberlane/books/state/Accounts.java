@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.LargeWant;
 import org.tamberlane.escrow.message.Report;
@@ -144,6 +145,20 @@ final class Accounts {
         return new AccountId(lease(account).id(), rows.getInt(account, CAMPAIGN), rows.getInt(account, GENERATION));
     }
 
+    int generation(int account) {
+        return rows.getInt(account, GENERATION);
+    }
+
+    /** Whether it is for a billing window longer than the win window. */
+    boolean isLong(int account) {
+        return Windows.isLong(generation(account));
+    }
+
+    /** The newest stamp that its bids may have. */
+    long newestStampMillis(int account) {
+        return Windows.stampMillis(generation(account), lease(account).newestStampMillis);
+    }
+
     BrokerLease lease(int account) {
         return Objects.requireNonNull(leases[rows.getInt(account, LEASE_PLACE)]);
     }
@@ -238,9 +253,18 @@ final class Accounts {
     void showOpenBids(int account) {
         for (int i = 0; i < periods.count(account) && !lease(account).hasEnded(); i++) {
             long middleMillis = periods.period(account, i) * Timeline.PERIOD_MILLIS + Timeline.PERIOD_MILLIS / 2;
-            observer.bid(
-                    book(account).number(), Report.NO_MARK, middleMillis, Math.max(0, periods.nanoUsd(account, i)));
+            showBids(account, Report.NO_MARK, middleMillis, Math.max(0, periods.nanoUsd(account, i)));
         }
+    }
+
+    void showBids(int account, int exchangeMark, long stampMillis, long nanoUsd) {
+        int generation = generation(account);
+        observer.in(Windows.of(generation))
+                .bid(
+                        rows.getInt(account, CAMPAIGN),
+                        exchangeMark,
+                        Windows.permitStampMillis(generation, stampMillis),
+                        nanoUsd);
     }
 
     /**
@@ -278,7 +302,11 @@ final class Accounts {
     /** Says whether the period is new to the account. */
     boolean addToPeriod(int account, long period, long nanoUsd) {
         beforeChange(account);
-        return periods.add(account, period, nanoUsd);
+        boolean isNew = periods.add(account, period, nanoUsd);
+        if (isNew && isLong(account)) {
+            day(account).awaitLongStamp((period + 1) * Timeline.PERIOD_MILLIS - 1);
+        }
+        return isNew;
     }
 
     void addToClosedPeriods(int account, long nanoUsd) {
@@ -326,10 +354,7 @@ final class Accounts {
 
     /** Must follow each change of the campaign's generation. */
     void recount(int account) {
-        mark(
-                account,
-                RECALLED,
-                rows.getInt(account, GENERATION) != book(account).listing.generation());
+        mark(account, RECALLED, !book(account).listing.isCurrent(generation(account)));
         count(account);
     }
 
@@ -405,8 +430,9 @@ final class Accounts {
         sums.beforeChange(rows.getInt(account, CAMPAIGN_SUMS));
     }
 
+    /** A long window's money stays on its own day, or its open bids would take up the next one's budget for hours. */
     private boolean sharesDay(int account) {
-        return sums.rows.getInt(rows.getInt(account, DAY_SUMS), Sums.SHARES) != 0;
+        return sums.rows.getInt(rows.getInt(account, DAY_SUMS), Sums.SHARES) != 0 && !isLong(account);
     }
 
     /** The sums of {@link SharedDays#countedOn}. */
@@ -433,6 +459,9 @@ final class Accounts {
             book(account).sharedDays.moveShared(day(account), chargedNanoUsd, more, settlesEarlier);
         } else {
             sums.move(rows.getInt(account, CAMPAIGN_SUMS), rows.getInt(account, DAY_SUMS), chargedNanoUsd, more);
+            if (sums.rows.getInt(rows.getInt(account, DAY_SUMS), Sums.SHARES) != 0) {
+                SharedDays.limitShare(day(account), 0);
+            }
         }
         lease(account).heldNanoUsd.add(more);
         rows.set(account, HELD, held);

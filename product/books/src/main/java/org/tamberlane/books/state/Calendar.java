@@ -182,6 +182,7 @@ final class Calendar {
     private boolean turn(CampaignBook book, long wallMillis) {
         onDayEnd.accept(book);
         Day ending = book.today();
+        ending.awaitLongStamp(timeline.restoreWait.lastLongStampMillis(book.number()));
         Day next = dayAt(book, wallMillis);
         Day tomorrow = book.days.tomorrow();
         if (next.epochDay() <= ending.epochDay()) {

@@ -202,6 +202,16 @@ public final class CampaignBook extends Page {
         return Math.max(0, kept);
     }
 
+    /** The part of a day's held money that is for billing windows longer than the win window. */
+    public long heldLongNanoUsd(Day day) {
+        long held = day.keptLongNanoUsd;
+        for (int i = 0; i < accounts.size(); i++) {
+            int account = accounts.getInt(i);
+            held += table.isLong(account) && table.day(account).equals(day) ? heldNanoUsd(account) : 0;
+        }
+        return held;
+    }
+
     /** Whether a current account wants more than it was granted. */
     public boolean isWanted() {
         return sums.rows.get(row, Sums.WANTING_ACCOUNTS) > 0;

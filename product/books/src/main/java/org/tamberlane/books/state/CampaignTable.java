@@ -22,6 +22,7 @@ import org.tamberlane.books.report.Usage;
 import org.tamberlane.books.snapshot.SnapshotReader;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Feed;
 import org.tamberlane.escrow.message.GroupKeys;
@@ -204,7 +205,8 @@ final class CampaignTable {
                 0,
                 Standing.ONE,
                 0,
-                groupKeys(terms));
+                groupKeys(terms),
+                0);
         var book = new CampaignBook(timeline, zones, accounts, terms, definition, listing, List.of(day));
         book.listedWallMillis = now;
         add(book);
@@ -358,6 +360,7 @@ final class CampaignTable {
         boolean newGeneration = recall || (before.open() && !open);
         long nextDayMillis = book.days.tomorrow() == null ? 0 : book.today().endMillis;
         boolean redated = open && (book.today().epochDay() != before.day() || nextDayMillis != before.nextDayMillis());
+        boolean newSerial = newGeneration || book.today().epochDay() != before.day();
         book.listedWallMillis = timeline.wallMillis();
         boolean redefined =
                 book.definition.sequence() != before.revision() || book.terms.bidNanoUsd() != before.bidNanoUsd();
@@ -367,7 +370,7 @@ final class CampaignTable {
             book.listing = new Listing(
                     ++sequence,
                     book.number(),
-                    newGeneration ? before.generation() % Integer.MAX_VALUE + 1 : before.generation(),
+                    newGeneration ? before.generation() % (Windows.LONG_GENERATION - 1) + 1 : before.generation(),
                     book.today().epochDay(),
                     open,
                     book.definition.sequence(),
@@ -378,7 +381,11 @@ final class CampaignTable {
                             ? Standing.ONE
                             : before.standing(),
                     0,
-                    groupKeys);
+                    groupKeys,
+                    newSerial && timeline.format() >= Format.LONG_WINDOWS
+                            ? Windows.nextSerial(before.longSerial())
+                            : before.longSerial());
+
             listings.add(book.listing);
         }
         if (before.pacedNanoUsd() > 0) {
@@ -390,6 +397,8 @@ final class CampaignTable {
         book.budget.copyToSums();
         if (newGeneration) {
             silentLeases.recalled(book.number(), before.generation());
+        }
+        if (newGeneration || book.listing.longSerial() != before.longSerial()) {
             book.accounts.clone().forEach(accounts::recount);
         }
         calendar.schedule(book);

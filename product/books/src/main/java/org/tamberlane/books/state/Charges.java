@@ -3,6 +3,7 @@ package org.tamberlane.books.state;
 import org.tamberlane.books.released.UnkeptCorrections;
 import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.books.wins.WinRow.Timing;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.Format;
 
@@ -42,8 +43,12 @@ final class Charges {
     }
 
     void resolveLoss(int account, NoticeFields notice) {
-        accounts.observer.lost(notice.campaign(), notice.stampMillis(), notice.reservedNanoUsd());
+        observerOf(notice).lost(notice.campaign(), notice.permitStampMillis(), notice.reservedNanoUsd());
         resolve(account, notice, 0);
+    }
+
+    private BidObserver observerOf(NoticeFields bid) {
+        return accounts.observer.in(Windows.of(bid.generation()));
     }
 
     private void resolve(int account, NoticeFields notice, long chargedNanoUsd) {
@@ -57,12 +62,13 @@ final class Charges {
         int account = afterLoss ? Arena.NONE : accountHolding(notice);
         if (account != Arena.NONE) {
             RecordedWin win = RecordedWin.of(notice, day.epochDay(), price, Timing.IN_WINDOW);
-            accounts.observer.won(
-                    notice.campaign(),
-                    notice.exchange(),
-                    notice.stampMillis(),
-                    notice.reservedNanoUsd(),
-                    win.mayBeRepriced() ? notice.reservedNanoUsd() : price);
+            observerOf(notice)
+                    .won(
+                            notice.campaign(),
+                            notice.exchange(),
+                            notice.permitStampMillis(),
+                            notice.reservedNanoUsd(),
+                            win.mayBeRepriced() ? notice.reservedNanoUsd() : price);
             if (win.mayBeRepriced() && timeline.format() >= Format.KEPT_FOR_CORRECTIONS) {
                 resolve(account, notice, notice.reservedNanoUsd());
                 kept.keep(notice, notice.reservedNanoUsd() - price);

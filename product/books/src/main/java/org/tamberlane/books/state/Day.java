@@ -51,6 +51,10 @@ public final class Day {
     /** The newest stamp that a bid of this day can carry. */
     long lastStampMillis = RUNNING;
 
+    /** The same for its bids in long billing windows, as far as they are known. The others' money is still held. */
+    long lastLongStampMillis;
+    /** The part of {@link KeptMoney} that is for those. */
+    long keptLongNanoUsd;
     /** Whether it was open, and its date is still to come. */
     boolean awaited;
 
@@ -177,10 +181,18 @@ public final class Day {
 
     /** Whether nothing is held or awaits an operator, and any further notice would be past the horizon. */
     public boolean isFinal(long oldestStampMillis) {
-        return lastStampMillis < oldestStampMillis
+        return isPastHorizon(oldestStampMillis)
                 && heldNanoUsd() == 0
                 && (unsettled == null || unsettled.stage() == Unsettled.Stage.CLOSED)
                 && !awaited;
+    }
+
+    boolean isPastHorizon(long oldestStampMillis) {
+        return lastStampMillis < oldestStampMillis && lastLongStampMillis < oldestStampMillis;
+    }
+
+    void awaitLongStamp(long stampMillis) {
+        lastLongStampMillis = Math.max(lastLongStampMillis, stampMillis);
     }
 
     int row() {
@@ -267,12 +279,14 @@ public final class Day {
         Totals.writeByExchange(out, totals.toMap());
         out.flag(awaited).number(sharedNanoUsd).number(sharedUntilStampMillis);
         out.optional(planMark, PlanMark::write);
-        if (credits.size() > 0 || !refused.equals(Refused.NONE) || unsettled != null) {
+        boolean hasMore = unsettled != null || lastLongStampMillis > 0;
+        if (credits.size() > 0 || !refused.equals(Refused.NONE) || hasMore) {
             Totals.writeByExchange(out, credits.toMap());
             refused.write(out);
         }
-        if (unsettled != null) {
-            out.number(0).number(0).record(unsettled, (item, each) -> each.write(item));
+        if (hasMore) {
+            out.number(0).number(0).optional(unsettled, (item, each) -> each.write(item));
+            out.number(lastLongStampMillis).number(keptLongNanoUsd);
         }
     }
 
@@ -304,7 +318,11 @@ public final class Day {
             var _ = in.amount();
             var _ = in.amount();
         }
-        day.unsettled = in.more() ? in.record(Unsettled::read) : null;
+        if (in.more()) {
+            day.unsettled = in.optional(Unsettled::read);
+            day.lastLongStampMillis = in.amount();
+            day.keptLongNanoUsd = in.amount();
+        }
         return day;
     }
 }

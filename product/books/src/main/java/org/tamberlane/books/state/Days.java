@@ -99,11 +99,12 @@ final class Days {
         for (Day day : byDate) {
             before = day.epochDay() < epochDay ? day : before;
         }
-        if (before == null || before.lastStampMillis < timeline.oldestStampMillis()) {
+        if (before == null || before.isPastHorizon(timeline.oldestStampMillis())) {
             return null;
         }
         Day missed = add(Day.on(sums, epochDay, zone, before.budgetNanoUsd()));
         missed.lastStampMillis = Math.min(before.lastStampMillis, timeline.bidStampMillis());
+        missed.awaitLongStamp(before.lastLongStampMillis);
         missed.awaited = epochDay > today.epochDay();
         return missed;
     }
@@ -167,7 +168,7 @@ final class Days {
         }
         for (Day day : List.copyOf(byDate)) {
             if (day.awaited
-                    && day.lastStampMillis < oldestStampMillis
+                    && day.isPastHorizon(oldestStampMillis)
                     && day.earlier() == null
                     && day.heldNanoUsd() == 0
                     && !day.hasBills()

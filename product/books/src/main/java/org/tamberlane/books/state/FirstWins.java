@@ -12,6 +12,7 @@ final class FirstWins {
     private final Timeline timeline;
     private final KnownWins known;
     private final BidSet lost;
+    private final LossTrust trust;
     private final Charges charges;
     private final RefusedBills refusedBills;
     private final WinTotals totals;
@@ -20,12 +21,14 @@ final class FirstWins {
             Timeline timeline,
             KnownWins known,
             BidSet lost,
+            LossTrust trust,
             Charges charges,
             RefusedBills refusedBills,
             WinTotals totals) {
         this.timeline = timeline;
         this.known = known;
         this.lost = lost;
+        this.trust = trust;
         this.charges = charges;
         this.refusedBills = refusedBills;
         this.totals = totals;
@@ -49,6 +52,7 @@ final class FirstWins {
         if (notice.stampMillis() < timeline.oldestStampMillis() || wasRefused || win.isCorrectable()) {
             known.put(notice, WinState.of(win, win.timing() == Timing.IN_WINDOW, !surelyNew));
         }
+        trust.won(notice, win.timing() == Timing.AFTER_LOSS);
         if (win.isWrittenOffAsLate()) {
             timeline.restoreWait.noteUnpaid(notice);
         }

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.SnapshotReader;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.WireReader;
@@ -190,11 +191,14 @@ final class KeptMoney {
         if (heldNanoUsd != 0) {
             CampaignBook book = Objects.requireNonNull(campaigns.get(owner.account.campaign()));
             book.budget.move(book.openDay(owner.day), chargedNanoUsd, heldNanoUsd);
+            if (Windows.isLong(owner.account.generation())) {
+                book.openDay(owner.day).keptLongNanoUsd += heldNanoUsd;
+            }
         }
     }
 
     private Period periodOf(NoticeFields notice) {
-        long period = Timeline.periodOf(notice.stampMillis());
+        long period = Periods.lapsingWith(notice.generation(), Timeline.periodOf(notice.stampMillis()));
         return open(timeline.isOpen(period) ? period : CLOSED);
     }
 

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Allotment;
 import org.tamberlane.books.released.Watermarks;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.LeaseMessage.Ended;
 import org.tamberlane.escrow.message.LeaseMessage.Open;
 import org.tamberlane.escrow.message.LeaseMessage.Opened;
@@ -173,10 +174,11 @@ final class Leases {
         int account = lease.find(report.campaign(), report.generation());
         if (account == Arena.NONE) {
             CampaignBook book = campaigns.get(report.campaign());
-            if (book == null || book.listing.generation() != report.generation()) {
+            boolean isLong = Windows.isLong(report.generation());
+            if (book == null || !book.listing.isCurrent(report.generation()) || (isLong && !takesLongBids(book))) {
                 return true;
             }
-            account = accounts.open(lease, book, report.generation(), book.days.leased());
+            account = accounts.open(lease, book, report.generation(), isLong ? book.today() : book.days.leased());
         }
         long used = report.usedNanoUsd() - accounts.rows.get(account, Accounts.USED);
         long returned = report.returnedNanoUsd() - accounts.rows.get(account, Accounts.RETURNED);
@@ -191,17 +193,22 @@ final class Leases {
                 || report.urgent() != accounts.has(account, Accounts.URGENT)) {
 
             long forfeited = accounts.note(account, report, used);
-            long stampMillis = Math.min(report.usedStampMillis(), lease.newestStampMillis);
+            long stampMillis = Math.min(report.usedStampMillis(), accounts.newestStampMillis(account));
             long forfeitStampMillis = Math.clamp(report.usedStampMillis() - report.forfeitAgeMillis(), 0, stampMillis);
             long earlier = timeline.format() >= Format.DATED_FORFEITS ? forfeited : 0;
             periods.use(account, forfeitStampMillis, earlier);
             periods.use(account, stampMillis, used - earlier);
             if (used > forfeited) {
-                accounts.observer.bid(report.campaign(), report.exchangeMark(), stampMillis, used - forfeited);
+                accounts.showBids(account, report.exchangeMark(), stampMillis, used - forfeited);
             }
             accounts.report(account, used, returned, report.wantedNanoUsd());
         }
         return true;
+    }
+
+    /** A closed listing keeps its serial at midnight, so an account under it could belong to either day. */
+    private boolean takesLongBids(CampaignBook book) {
+        return timeline.format() >= Format.LONG_WINDOWS && book.listing.open();
     }
 
     /** @param restIsUsed it ends without the holder's word, so all that it still had counts as used */
@@ -212,7 +219,7 @@ final class Leases {
         for (int account : lease.rows().toIntArray()) {
             long rest = accounts.unspentNanoUsd(account);
             long used = restIsUsed ? rest : 0;
-            periods.use(account, lease.newestStampMillis, used);
+            periods.use(account, accounts.newestStampMillis(account), used);
             accounts.report(account, used, rest - used, accounts.rows.get(account, Accounts.GRANTED));
         }
     }

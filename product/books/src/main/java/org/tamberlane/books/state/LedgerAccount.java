@@ -1,5 +1,6 @@
 package org.tamberlane.books.state;
 
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.LargeWant;
 
 /** One account, for readers. It is valid until the books next change. */
@@ -26,6 +27,11 @@ public final class LedgerAccount {
 
     public int generation() {
         return accounts.rows.getInt(row, Accounts.GENERATION);
+    }
+
+    /** See {@link Windows}. */
+    public int window() {
+        return Windows.of(generation());
     }
 
     public long grantedNanoUsd() {

@@ -6,6 +6,7 @@ import org.tamberlane.books.history.History;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.books.wins.WinSink;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.message.Receipt;
@@ -21,6 +22,7 @@ final class Outcomes {
     final CorrectableWins correctable = new CorrectableWins();
     final RecentWins recent = new RecentWins();
     final KnownWins known;
+    final LossTrust trust;
     final PastHorizons horizons = new PastHorizons();
     final WinTotals totals;
     final RefusedNotices refused;
@@ -36,6 +38,7 @@ final class Outcomes {
 
     Outcomes(Timeline timeline, History history, CampaignTable campaigns, Charges charges, Claimants claimants) {
         this.timeline = timeline;
+        this.trust = new LossTrust(timeline);
         this.known = new KnownWins(timeline, history, won, correctable, recent);
         this.refusedBills = new RefusedBills(timeline, known);
         this.campaigns = campaigns;
@@ -45,7 +48,7 @@ final class Outcomes {
         refused = new RefusedNotices(timeline, totals);
         corrections = new Corrections(timeline, known, lost, charges, totals);
         restoreWriteOffs = new RestoreWriteOffs(timeline, history, campaigns, known, totals);
-        firstWins = new FirstWins(timeline, known, lost, charges, refusedBills, totals);
+        firstWins = new FirstWins(timeline, known, lost, trust, charges, refusedBills, totals);
         unarchived = new UnarchivedWins(timeline, won, lost, correctable, recent, charges, totals);
     }
 
@@ -86,7 +89,10 @@ final class Outcomes {
         CampaignBook book = isOurs ? campaigns.get(notice.campaign()) : null;
         boolean pastHorizon = notice.stampMillis() < timeline.oldestStampMillis();
         Day day = book == null ? null : dayOf(notice, book);
-        boolean tooOld = pastHorizon || day == null || timeline.restoreWait.isPastHorizon(notice);
+        // A backup can't have known to keep a day open for the long bids that came after it.
+        boolean dayIsOver =
+                day == null && !(Windows.isLong(notice.generation()) && timeline.restoreWait.hasReleased(notice));
+        boolean tooOld = pastHorizon || dayIsOver || timeline.restoreWait.isPastHorizon(notice);
         if (book == null || (tooOld && !isOwedRecord(notice))) {
             refused.add(notice, book, book != null && wasTakenInTime(notice) && known.get(notice) != null);
             if (book != null) {
@@ -135,6 +141,7 @@ final class Outcomes {
             horizons.note(timeline.settings(), timeline.bidStampMillis());
             lost.dropBefore(Math.min(timeline.oldestStampMillis(), claimants.oldestStampMillis()));
             lost.compressBefore(timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS);
+            trust.doubted.dropBefore(timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS);
             known.age();
             correctable.forgetBefore(known.unarchivedFromMillis(), claimants.oldestStampMillis());
         } else {
@@ -198,9 +205,11 @@ final class Outcomes {
 
     private void recordLoss(NoticeFields notice) {
         int account = charges.accountHolding(notice);
-        if (account != Arena.NONE && !won.contains(notice) && lost.add(notice)) {
+        if (account != Arena.NONE && trust.doubts(notice.source())) {
+            trust.doubted.add(notice);
+        } else if (account != Arena.NONE && !won.contains(notice) && lost.add(notice)) {
             charges.resolveLoss(account, notice);
-            timeline.sources.lost(notice.source(), notice.stampMillis());
+            timeline.sources.lost(notice);
         } else if (timeline.restoreWait.awaits(notice) && !won.contains(notice)) {
             lost.add(notice);
         }

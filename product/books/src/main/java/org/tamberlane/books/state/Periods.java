@@ -4,12 +4,15 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import org.tamberlane.escrow.Windows;
 
 /**
  * Which accounts have money in each open settlement period, so that closing one visits only those. An account that has
  * settled stays listed, and its row may be another's by then, so each is asked again whether it is due.
  */
 final class Periods {
+    private static final int STEPS_PER_WINDOW = 60;
+
     private final Long2ObjectOpenHashMap<IntArrayList> accountsByPeriod = new Long2ObjectOpenHashMap<>();
 
     /** Those that a claim kept money in when they were last visited. */
@@ -25,6 +28,22 @@ final class Periods {
         this.accounts = accounts;
     }
 
+    /**
+     * The period with which the money of a generation's bids in this one lapses. A long window's lapses in few steps, so
+     * that its accounts are no larger than others.
+     */
+    static long lapsingWith(int generation, long period) {
+        if (!Windows.isLong(generation)) {
+            return period;
+        }
+        long step = Math.max(1, stepMillis(Windows.of(generation)) / Timeline.PERIOD_MILLIS);
+        return Math.ceilDiv(period, step) * step;
+    }
+
+    static long stepMillis(int window) {
+        return Windows.leadMillis(window) / STEPS_PER_WINDOW;
+    }
+
     boolean isOpen(long stampMillis) {
         return timeline.isOpen(Timeline.periodOf(stampMillis));
     }
@@ -32,13 +51,16 @@ final class Periods {
     /** Dates newly used money. */
     void use(int account, long stampMillis, long nanoUsd) {
         if (nanoUsd > 0) {
-            add(account, timeline.periodOfUse(stampMillis), nanoUsd);
+            long period = accounts.isLong(account)
+                    ? lapsingWith(accounts.generation(account), Timeline.periodOf(stampMillis))
+                    : timeline.periodOfUse(stampMillis);
+            add(account, period, nanoUsd);
         }
     }
 
     /** Counts a bid's first notice in the period of its stamp, where its used money is or will be counted after it. */
     void resolve(int account, long stampMillis, long reservedNanoUsd) {
-        long period = Timeline.periodOf(stampMillis);
+        long period = lapsingWith(accounts.generation(account), Timeline.periodOf(stampMillis));
         if (timeline.isOpen(period)) {
             add(account, period, -reservedNanoUsd);
         } else {
@@ -52,7 +74,7 @@ final class Periods {
      * been silent since an earlier period waits only for that.
      */
     void holdUntilClosing(int account, long ended) {
-        long period = Math.min(ended, Timeline.periodOf(accounts.lease(account).newestStampMillis));
+        long period = Math.min(ended, Timeline.periodOf(accounts.newestStampMillis(account)));
         long nanoUsd = accounts.unspentNanoUsd(account);
         for (int place = 0; place < accounts.periods.count(account); place++) {
             nanoUsd += accounts.periods.period(account, place) > period ? accounts.periods.nanoUsd(account, place) : 0;

@@ -2,9 +2,12 @@ package org.tamberlane.books.state;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.released.LimitsBeforeCut;
 import org.tamberlane.books.released.OwedWins;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
@@ -51,6 +54,8 @@ final class RestoreWait {
     /** The campaigns that still wait after the window. */
     private BitSet claimed = new BitSet();
 
+    /** The campaigns that had accounts in a long billing window, by that window. They wait for it too. */
+    private final NavigableMap<Integer, BitSet> waitingByWindow = new TreeMap<>();
     /** Whether a restore has had a nonce. Until then no win is {@link #owed}, and no refusal counts ahead of its stamp. */
     private boolean hadNonce;
 
@@ -79,11 +84,44 @@ final class RestoreWait {
         startMillis = timeline.ledgerMillis();
         firstStartMillis = Math.min(firstStartMillis, startMillis);
         lastStampMillis = timeline.bidStampMillis();
+        books.forEach(this::awaitLongBids);
         windowMillis = Math.max(windowMillis, timeline.settings().winWindowMillis());
+    }
+
+    private void awaitLongBids(CampaignBook book) {
+        for (LedgerAccount account : book.accounts()) {
+            if (account.window() != Windows.ORDINARY) {
+                waitingByWindow
+                        .computeIfAbsent(account.window(), _ -> new BitSet())
+                        .set(book.number());
+            }
+        }
+        for (Day day : book.recentDays()) {
+            if (!day.isFinal(timeline.oldestStampMillis())) {
+                day.awaitLongStamp(lastLongStampMillis(book.number()));
+            }
+        }
+    }
+
+    /** Stands for the stamps of the long bids that a campaign waits for, or is zero. */
+    long lastLongStampMillis(int campaign) {
+        long stampMillis = 0;
+        for (var waiting : waitingByWindow.entrySet()) {
+            stampMillis = waiting.getValue().get(campaign)
+                    ? lastStampMillis + Windows.leadMillis(waiting.getKey())
+                    : stampMillis;
+        }
+        return stampMillis;
     }
 
     /** Follows each step of ledger time. */
     void review(Claimants claimants) {
+        waitingByWindow.forEach((window, waiting) -> {
+            if (!timeline.isOpen(Timeline.periodOf(lastStampMillis + Windows.leadMillis(window)))) {
+                waiting.and(claimants.campaignsClaimedBefore(firstLease, campaigns));
+            }
+        });
+        waitingByWindow.values().removeIf(BitSet::isEmpty);
         if (stage == Stage.WINDOW) {
             windowMillis = Math.max(windowMillis, timeline.settings().winWindowMillis());
             if (timeline.ledgerMillis() - startMillis >= windowMillis + Timeline.GRACE_MILLIS
@@ -101,11 +139,13 @@ final class RestoreWait {
     }
 
     boolean isOn() {
-        return stage == Stage.WINDOW || stage == Stage.CLAIMS;
+        return stage == Stage.WINDOW || stage == Stage.CLAIMS || !waitingByWindow.isEmpty();
     }
 
     boolean holdsBack(int campaign) {
-        return stage == Stage.WINDOW ? campaign < campaigns : claimed.get(campaign);
+        return stage == Stage.WINDOW
+                ? campaign < campaigns
+                : claimed.get(campaign) || (!waitingByWindow.isEmpty() && lastLongStampMillis(campaign) > 0);
     }
 
     /** Whether a restore has let go of all that was held or kept for this bid. */
@@ -138,7 +178,8 @@ final class RestoreWait {
 
     /** Whether a horizon has passed since the restore that lost this bid, though its stamp may still lie ahead. */
     boolean isPastHorizon(NoticeFields bid) {
-        return hasReleased(bid) && lastStampMillis < timeline.oldestStampMillis();
+        return hasReleased(bid)
+                && Windows.stampMillis(bid.generation(), lastStampMillis) < timeline.oldestStampMillis();
     }
 
     /** The horizon may not pass this stamp. */
@@ -154,7 +195,11 @@ final class RestoreWait {
             owed.write(out);
         }
         if (awaitsStatements) {
-            out.flag(true);
+            out.flag(true)
+                    .list(
+                            waitingByWindow.entrySet(),
+                            (item, each) -> item.number(each.getKey())
+                                    .bytes(each.getValue().toByteArray()));
         }
     }
 
@@ -174,6 +219,9 @@ final class RestoreWait {
             owed.read(in);
         }
         awaitsStatements = in.more() && in.flag();
+        for (int left = in.more() ? in.index() : 0; left > 0; left--) {
+            waitingByWindow.put(in.index(), BitSet.valueOf(in.bytes()));
+        }
     }
 
     // The rest acts only after a restore at format 6.

@@ -242,6 +242,11 @@ public final class ShardState {
         return timeline.format() >= Format.SOURCES && timeline.sources.isNews(sent);
     }
 
+    /** The {@link Bid#source sources} whose losses free no money at present. */
+    public List<Integer> doubtedSources() {
+        return outcomes.trust.doubtedSources();
+    }
+
     /** Whether logging this notice now would only get it the receipt {@code SAVED}. No later entry can make it matter. */
     public boolean isMereRepeat(NoticeFields notice) {
         return outcomes.isMereRepeat(notice) && epochs.shareCampaignOf(notice);

@@ -60,10 +60,16 @@ public final class SharedDays {
         long chargedEarlier = settlesEarlier ? chargedNanoUsd : 0;
         book.sums.check(book.row, earlier.row(), chargedEarlier, Math.max(sharedChange, -earlier.sharedNanoUsd));
         book.budget.move(day, chargedNanoUsd - chargedEarlier, heldNanoUsd);
-        earlier.setShared(Math.clamp(earlier.sharedNanoUsd + sharedChange, 0, day.heldNanoUsd()));
+        limitShare(day, sharedChange);
         book.sums.rows.add(earlier.row(), Sums.CHARGED, chargedEarlier);
         book.sums.rows.add(book.row, Sums.LIFETIME_CHARGED, chargedEarlier);
         book.membership.recount();
+    }
+
+    /** Changes the day before's share, within what this one holds. It follows every account's move, so their order does not matter. */
+    static void limitShare(Day day, long moreNanoUsd) {
+        Day earlier = Objects.requireNonNull(day.earlier());
+        earlier.setShared(Math.clamp(earlier.sharedNanoUsd + moreNanoUsd, 0, day.heldNanoUsd()));
     }
 
     /** Opens the next day and moves the current accounts to it, leaving their money held today too, if it can. */
@@ -95,6 +101,7 @@ public final class SharedDays {
             if (earlier != null && hasClosedForShares(last)) {
                 // Not only what a closing has kept: a bid's money may have been reported under a later stamp.
                 long claimed = book.accountsOf(day)
+                        .filter(account -> !table.isLong(account))
                         .mapToLong(account -> Math.min(
                                 book.heldNanoUsd(account),
                                 Claim.sum(

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.function.IntUnaryOperator;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.Format;
@@ -96,6 +97,10 @@ final class SilentLeases {
         Silence silence = byLease.get(account.brokerLease());
         if (silence == null || (silence.caughtUpMillis == EXPIRED && timeline.isOpen(silence.sincePeriod))) {
             return false;
+        }
+        if (Windows.isLong(account.generation())) {
+            // Its wins come long after any recall.
+            return true;
         }
         long key = key(account.campaign(), account.generation());
         return recalledMillis.containsKey(key)

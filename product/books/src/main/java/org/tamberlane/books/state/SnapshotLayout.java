@@ -74,6 +74,10 @@ public final class SnapshotLayout {
         if (state.timeline.format() >= Format.GROUPS) {
             header.number(state.campaigns.groups.addPagesTo(pages)).number(state.groupMarks.addPagesTo(pages));
         }
+        if (state.timeline.format() >= Format.DOUBTED_LOSSES) {
+            state.outcomes.trust.write(header);
+            header.number(state.outcomes.trust.doubted.addPagesTo(pages));
+        }
         state.campaigns.accounts.sums.noteSnapshot();
         return new Snapshot(header.toBytes(), pages);
     }
@@ -159,6 +163,10 @@ public final class SnapshotLayout {
         if (state.timeline.format() >= Format.GROUPS) {
             state.campaigns.loadGroups(snapshot, header.index());
             state.groupMarks.read(snapshot, header.index());
+        }
+        if (state.timeline.format() >= Format.DOUBTED_LOSSES) {
+            state.outcomes.trust.read(header);
+            state.outcomes.trust.doubted.read(snapshot, header.index(), keepPages);
         }
         return state;
     }

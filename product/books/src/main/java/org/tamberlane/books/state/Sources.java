@@ -4,9 +4,13 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.BidCount;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.message.NoticeMessage.BidsSent;
 import org.tamberlane.escrow.message.Winless;
 import org.tamberlane.escrow.wire.Format;
@@ -46,7 +50,16 @@ final class Sources {
         /** The same bids, open or not, by when they were made. */
         final BidRuns runs = new BidRuns();
 
+        /** Bids less losses in each long billing window, by the step in which they were made, until twice that has passed. */
+        final SortedMap<Integer, Long2LongAVLTreeMap> openByWindow = new TreeMap<>();
+
         boolean listed;
+
+        void addLong(int window, long stampMillis, long bids) {
+            openByWindow
+                    .computeIfAbsent(window, _ -> new Long2LongAVLTreeMap())
+                    .addTo(stampMillis - stampMillis % Periods.stepMillis(window), bids);
+        }
     }
 
     Sources(Timeline timeline) {
@@ -74,16 +87,26 @@ final class Sources {
             SinceWin since = bySource.get(count.source());
             if (since != null && sent.fromStampMillis() > since.wonStampMillis) {
                 since.firstBidMillis = since.firstBidMillis == NEVER ? timeline.ledgerMillis() : since.firstBidMillis;
-                since.openByPeriod.addTo(Timeline.periodOf(timeline.stampMillis()), count.bids());
-                date(since, sent.fromStampMillis(), count.bids());
+                if (count.window() == Windows.ORDINARY) {
+                    since.openByPeriod.addTo(Timeline.periodOf(timeline.stampMillis()), count.bids());
+                    date(since, sent.fromStampMillis(), count.bids());
+                } else {
+                    since.addLong(count.window(), timeline.stampMillis(), count.bids());
+                }
             }
         }
     }
 
     /** Call it once for each bid that is finally lost. */
-    void lost(int source, long stampMillis) {
-        SinceWin since = bySource.get(source);
-        if (since != null && stampMillis > since.wonStampMillis) {
+    void lost(NoticeFields bid) {
+        SinceWin since = bySource.get(bid.source());
+        long stampMillis = bid.permitStampMillis();
+        if (since == null || stampMillis <= since.wonStampMillis) {
+            return;
+        }
+        if (Windows.isLong(bid.generation())) {
+            since.addLong(Windows.of(bid.generation()), stampMillis, -1);
+        } else {
             since.openByPeriod.addTo(Timeline.periodOf(stampMillis), -1);
             date(since, stampMillis, -1);
         }
@@ -96,6 +119,7 @@ final class Sources {
             since.wonStampMillis = timeline.ledgerMillis() + Terms.PERMIT_MILLIS;
             since.firstBidMillis = NEVER;
             since.openByPeriod.clear();
+            since.openByWindow.clear();
             since.runs.clear();
             since.overdue = 0;
             if (since.listed) {
@@ -114,6 +138,15 @@ final class Sources {
             while (!since.openByPeriod.isEmpty() && since.openByPeriod.firstLongKey() < firstOpen) {
                 since.overdue += since.openByPeriod.remove(since.openByPeriod.firstLongKey());
             }
+            since.openByWindow.forEach((window, open) -> {
+                long dueBeforeMillis = timeline.ledgerMillis()
+                        - Math.max(2 * Windows.leadMillis(window), Windows.leadMillis(window) + windowMillis)
+                        - Periods.stepMillis(window);
+                while (!open.isEmpty() && open.firstLongKey() < dueBeforeMillis) {
+                    date(since, open.firstLongKey(), open.get(open.firstLongKey()));
+                    since.overdue += open.remove(open.firstLongKey());
+                }
+            });
             since.runs.joinBefore(joinedBeforeMillis());
             since.listed = since.firstBidMillis != NEVER && since.firstBidMillis <= patientFromMillis;
         }
@@ -149,11 +182,14 @@ final class Sources {
             SinceWin since = each.getValue();
             item.number(each.getIntKey()).number(since.wonStampMillis).number(since.firstBidMillis);
             item.number(since.overdue).flag(since.listed);
-            item.list(
-                    since.openByPeriod.long2LongEntrySet(),
-                    (pair, open) -> pair.number(open.getLongKey()).number(open.getLongValue()));
+            write(item, since.openByPeriod);
             if (timeline.format() >= Format.DATED_COUNTS) {
                 since.runs.write(item);
+            }
+            if (!since.openByWindow.isEmpty()) {
+                item.list(
+                        since.openByWindow.entrySet(),
+                        (pair, open) -> write(pair.number(open.getKey()), open.getValue()));
             }
         });
     }
@@ -167,14 +203,27 @@ final class Sources {
                 since.firstBidMillis = item.number();
                 since.overdue = item.number();
                 since.listed = item.flag();
-                for (int periods = item.index(); periods > 0; periods--) {
-                    since.openByPeriod.put(item.amount(), item.number());
-                }
+                read(item, since.openByPeriod);
                 if (timeline.format() >= Format.DATED_COUNTS) {
                     since.runs.read(item);
+                }
+                for (int windows = item.more() ? item.index() : 0; windows > 0; windows--) {
+                    read(item, since.openByWindow.computeIfAbsent(item.index(), _ -> new Long2LongAVLTreeMap()));
                 }
             });
         }
         list();
+    }
+
+    private static void write(WireWriter out, Long2LongAVLTreeMap bids) {
+        out.list(
+                bids.long2LongEntrySet(),
+                (pair, open) -> pair.number(open.getLongKey()).number(open.getLongValue()));
+    }
+
+    private static void read(WireReader in, Long2LongAVLTreeMap bids) {
+        for (int left = in.index(); left > 0; left--) {
+            bids.put(in.amount(), in.number());
+        }
     }
 }

@@ -2,9 +2,11 @@ package org.tamberlane.escrow.bidder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Report;
 
@@ -15,13 +17,16 @@ public final class Source {
 
     private final int id;
     private final int exchangeMark;
-    private final LongAdder[] bidsByShard;
+    private final int shards;
+    /** By window, once that has had a bid, and by shard. */
+    private final AtomicReferenceArray<LongAdder[]> bids = new AtomicReferenceArray<>(Windows.COUNT);
+
     private volatile boolean silent;
 
     Source(String region, String exchange, int shards) {
         id = idOf(region, exchange);
         exchangeMark = Report.markOf(exchange);
-        bidsByShard = Stream.generate(LongAdder::new).limit(shards).toArray(LongAdder[]::new);
+        this.shards = shards;
     }
 
     /** The {@link Bid#source} of this region's bids at this exchange. It is stored, so it must never change. */
@@ -40,8 +45,12 @@ public final class Source {
     }
 
     /** Counts a bid that was sent, and was no test. */
-    public void countBid(int shard) {
-        bidsByShard[shard].increment();
+    public void countBid(int shard, int window) {
+        if (bids.get(window) == null) {
+            bids.compareAndSet(
+                    window, null, Stream.generate(LongAdder::new).limit(shards).toArray(LongAdder[]::new));
+        }
+        bids.get(window)[shard].increment();
     }
 
     /** The share of its requests that may get bids. */
@@ -53,7 +62,11 @@ public final class Source {
         silent = isSilent;
     }
 
-    long takeBids(int shard) {
-        return bidsByShard[shard].sumThenReset();
+    boolean hasBidIn(int window) {
+        return bids.get(window) != null;
+    }
+
+    long takeBids(int shard, int window) {
+        return bids.get(window)[shard].sumThenReset();
     }
 }

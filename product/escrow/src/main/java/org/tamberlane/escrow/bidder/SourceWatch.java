@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.BidCount;
 import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Outbox;
@@ -93,14 +94,10 @@ public final class SourceWatch {
         List<List<BidCount>> countsByShard = new ArrayList<>();
         wallets.forEach(_ -> countsByShard.add(new ArrayList<>()));
         for (Source source : byExchange.values()) {
-            boolean hadBids = false;
-            for (int shard = 0; shard < wallets.size(); shard++) {
-                long bids = source.takeBids(shard);
-                countsByShard.get(shard).add(new BidCount(source.id(), bids));
-                hadBids |= bids > 0;
-            }
-            if (!hadBids) {
-                countsByShard.forEach(List::removeLast);
+            for (int window = 0; window < Windows.COUNT; window++) {
+                if (source.hasBidIn(window)) {
+                    count(source, window, countsByShard);
+                }
             }
         }
         for (int shard = 0; shard < wallets.size(); shard++) {
@@ -112,6 +109,18 @@ public final class SourceWatch {
                         new NoticeMessage.BidsSent(shard, random.nextLong(), fromStampByShard[shard], counts));
             }
             fromStampByShard[shard] = wallet.newestStampMillis();
+        }
+    }
+
+    private void count(Source source, int window, List<List<BidCount>> countsByShard) {
+        boolean hadBids = false;
+        for (int shard = 0; shard < wallets.size(); shard++) {
+            long bids = source.takeBids(shard, window);
+            countsByShard.get(shard).add(new BidCount(source.id(), bids, window));
+            hadBids |= bids > 0;
+        }
+        if (!hadBids) {
+            countsByShard.forEach(List::removeLast);
         }
     }
 }

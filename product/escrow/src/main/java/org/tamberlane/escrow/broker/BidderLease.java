@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.lease.Unacknowledged;
 import org.tamberlane.escrow.message.Grant;
 import org.tamberlane.escrow.message.LargeWant;
@@ -171,7 +172,7 @@ final class BidderLease {
 
     /** Returns false for totals that no working bidder could send. */
     private boolean merge(Report report, long nowNanos) {
-        Pool pool = pools.accounts.find(report.campaign(), report.generation());
+        Pool pool = pools.poolOf(report, nowNanos);
         if (pool == null) {
             return true;
         }
@@ -189,7 +190,7 @@ final class BidderLease {
         setLargeWant(pool.row, report.large());
         if (used > 0) {
             pool.hearOfBids(report);
-            pools.use(pool, used, Math.min(report.usedStampMillis(), newestStampMillis), nowNanos);
+            pools.use(pool, used, Math.min(report.usedStampMillis(), newestStampMillis(pool)), nowNanos);
         }
         startWaiting(pool, account, report.urgent());
         grant(pool, account, report.urgent());
@@ -273,7 +274,7 @@ final class BidderLease {
                 Pool pool = pools.accounts.at(row);
                 stopWaiting(pool, account);
                 if (restIsUsed && rest > 0) {
-                    pools.forfeit(pool, rest, newestStampMillis, nowNanos);
+                    pools.forfeit(pool, rest, newestStampMillis(pool), nowNanos);
                 } else {
                     takeBack(pool, rest, 0);
                 }
@@ -301,5 +302,9 @@ final class BidderLease {
 
     private Totals account(int row) {
         return new Totals(rows, row);
+    }
+
+    private long newestStampMillis(Pool pool) {
+        return Windows.stampMillis(pool.generation(), newestStampMillis);
     }
 }

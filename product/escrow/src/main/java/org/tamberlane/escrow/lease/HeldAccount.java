@@ -1,5 +1,6 @@
 package org.tamberlane.escrow.lease;
 
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.LargeWant;
 import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.message.Totals;
@@ -57,6 +58,11 @@ public class HeldAccount extends Totals {
 
     public final int generation() {
         return (int) get(KEY);
+    }
+
+    /** See {@link Windows}. */
+    public final int window() {
+        return Windows.of(generation());
     }
 
     public final boolean is(int flag) {

@@ -2,8 +2,10 @@ package org.tamberlane.escrow.lease;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.table.Rows;
 
 /**
@@ -20,8 +22,11 @@ public final class HeldAccounts<A extends HeldAccount> {
     private final View<A> view;
     private final IntArrayList freeRows = new IntArrayList();
 
-    /** Each is one more than the row, and zero for none. */
-    private int[] newestByCampaign = {};
+    /** By window and campaign. Each is one more than the row, and zero for none. */
+    private final int[][] newest = new int[Windows.COUNT][0];
+
+    /** Those in which any account has been opened. */
+    final IntList longWindows = new IntArrayList();
 
     private final Long2IntOpenHashMap replacedByKey = new Long2IntOpenHashMap();
     private int size;
@@ -42,13 +47,17 @@ public final class HeldAccounts<A extends HeldAccount> {
 
     /** The account of a campaign's current generation, if that is open. */
     public @Nullable A current(int campaign) {
-        int row = newestRow(campaign);
+        return current(campaign, Windows.ORDINARY);
+    }
+
+    public @Nullable A current(int campaign, int window) {
+        int row = newestRow(campaign, window);
         return row < 0 ? null : at(row);
     }
 
     /** A current account, or a replaced one that has not settled. */
     public @Nullable A find(int campaign, int generation) {
-        int row = newestRow(campaign);
+        int row = newestRow(campaign, Windows.of(generation));
         long key = HeldAccount.key(campaign, generation);
         if (row < 0 || rows.page(row)[rows.start(row) + HeldAccount.KEY] != key) {
             row = replacedByKey.get(key) - 1;
@@ -58,8 +67,12 @@ public final class HeldAccounts<A extends HeldAccount> {
 
     A addCurrent(int campaign, int generation) {
         A account = add(campaign, generation);
-        newestByCampaign = IntArrays.grow(newestByCampaign, campaign + 1);
-        newestByCampaign[campaign] = account.row + 1;
+        int window = account.window();
+        if (window != Windows.ORDINARY && newest[window].length == 0) {
+            longWindows.add(window);
+        }
+        newest[window] = IntArrays.grow(newest[window], campaign + 1);
+        newest[window][campaign] = account.row + 1;
         return account;
     }
 
@@ -70,7 +83,7 @@ public final class HeldAccounts<A extends HeldAccount> {
     }
 
     void replace(A current) {
-        newestByCampaign[current.campaign()] = 0;
+        newest[current.window()][current.campaign()] = 0;
         replacedByKey.put(current.get(HeldAccount.KEY), current.row + 1);
     }
 
@@ -88,7 +101,7 @@ public final class HeldAccounts<A extends HeldAccount> {
         return account;
     }
 
-    private int newestRow(int campaign) {
-        return campaign < newestByCampaign.length ? newestByCampaign[campaign] - 1 : -1;
+    private int newestRow(int campaign, int window) {
+        return campaign < newest[window].length ? newest[window][campaign] - 1 : -1;
     }
 }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.Feed;
 import org.tamberlane.escrow.message.Grant;
 import org.tamberlane.escrow.message.LeaseMessage.Opened;
@@ -101,6 +102,11 @@ public abstract class Holder<A extends HeldAccount> {
 
     /** The ledger repeats old grants after a snapshot. A broker may grant ahead of a listing, or before one is replaced. */
     protected void onUnknownGrant(Grant grant) {}
+
+    /** For an account in a long window. Only the bidders that have such traffic keep any, so they must ask for it. */
+    protected int mostLongStandingBids() {
+        return 0;
+    }
 
     /** A recalled account has settled, and its row is free. */
     protected void onRemoved(int row) {}
@@ -213,21 +219,37 @@ public abstract class Holder<A extends HeldAccount> {
         if (closing) {
             return;
         }
-        A account = accounts.current(listing.campaign());
-        if (account != null && account.generation() != listing.generation()) {
+        for (int i = 0; i < accounts.longWindows.size(); i++) {
+            relist(listing, accounts.longWindows.getInt(i), nowNanos);
+        }
+        relist(listing, Windows.ORDINARY, nowNanos);
+        openAccount(listing, Windows.ORDINARY, nowNanos);
+    }
+
+    /** Opens the listing's account in a window, unless it has one. A long window's is opened only once it is wanted. */
+    protected final void openAccount(Listing listing, int window, long nowNanos) {
+        if (!closing && listing.open() && accounts.current(listing.campaign(), window) == null) {
+            apply(listing, accounts.addCurrent(listing.campaign(), listing.generation(window)), nowNanos);
+        }
+    }
+
+    private void relist(Listing listing, int window, long nowNanos) {
+        A account = accounts.current(listing.campaign(), window);
+        if (account != null && !listing.isCurrent(account.generation())) {
             accounts.replace(account);
             recall(account, nowNanos);
-            account = null;
+        } else if (account != null) {
+            apply(listing, account, nowNanos);
         }
-        if (account == null) {
-            if (!listing.open()) {
-                return;
-            }
-            account = accounts.addCurrent(listing.campaign(), listing.generation());
-        }
+    }
+
+    private void apply(Listing listing, A account, long nowNanos) {
+        int standingBids = listing.standing().bidsAt(fleetBidders);
         long standingBefore = account.standingNanoUsd();
         account.set(HeldAccount.BID, listing.bidNanoUsd());
-        account.set(HeldAccount.STANDING_BIDS, listing.standing().bidsAt(fleetBidders));
+        account.set(
+                HeldAccount.STANDING_BIDS,
+                account.window() == Windows.ORDINARY ? standingBids : Math.min(standingBids, mostLongStandingBids()));
         account.mark(HeldAccount.SCARCE, listing.scarce());
         onListed(account, listing, account.standingNanoUsd() - standingBefore, nowNanos);
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.TextRange;
 
@@ -276,6 +277,11 @@ public class NoticeFields {
 
     public final long stampMillis() {
         return numbers[STAMP];
+    }
+
+    /** About when the bid was made. Its own stamp is later if it has a long billing window. */
+    public final long permitStampMillis() {
+        return Windows.permitStampMillis(generation(), stampMillis());
     }
 
     public final long quantityMillionths() {

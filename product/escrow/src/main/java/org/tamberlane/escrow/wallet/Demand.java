@@ -4,12 +4,16 @@ import static org.tamberlane.escrow.lease.HeldAccount.BID;
 import static org.tamberlane.escrow.lease.HeldAccount.SCARCE;
 import static org.tamberlane.escrow.lease.HeldAccount.URGENT;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.stream.Stream;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.lease.RecentUse;
 import org.tamberlane.escrow.table.Rows;
 
 /**
- * What a bidder has seen of one campaign's demand, whatever its leases and generations, and so how much a slice should
+ * What a bidder has seen of one campaign's demand in one billing window, whatever its leases and generations, and so how much a slice should
  * hold: the standing bids, because asking after a rare match is too late, plus about a second of the demand, paid for or
  * missed. A campaign that can afford few standing bids gets a page's worth where a user is browsing. While its money is
  * scarce, a slice that has gone unusually long without a match gives its money back.
@@ -20,7 +24,11 @@ import org.tamberlane.escrow.table.Rows;
 final class Demand {
     /** The rows of all campaigns, and their clock. */
     static final class Table {
-        private final Rows rows = new Rows(WIDTH);
+        /** The long windows in which any campaign has had a match. */
+        final IntList longWindows = new IntArrayList();
+
+        private final Rows[] byWindow =
+                Stream.generate(() -> new Rows(WIDTH)).limit(Windows.COUNT).toArray(Rows[]::new);
         private long biddingNanos;
         private long advancedNanos;
 
@@ -34,7 +42,17 @@ final class Demand {
             advancedNanos = nowNanos;
         }
 
+        /** Whether a campaign should have a slice in a long window. */
+        boolean isRecent(int campaign, int window) {
+            Rows rows = byWindow[window];
+            return campaign < rows.size() && biddingNanos < rows.page(campaign)[rows.start(campaign) + RECENT_UNTIL];
+        }
+
         Demand of(Slice slice) {
+            Rows rows = byWindow[slice.window()];
+            if (slice.window() != Windows.ORDINARY && rows.size() == 0) {
+                longWindows.add(slice.window());
+            }
             return new Demand(slice, rows.page(slice.campaign()), rows.start(slice.campaign()), biddingNanos);
         }
     }
@@ -56,6 +74,9 @@ final class Demand {
     /** Matches that come together are a page, and its user's next page will come here too, within about this long. */
     private static final long SESSION_NANOS = 20_000 * Terms.NANOS_PER_MILLI;
 
+    /** For so long after a match in a long window, each new lease and generation opens a slice for it. */
+    private static final long RECENT_NANOS = 86_400_000 * Terms.NANOS_PER_MILLI;
+
     private static final int MOST_PAGE_BIDS = 10;
 
     private static final int IDLE_GAPS = 3;
@@ -74,7 +95,8 @@ final class Demand {
 
     private static final int QUIET_SINCE = UNPAID_UNTIL + 1;
     private static final int USUAL_GAP = QUIET_SINCE + 1;
-    private static final int LARGE = USUAL_GAP + 1;
+    private static final int RECENT_UNTIL = USUAL_GAP + 1;
+    private static final int LARGE = RECENT_UNTIL + 1;
     private static final int WIDTH = LARGE + LargeDemand.WIDTH;
 
     private final Slice slice;
@@ -188,6 +210,7 @@ final class Demand {
             set(USUAL_GAP, get(USUAL_GAP) == 0 ? gap : (get(USUAL_GAP) + gap) / 2);
             set(QUIET_SINCE, nowNanos);
             set(MATCHED, 1);
+            set(RECENT_UNTIL, nowNanos + RECENT_NANOS);
             boolean lostCount = misses > MISSES_TO_COUNT / 2 && !slice.isCountingMisses() && slice.savedNanoUsd() == 0;
             RecentUse.add(page, start + RECENT, lostCount ? UNCOUNTED_FACTOR * seen : seen, nowNanos);
         }

@@ -1,8 +1,11 @@
 package org.tamberlane.escrow.wallet;
 
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.lease.HeldAccount;
+import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Stops;
+import org.tamberlane.escrow.wire.Format;
 
 /**
  * The right to bid from one lease for a short time. A bidding thread takes one permit for a request, reserves under
@@ -17,28 +20,23 @@ public final class Permit {
     private final long untilNanos;
     private final long stampMillis;
     private final long winWindowMillis;
+    private final int format;
     private final Stops stops;
     private final Slices slices;
 
-    Permit(
-            long epoch,
-            long lease,
-            long untilNanos,
-            long stampMillis,
-            long winWindowMillis,
-            Stops stops,
-            Slices slices) {
-        this.epoch = epoch;
+    Permit(LedgerTerms terms, long lease, long untilNanos, long stampMillis, Stops stops, Slices slices) {
+        this.epoch = terms.epoch();
+        this.format = terms.format();
         this.lease = lease;
         this.untilNanos = untilNanos;
         this.stampMillis = stampMillis;
-        this.winWindowMillis = winWindowMillis;
+        this.winWindowMillis = terms.winWindowMillis();
         this.stops = stops;
         this.slices = slices;
     }
 
     static Permit none(long nowNanos) {
-        return new Permit(0, 0, nowNanos, 0, 0, Stops.NONE, new Slices());
+        return new Permit(LedgerTerms.UNKNOWN, 0, nowNanos, 0, Stops.NONE, new Slices());
     }
 
     /**
@@ -47,12 +45,27 @@ public final class Permit {
      * its sequence, is not the current one.
      */
     public int reserve(int campaign, long revision, long nanoUsd) {
-        return slices.reserve(campaign, revision, nanoUsd);
+        return slices.reserve(campaign, Windows.ORDINARY, revision, nanoUsd);
+    }
+
+    /** The same in any billing window. A long one's money is its own day's alone, so it pays for no bid after midnight. */
+    public int reserve(int campaign, int window, long revision, long nanoUsd, long wallMillis) {
+        if (window == Windows.ORDINARY) {
+            return reserve(campaign, revision, nanoUsd);
+        }
+        int row = slices.rowOf(campaign, window);
+        boolean dayIsOver = row != REFUSED && Listing.dayAt(slices.get(row, Slice.DAYS), wallMillis) != day(row, 0);
+        return dayIsOver || !allowsLongWindows() ? REFUSED : slices.reserve(campaign, window, revision, nanoUsd);
+    }
+
+    /** A shard has long windows only once it has been upgraded. */
+    public boolean allowsLongWindows() {
+        return format >= Format.LONG_WINDOWS;
     }
 
     /** Reads the memory that {@link #reserve} needs, so that its cache misses can overlap the caller's. Returns any number. */
     public long fetch(int campaign) {
-        int row = slices.rowOf(campaign);
+        int row = slices.rowOf(campaign, Windows.ORDINARY);
         return row == REFUSED
                 ? 0
                 : slices.get(row, Slice.REVISION) + slices.get(row, Slice.AVAILABLE) + slices.get(row, HeldAccount.KEY);
@@ -65,7 +78,12 @@ public final class Permit {
 
     /** The budget day of money that is reserved at this wall time, as an epoch day. */
     public int day(int row, long wallMillis) {
-        return Listing.dayAt(slices.get(row, Slice.DAYS), wallMillis);
+        return Listing.dayAt(slices.get(row, Slice.DAYS), Windows.isLong(generation(row)) ? 0 : wallMillis);
+    }
+
+    /** The stamp of a bid for which money is reserved. */
+    public long stampMillis(int row) {
+        return Windows.stampMillis(generation(row), stampMillis);
     }
 
     /** The bid's send can no longer be cancelled. Its ad may be shown up to {@code delaySeconds} later. */
@@ -87,13 +105,23 @@ public final class Permit {
     }
 
     public FundingState fundingState(int campaign) {
-        int row = slices.rowOf(campaign);
-        return row == REFUSED ? FundingState.NONE : Slice.fundingState(slices.rows.page(row), slices.rows.start(row));
+        return fundingState(campaign, Windows.ORDINARY);
+    }
+
+    public FundingState fundingState(int campaign, int window) {
+        int row = slices.rowOf(campaign, window);
+        if (row == REFUSED) {
+            // A miss is what opens a long window's slice.
+            return slices.rowOf(campaign, Windows.ORDINARY) == REFUSED
+                    ? FundingState.NONE
+                    : FundingState.COUNTING_MISSES;
+        }
+        return Slice.fundingState(slices.rows.page(row), slices.rows.start(row));
     }
 
     /** Whether the campaign has a newer definition than this one, which the wallet's listener has or will be given. */
     public boolean isSuperseded(int campaign, long revision) {
-        int row = slices.rowOf(campaign);
+        int row = slices.rowOf(campaign, Windows.ORDINARY);
         return row != REFUSED && slices.get(row, Slice.REVISION) > revision;
     }
 

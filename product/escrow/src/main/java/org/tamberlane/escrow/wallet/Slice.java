@@ -2,6 +2,7 @@ package org.tamberlane.escrow.wallet;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.lease.HeldAccount;
 import org.tamberlane.escrow.table.Rows;
 
@@ -38,7 +39,10 @@ final class Slice extends HeldAccount {
     /** What unsent bids have taken from {@link #SAVED}. Changed atomically. */
     static final int DRAWN = SAVED + 1;
 
-    static final int SLICE_WIDTH = DRAWN + 1;
+    /** A long window in which the campaign has had a match, and has no slice. */
+    static final int MISSED_WINDOW = DRAWN + 1;
+
+    static final int SLICE_WIDTH = MISSED_WINDOW + 1;
 
     /** More than any standing money, so that a broker which has not heard of the recall grants nothing either. */
     private static final long REFUSAL_NANO_USD = 1_000_000_000_000_000_000L;
@@ -135,6 +139,6 @@ final class Slice extends HeldAccount {
 
     @Override
     protected long unspokenNanoUsd() {
-        return is(RECALLED) ? REFUSAL_NANO_USD : standingNanoUsd();
+        return is(RECALLED) ? REFUSAL_NANO_USD : window() == Windows.ORDINARY ? standingNanoUsd() : 0;
     }
 }

@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.function.IntConsumer;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.lease.ShowingDelay;
 import org.tamberlane.escrow.table.Rows;
 
@@ -31,12 +32,12 @@ final class Slices {
     /** A bit for each row that a thread has changed since the wallet looked. */
     private final Rows touched = new Rows(1);
 
-    /** Each is one more than the row, and zero for a campaign that must not bid. */
-    private volatile int[] rowByCampaign = {};
+    /** By window and campaign. Each is one more than the row, and zero for a campaign that must not bid. */
+    private volatile int[][] shown = new int[Windows.COUNT][0];
 
     /** The campaign's row, or {@link Permit#REFUSED}. */
-    int rowOf(int campaign) {
-        int[] known = rowByCampaign;
+    int rowOf(int campaign, int window) {
+        int[] known = shown[window];
         return campaign < known.length ? (int) ROW.getVolatile(known, campaign) - 1 : Permit.REFUSED;
     }
 
@@ -44,8 +45,11 @@ final class Slices {
         return rows.page(row)[rows.start(row) + column];
     }
 
-    int reserve(int campaign, long revision, long nanoUsd) {
-        int row = rowOf(campaign);
+    int reserve(int campaign, int window, long revision, long nanoUsd) {
+        int row = rowOf(campaign, window);
+        if (row == Permit.REFUSED && window != Windows.ORDINARY) {
+            askFor(campaign, window);
+        }
         if (row == Permit.REFUSED || get(row, REVISION) != revision) {
             return Permit.REFUSED;
         }
@@ -56,8 +60,8 @@ final class Slices {
         }
         for (long available; (available = (long) ATOMIC.getVolatile(page, start + AVAILABLE)) >= nanoUsd; ) {
             if (ATOMIC.compareAndSet(page, start + AVAILABLE, available, available - nanoUsd)) {
-                // Until now the row could have settled and gone to another campaign. With money out, it can't.
-                if (page[start + KEY] >>> Integer.SIZE == campaign) {
+                // Until now the row could have settled and gone to another account. With money out, it can't.
+                if (page[start + KEY] >>> Integer.SIZE == campaign && Windows.of((int) page[start + KEY]) == window) {
                     return row;
                 }
                 cancel(row, nanoUsd);
@@ -100,13 +104,15 @@ final class Slices {
     }
 
     /** For the wallet's thread. {@link Permit#REFUSED} hides the campaign. */
-    void show(int campaign, int row) {
+    void show(int campaign, int window, int row) {
         var _ = touched.page(Math.max(0, row) / Long.SIZE);
-        if (campaign >= rowByCampaign.length) {
-            rowByCampaign = IntArrays.grow(rowByCampaign, campaign + 1);
+        if (campaign >= shown[window].length) {
+            int[][] grown = shown.clone();
+            grown[window] = IntArrays.grow(grown[window], campaign + 1);
+            shown = grown;
         }
-        if (rowOf(campaign) != row) {
-            ROW.setVolatile(rowByCampaign, campaign, row + 1);
+        if (rowOf(campaign, window) != row) {
+            ROW.setVolatile(shown[window], campaign, row + 1);
         }
     }
 
@@ -119,6 +125,15 @@ final class Slices {
                     action.accept(word * Long.SIZE + Long.numberOfTrailingZeros(bits));
                 }
             }
+        }
+    }
+
+    /** Has the wallet open a slice, by way of the campaign's ordinary one. */
+    private void askFor(int campaign, int window) {
+        int row = rowOf(campaign, Windows.ORDINARY);
+        if (row != Permit.REFUSED) {
+            rows.page(row)[rows.start(row) + Slice.MISSED_WINDOW] = window;
+            touch(row);
         }
     }
 

@@ -166,6 +166,12 @@ public final class Format {
     /** The first shard keeps rates, and a bid in another currency has its amounts there in its token, notice and win row. */
     public static final int CURRENCIES = 7;
 
+    // Format 7: billing windows
+    /** A campaign has accounts for billing windows longer than the win window, and its listing a serial for them. */
+    public static final int LONG_WINDOWS = 7;
+    /** The losses of a source whose wins follow them free no money. */
+    public static final int DOUBTED_LOSSES = 7;
+
     // Format 7: links
 
     /** A report marks the exchange of its latest bid, which tells the pacer where a campaign bids before it wins. */

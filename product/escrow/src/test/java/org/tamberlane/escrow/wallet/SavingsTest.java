@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.lease.HeldAccount;
 
 /** A slice that has saved the price of a large impression, and has no other money. */
@@ -17,7 +18,7 @@ class SavingsTest {
     @BeforeEach
     void saveUp() {
         slices.rows.page(0)[HeldAccount.BID] = BID;
-        slices.show(0, 0);
+        slices.show(0, Windows.ORDINARY, 0);
         slice.deposit(LARGE);
         slice.save(LARGE);
     }
@@ -51,6 +52,6 @@ class SavingsTest {
     }
 
     private boolean reserve(long nanoUsd) {
-        return slices.reserve(0, 0, nanoUsd) != Permit.REFUSED;
+        return slices.reserve(0, Windows.ORDINARY, 0, nanoUsd) != Permit.REFUSED;
     }
 }

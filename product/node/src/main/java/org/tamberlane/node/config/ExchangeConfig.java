@@ -35,6 +35,7 @@ public record ExchangeConfig(
         @Nullable String verificationMacro,
         Map<String, List<String>> categoryMap,
         ExchangeRules rules,
+        BillingConfig billing,
         @Nullable String readyPath) {
 
     /** What the number that replaces the price macro means. */

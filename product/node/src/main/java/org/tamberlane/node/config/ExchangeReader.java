@@ -16,7 +16,7 @@ final class ExchangeReader {
 
     private ExchangeReader() {}
 
-    static ExchangeConfig read(Setting exchange) {
+    static ExchangeConfig read(Setting exchange, Setting maxBillingWindow) {
         exchange.allowing(
                 "name",
                 "key_files",
@@ -36,6 +36,8 @@ final class ExchangeReader {
                 "currency",
                 "billing_ids",
                 "requires_approval",
+                "billing_window",
+                "bid_feedback",
                 "billing_notice");
         Duration allowance = exchange.get("network_allowance").or(Duration.ofMillis(10), s -> s.duration("0ms", "10s"));
         Duration defaultTmax = exchange.get("default_tmax").or(Duration.ofMillis(80), s -> s.duration("1ms", "60s"));
@@ -63,6 +65,7 @@ final class ExchangeReader {
                 exchange.get("verification_macro").optional(s -> macro(s, "%%?VERIFICATION:1:0%%")),
                 exchange.get("category_map").or(Map.of(), ExchangeReader::categoryMap),
                 rules(exchange),
+                BillingConfig.read(exchange, maxBillingWindow),
                 exchange.get("ready_path").optional(ExchangeReader::readyPath));
     }
 

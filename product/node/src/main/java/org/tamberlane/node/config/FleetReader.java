@@ -32,6 +32,7 @@ final class FleetReader {
                 "version",
                 "shards",
                 "win_window",
+                "max_billing_window",
                 "horizon",
                 "win_retention",
                 "listen",
@@ -190,7 +191,7 @@ final class FleetReader {
     }
 
     private ExchangeConfig exchange(Setting exchange) {
-        ExchangeConfig config = ExchangeReader.read(exchange);
+        ExchangeConfig config = ExchangeReader.read(exchange, root.get("max_billing_window"));
         uniqueName("exchange", exchange);
         return config;
     }

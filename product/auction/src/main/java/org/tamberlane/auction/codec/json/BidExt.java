@@ -14,6 +14,8 @@ final class BidExt {
     private static final long BILLING_ID = Kind.EXT_NAME.key("billing_id");
     private static final long DSA = Kind.EXT_NAME.key("dsa");
 
+    private static final long TOKEN = Kind.EXT_NAME.key("event_notification_token");
+
     private final KeySet written = new KeySet();
     private final JsonOutput out;
 
@@ -26,6 +28,13 @@ final class BidExt {
         long billingId = bid.billingId();
         if (billingId != BillingIds.NOT_NEEDED && start(BILLING_ID)) {
             out.raw("\"billing_id\":").number(billingId);
+        }
+        byte[] token = bid.reservation().feedbackToken();
+        if (token != null && start(TOKEN)) {
+            out.raw("\"event_notification_token\":{\"payload\":\"")
+                    .raw(token)
+                    .raw('"')
+                    .raw('}');
         }
         if (bid.dsa().takesDisclosure() && ad.disclosure() != AdView.NONE && start(DSA)) {
             ad.write(ad.disclosure(), out.raw("\"dsa\":{"));

@@ -16,6 +16,7 @@ import org.tamberlane.campaign.meaning.Categories;
 
 /** Decodes OpenRTB's requests, as exchanges really write them. */
 public final class JsonDecoder implements RequestDecoder {
+    private final FeedbackReader feedback = new FeedbackReader();
     private final Values in;
     private final Effort effort;
     private final ImpReader imps;
@@ -72,7 +73,7 @@ public final class JsonDecoder implements RequestDecoder {
                 case Field.TMAX -> readTmax(request);
                 case Field.TEST -> readTest(request);
                 case Field.AT -> readAuctionType(request);
-                case Field.EXT -> QuantityReader.read(field, in, request.context.quantity);
+                case Field.EXT -> readExt(request);
                 case Field.CUR -> readCurrencies(request);
                 case Field.WSEAT -> CommonValues.readKeys(in, Kind.SEAT, request.allowedSeats);
                 case Field.BSEAT -> CommonValues.readKeys(in, Kind.SEAT, request.blockedSeats);
@@ -85,6 +86,16 @@ public final class JsonDecoder implements RequestDecoder {
             request.context.page.fill();
         }
         request.finish(understood);
+    }
+
+    private void readExt(BidRequest request) {
+        for (int field = in.firstFieldIfObject(); field != Field.NONE; field = in.nextField()) {
+            if (field == Field.BID_FEEDBACK) {
+                feedback.read(in, request.feedback);
+            } else {
+                QuantityReader.read(field, in, request.context.quantity);
+            }
+        }
     }
 
     private void readLimit(int field, CreativeLimits limits) {

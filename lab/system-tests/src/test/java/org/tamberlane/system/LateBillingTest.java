@@ -1,0 +1,118 @@
+package org.tamberlane.system;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.audit.Audit;
+import org.tamberlane.audit.admin.AdminApi;
+import org.tamberlane.command.ClusterFile;
+
+/** An exchange that bills late and reports losses in its requests, as docs/billing-windows.md describes it. */
+class LateBillingTest {
+    private static final long BID = 4_000_000;
+    private static final String BANNER = "\"banner\": {\"w\": 300, \"h\": 250}";
+
+    private List<ClusterFile.Node> bidders;
+    private AdminApi admin;
+
+    @Test
+    void eachBidIsHeldForItsOwnWindowOrUntilItsLoss(@TempDir Path dir) throws Exception {
+        Path exchanges = Files.writeString(dir.resolve("exchanges.yaml"), """
+                - {name: slow, billing_window: {banner: 2h, video: 7h}, bid_feedback: true}
+                - {name: other, bid_feedback: true}
+                """);
+        var spec = TestCluster.spec()
+                .regions(2)
+                .rtt("0")
+                .winWindow(ofSeconds(2))
+                .horizon(ofSeconds(5))
+                .exchanges(exchanges);
+        try (TestCluster cluster = TestCluster.up("late-billing", spec)) {
+            bidders = cluster.nodes().file().withRole("bidder");
+            admin = Audit.adminApi(cluster.nodes().file());
+            admin.client().write("POST", "/v1/campaigns", campaign("rich", "1000") + campaign("poor", "0.004"));
+
+            JsonNode stated = Http.awaitBid(url(0, "default"), request("rich", BANNER + ", \"exp\": 3600", ""));
+            assertThat(stated.get("exp").asInt()).isEqualTo(3600);
+            assertThat(stated.has("ext")).isFalse();
+            long shown = System.currentTimeMillis() + 500_000;
+            assertThat(Http.awaitBid(url(0, "default"), request("rich", BANNER + ", \"dt\": " + shown, ""))
+                            .get("exp")
+                            .asInt())
+                    .isBetween(400, 500);
+            assertThat(Http.bid(url(0, "default"), request("rich", BANNER + ", \"exp\": 21601", "")))
+                    .isEmpty();
+            JsonNode prompt = Http.awaitBid(url(0, "default"), request("rich", BANNER, ""));
+
+            // The budget covers one bid, so a second shows that the loss gave the money back.
+            JsonNode lost = Http.awaitBid(url(0, "slow"), request("poor", BANNER, ""));
+            assertThat(lost.get("exp").asInt()).isEqualTo(7200);
+            String token = lost.at("/ext/event_notification_token/payload").asText();
+            String changed = (token.startsWith("A") ? "B" : "A") + token.substring(1);
+            for (String entry : List.of(
+                    feedback(token, "1"),
+                    feedback(token, "83"),
+                    feedback(token, "null"),
+                    feedback(changed, "79"),
+                    "7")) {
+                assertThat(Http.bid(url(1, "slow"), request("nobody", BANNER, entry)))
+                        .isEmpty();
+            }
+            assertThat(Http.bid(url(1, "other"), request("nobody", BANNER, feedback(token, "79"))))
+                    .isEmpty();
+
+            admin.patch("rich", "{\"status\": \"paused\"}");
+            TestCluster.await(
+                    "only long bids to be held",
+                    ofSeconds(90),
+                    () -> admin.spend("rich").held() == 2 * BID);
+            assertThat(admin.spend("rich").heldLong()).isEqualTo(2 * BID);
+            assertThat(Http.get(prompt.get("burl").asText().replace("${AUCTION_PRICE}", "4"))
+                            .statusCode())
+                    .isEqualTo(410);
+            Http.win(stated, "3");
+            assertThat(admin.spend("rich").charged()).isEqualTo(3_000_000);
+            assertThat(admin.spend("rich").heldLong()).isEqualTo(BID);
+
+            assertThat(Http.bid(url(0, "slow"), request("poor", BANNER, ""))).isEmpty();
+            assertThat(admin.spend("poor").heldLong()).isEqualTo(BID);
+            assertThat(Http.bid(url(1, "slow"), request("nobody", BANNER, feedback(token, "79"))))
+                    .isEmpty();
+            Http.win(Http.awaitBid(url(0, "slow"), request("poor", BANNER, "")), "4");
+            assertThat(admin.spend("poor").charged()).isEqualTo(BID);
+            assertThat(admin.spend("poor").writtenOff()).isZero();
+        }
+    }
+
+    private String url(int bidder, String exchange) {
+        return bidders.get(bidder).bidUrls().get(exchange);
+    }
+
+    private static String feedback(String token, String code) {
+        return "{\"event_notification_token\": {\"payload\": \"%s\"}, \"creative_status_code\": %s}"
+                .formatted(token, code);
+    }
+
+    private static String request(String site, String imp, String feedback) {
+        return """
+                {"id": "r", "tmax": 5000, "imp": [{"id": "1", %s}], "site": {"domain": "%s.example"},
+                 "ext": {"bid_feedback": [%s]}}""".formatted(imp, site, feedback);
+    }
+
+    /** In a zone where it is about noon. */
+    private static String campaign(String id, String budget) {
+        return """
+                {"id": "%s", "advertiser": "acme", "daily_budget": "%s", "bid_cpm": "4", "pacing": "asap", \
+                "time_zone": "Etc/GMT%+d", "targeting": {"properties": ["%s.example"]}, \
+                "creatives": [{"id": "c", "type": "banner", "sizes": ["300x250"], "markup": "ad", "domain": "acme.example"}]}
+                """.formatted(id, budget, LocalTime.now(ZoneOffset.UTC).getHour() - 12, id);
+    }
+}
