@@ -1,12 +1,16 @@
 package org.tamberlane.delivery;
 
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.command.Subcommand;
 import org.tamberlane.command.UserError;
 import org.tamberlane.delivery.cases.Case;
+import org.tamberlane.delivery.market.RivalPrices;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -55,6 +59,14 @@ public final class DeliveryCommand implements Subcommand, Runnable {
             description = "Changes the field workload, as in --set field.crowd_share=0.2.")
     Map<String, Double> changes = new LinkedHashMap<>();
 
+    @Option(
+            names = "--rival-prices",
+            paramLabel = "CSV",
+            description =
+                    "For LOWEST_COST and PRICE_SHOCKS: after a header, a row for each whole price from 0 up, with counts of the auctions that cleared at it. Default: invented prices.")
+    @Nullable
+    Path rivalPrices;
+
     @Override
     public void run() {
         if (bidders < 8 || bidders > 5_000 || campaigns < 20 || campaigns > 50_000) {
@@ -63,7 +75,7 @@ public final class DeliveryCommand implements Subcommand, Runnable {
         if (seconds < 1 || !(rate >= 1 && rate <= 1_000_000)) {
             throw new UserError("--seconds must be at least 1, and --rate from 1 to 1,000,000");
         }
-        var size = new Case.Size(bidders, campaigns, seconds, seed, rate, changes);
+        var size = new Case.Size(bidders, campaigns, seconds, seed, rate, changes, rivals());
         try {
             var _ = size.field();
         } catch (IllegalArgumentException e) {
@@ -74,6 +86,14 @@ public final class DeliveryCommand implements Subcommand, Runnable {
             out.println(each);
             each.run(size).byName().forEach((name, value) -> out.printf("%,14.2f  %s%n", value, name));
             out.flush();
+        }
+    }
+
+    private RivalPrices rivals() {
+        try {
+            return rivalPrices == null ? RivalPrices.invented() : RivalPrices.read(rivalPrices);
+        } catch (IOException | NumberFormatException | IndexOutOfBoundsException e) {
+            throw new UserError("cannot read prices from " + rivalPrices + ": " + e, e);
         }
     }
 }

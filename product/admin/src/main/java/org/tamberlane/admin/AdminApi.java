@@ -17,6 +17,7 @@ import org.tamberlane.admin.campaigns.BulkGate;
 import org.tamberlane.admin.campaigns.BulkRoutes;
 import org.tamberlane.admin.campaigns.CampaignRoutes;
 import org.tamberlane.admin.campaigns.CreativeRoutes;
+import org.tamberlane.admin.campaigns.ModelRoutes;
 import org.tamberlane.admin.console.ConsoleRoutes;
 import org.tamberlane.admin.delivery.DeliveryRoutes;
 import org.tamberlane.admin.delivery.Funnels;
@@ -105,6 +106,7 @@ public final class AdminApi implements WebServer.Handler {
                         new GroupSpend(GroupId.Kind.ADVERTISER, shards, shares::level).routes(),
                         new GroupSpend(GroupId.Kind.ORDER, shards, shares::level).routes(),
                         new RateRoutes(shards, stalls).routes(),
+                        new ModelRoutes(shards, stalls, gates).routes(),
                         new SpendRoutes(shards).routes(),
                         new WinRoutes(shards).routes(),
                         new ChangeRoutes(shards).routes(),

@@ -446,6 +446,65 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Rates"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/models:
+    get:
+      summary: List the models by name
+      x-role: read
+      responses:
+        "200":
+          description: A line for each model
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Model"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/models/{id}:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    get:
+      summary: Describe a model
+      x-role: read
+      responses:
+        "200": {$ref: "#/components/responses/Model"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      summary: Create a table of factors, or replace it whole
+      x-role: write
+      parameters:
+        - {name: default, in: query, description: The factor of an imp that has no row, schema: {type: number, minimum: 0, maximum: 1, default: 1}}
+        - $ref: "#/components/parameters/If-Match"
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        description: A factor column, and key columns from property, country, device_type, format, size, exchange, deal and hour_of_week
+        content:
+          text/csv: {schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Model"}
+        "201": {$ref: "#/components/responses/Model"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Remove a model that no campaign names
+      x-role: write
+      responses:
+        "200":
+          description: It is gone
+          content:
+            application/json: {schema: {type: object, properties: {name: {type: string}, deleted: {const: true}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/models/{id}/rows:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    get:
+      summary: A model's rows, as they are stored
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200":
+          description: A line for each row
+          content:
+            application/x-ndjson: {schema: {type: object, required: [factor], additionalProperties: {type: string}}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/bidding:
     get:
       summary: Read the stop switches
@@ -618,6 +677,10 @@ components:
       description: The rates as they are stored
       content:
         application/json: {schema: {$ref: "#/components/schemas/Rates"}}
+    Model:
+      description: The model, whose version is its ETag
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Model"}}
     Members:
       description: This ledger node's own view
       content:
@@ -696,6 +759,17 @@ components:
               shards_differ: {const: true, description: "Before format 6 only: some shards lack one of these stops, so turn that switch again"}
   schemas:
     Id: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._~:-]{0,63}$"}
+    Model:
+      type: object
+      additionalProperties: false
+      required: [name, version, columns, default, rows, stored_bytes]
+      properties:
+        name: {$ref: "#/components/schemas/Id"}
+        version: {type: integer}
+        columns: {type: array, items: {type: string}}
+        default: {type: string}
+        rows: {type: integer}
+        stored_bytes: {type: integer}
     Day: {type: string, format: date}
     Time: {type: string, format: date-time}
     Status: {enum: [active, paused, archived]}
@@ -731,7 +805,20 @@ components:
         status: {$ref: "#/components/schemas/Status", default: active}
         daily_budget: {$ref: "#/components/schemas/GivenDollars"}
         total_budget: {$ref: "#/components/schemas/GivenDollars"}
-        bid_cpm: {$ref: "#/components/schemas/GivenDollars"}
+        bid_cpm: {$ref: "#/components/schemas/GivenDollars", description: The most that it ever bids}
+        bid_strategy: {enum: [fixed, lowest_cost], default: fixed}
+        min_bid_cpm: {$ref: "#/components/schemas/GivenDollars", description: "The lowest paced price, before any factors"}
+        bid_model: {$ref: "#/components/schemas/Id"}
+        bid_modifiers:
+          type: array
+          maxItems: 1000
+          items:
+            type: object
+            additionalProperties: false
+            required: [targeting, factor]
+            properties:
+              targeting: {$ref: "#/components/schemas/Targeting"}
+              factor: {type: [string, number], description: From 0 to 1}
         pacing: {enum: [even, asap, flight], default: even, description: flight needs total_budget and end_time}
         time_zone: {type: string, default: UTC}
         start_time: {$ref: "#/components/schemas/Time"}
@@ -1027,6 +1114,8 @@ components:
         refused: {$ref: "#/components/schemas/Dollars", description: "Wins that got 410, and count against this day's budget and the total budget"}
         refused_earlier: {$ref: "#/components/schemas/SignedDollars", description: "Wins that got 410 and that their own, final day had room for. They count against the total budget"}
         charged_all_days: {$ref: "#/components/schemas/Dollars"}
+        paced_cpm: {$ref: "#/components/schemas/Dollars", description: "Its price now, before any factors"}
+        paid_cpm: {$ref: "#/components/schemas/SignedDollars", description: "Today's charges for a thousand wins, if it has any"}
         shortfall: {$ref: "#/components/schemas/Shortfall"}
         planned: {$ref: "#/components/schemas/Dollars", description: What the plan has by now}
         plan:
@@ -1168,6 +1257,7 @@ components:
       additionalProperties: false
       required: [type, title, status, detail]
       properties:
+        row: {type: integer, description: "Of a model's file, whose header is row 1"}
         type: {type: string}
         title: {type: string}
         status: {type: integer}

@@ -4,14 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.auction.Market.BANNER;
 import static org.tamberlane.auction.Market.BANNER_IMP;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.StringJoiner;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.auction.rules.Model;
+import org.tamberlane.auction.rules.Models;
 import org.tamberlane.campaign.Creative;
+import org.tamberlane.campaign.Factor;
 import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.model.ModelFile;
 
 class PricingTest {
     private static final String GERMAN_PHONE = "'device':{'devicetype':4,'geo':{'country':'DEU'}}";
@@ -146,5 +156,45 @@ class PricingTest {
             all.add("{'targeting':{%s},'factor':'%s'}".formatted(targetingsAndFactors[i], targetingsAndFactors[i + 1]));
         }
         return all.toString();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "property, news.example, other.example",
+        "country, DE, FRA",
+        "device_type, phone, 1",
+        "format, banner, video",
+        "size, 300x250, 250x300",
+        "exchange, Default, other",
+        "deal, '', d",
+        "hour_of_week, 21, 12"
+    })
+    void aModelsRowIsFoundByEachColumn(String column, String matching, String other) throws IOException {
+        var market =
+                new Market().add("c", "8", "'time_zone':'Asia/Tokyo','bid_model':'m'," + modifiers("", "0.5"), BANNER);
+        String request = GERMAN_PHONE + ",'site':{'domain':'www.News.example'}";
+        assertThat(price(market, BANNER_IMP, request)).isEqualTo("none");
+        String csv = "%s,factor\n%s,0.1\n".formatted(column, other);
+        assertThat(price(withModel(market, csv), BANNER_IMP, request)).isEqualTo("3");
+        assertThat(price(withModel(market, csv + matching + ",0.25"), BANNER_IMP, request))
+                .isEqualTo("1");
+    }
+
+    @Test
+    void aModelPricesEachDealThatIsAnAuction() throws IOException {
+        Market market = withModel(
+                new Market().add("c", "4", "'bid_model':'m','targeting':{'deals':['d']}", BANNER),
+                "deal,country,factor\nd,DEU,0.5\nd,,0.25\nD,DEU,0");
+        assertThat(price(market, deals("{'id':'d'}"), GERMAN_PHONE)).isEqualTo("2");
+        assertThat(price(market, deals("{'id':'d'}"), "")).isEqualTo("1");
+        assertThat(price(market, deals("{'id':'d','at':3,'bidfloor':3.5}"), "")).isEqualTo("3.5");
+    }
+
+    private static Market withModel(Market market, String csv) throws IOException {
+        byte[] model =
+                ModelFile.read(new ByteArrayInputStream(csv.getBytes(StandardCharsets.UTF_8)), Factor.parse("0.75"));
+        market.writer.setModels(new Models(Map.of("m", new Model(new ByteArrayInputStream(model)))));
+        market.index = market.writer.publish();
+        return market;
     }
 }

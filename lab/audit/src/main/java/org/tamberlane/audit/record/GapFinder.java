@@ -58,13 +58,14 @@ public final class GapFinder {
                 .filter(campaign -> campaign.active() && !campaign.isPaced() && !edited.contains(campaign.id()))
                 .filter(campaign ->
                         campaign.properties().isEmpty() && campaign.segments().isEmpty())
+                .filter(campaign -> !record.priceRulesById().containsKey(campaign.id()))
                 .filter(campaign -> record.chargedAtStart(campaign.id()) < campaign.dailyBudget() / 4)
                 .sorted(Comparator.comparingLong(Terms::dailyBudget).reversed().thenComparing(Terms::id))
                 .limit(MOST_WATCHED)
                 .toList();
     }
 
-    /** It watches the richest {@code asap} campaigns that are never edited and name no properties or segments. */
+    /** It watches the richest {@code asap} campaigns that have one price, are never edited and name no properties or segments. */
     public static Gaps find(RecordFolder record) throws IOException {
         var finder = new GapFinder(record);
         record.recording().replay((part, event) -> {

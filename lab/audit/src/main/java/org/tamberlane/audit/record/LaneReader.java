@@ -5,9 +5,11 @@ import static org.tamberlane.audit.summary.Times.SECOND;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.audit.admin.PriceRules;
 import org.tamberlane.audit.admin.Terms;
 import org.tamberlane.audit.summary.Answers;
 import org.tamberlane.audit.summary.Detail;
@@ -37,7 +39,7 @@ final class LaneReader {
     private final Part part;
     private final Workload workload;
     private final Summariser summariser;
-    private final Set<Price> otherPrices;
+    private final Map<String, List<Price>> otherPrices;
     private final Answers answers = new Answers();
     private final Map<String, OpenBid> openById = new HashMap<>();
 
@@ -45,7 +47,7 @@ final class LaneReader {
         this.record = record;
         this.part = part;
         workload = new Workload(part.workload());
-        otherPrices = Set.copyOf(record.events().prices());
+        otherPrices = record.events().prices().stream().distinct().collect(Collectors.groupingBy(Price::campaign));
         summariser = new Summariser(run, record.events(), detail);
     }
 
@@ -144,8 +146,9 @@ final class LaneReader {
         if (campaign == null || bid.impIndex() < 0) {
             return "no such campaign or slot";
         }
-        if (bid.priceNanoUsd() != campaign.bidCost()
-                && !otherPrices.contains(new Price(bid.campaign(), bid.priceNanoUsd()))) {
+        if (!isPriced(bid, campaign.bidCost(), campaign, request, answer)
+                && otherPrices.getOrDefault(bid.campaign(), List.of()).stream()
+                        .noneMatch(other -> isPriced(bid, other.bidCost(), campaign, request, answer))) {
             return "not the campaign's price";
         }
         if (answer.endMicros() * 1000 + CLOCK_ERROR_NANOS < campaign.startNanos()
@@ -153,7 +156,7 @@ final class LaneReader {
             return "outside the campaign's flight";
         }
         Request.Imp imp = request.imps().get(bid.impIndex());
-        if (!campaign.wants(request, imp)) {
+        if (!campaign.wants(request, imp) || bid.priceNanoUsd() < imp.floorNanoUsd()) {
             return "outside the campaign's targeting, or under the floor";
         }
         Terms.Creative creative = campaign.creativesById().get(bid.creative());
@@ -163,5 +166,18 @@ final class LaneReader {
                 && creative.sizes().contains(size)
                 && imp.sizes().contains(size);
         return fits ? "" : "the creative is blocked or does not fit";
+    }
+
+    private boolean isPriced(Bid bid, long bidCost, Terms campaign, Request request, Answer answer) {
+        PriceRules rules = record.priceRulesById().get(campaign.id());
+        return rules == null
+                ? bid.priceNanoUsd() == bidCost
+                : rules.allow(
+                        bid.priceNanoUsd(),
+                        bidCost,
+                        campaign,
+                        request,
+                        bid.width() + "x" + bid.height(),
+                        answer.sentMicros() * 1000);
     }
 }

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.tamberlane.audit.admin.FactorTable;
+import org.tamberlane.audit.admin.PriceRules;
 import org.tamberlane.audit.admin.Spend;
 import org.tamberlane.audit.admin.Terms;
 import org.tamberlane.audit.summary.Detail;
@@ -25,25 +27,32 @@ import org.tamberlane.exchange.record.Recording;
 
 /** A record's folder: what the exchange saw, the campaigns and their spend at its start, and what witnesses saw. */
 public record RecordFolder(
-        Recording recording, Map<String, Terms> campaignsById, Map<String, Long> chargedByCampaign, Events events) {
+        Recording recording,
+        Map<String, Terms> campaignsById,
+        Map<String, PriceRules> priceRulesById,
+        Map<String, Long> chargedByCampaign,
+        Events events) {
 
     public static RecordFolder open(Path folder) throws IOException {
         Recording recording = Recording.open(folder);
+        Map<String, FactorTable> models = readModels(folder);
         Map<String, Terms> campaigns = new HashMap<>();
+        Map<String, PriceRules> priceRules = new HashMap<>();
         forEachLine(folder.resolve("campaigns.jsonl"), json -> {
             Terms campaign = Terms.from(json);
             campaigns.put(campaign.id(), campaign);
+            PriceRules.from(json, models).ifPresent(rules -> priceRules.put(campaign.id(), rules));
         });
         Map<String, Long> charged = new HashMap<>();
         forEachLine(folder.resolve("spend.jsonl"), json -> {
             Spend spend = Spend.from(json);
             charged.put(spend.campaign(), spend.charged());
         });
-        return new RecordFolder(recording, campaigns, charged, Events.read(folder));
+        return new RecordFolder(recording, campaigns, priceRules, charged, Events.read(folder));
     }
 
     public RecordFolder with(List<Event> told) {
-        return new RecordFolder(recording, campaignsById, chargedByCampaign, events.plus(told));
+        return new RecordFolder(recording, campaignsById, priceRulesById, chargedByCampaign, events.plus(told));
     }
 
     public long start() {
@@ -75,6 +84,23 @@ public record RecordFolder(
         } catch (UncheckedIOException failure) {
             throw new IOException(failure.getMessage(), failure);
         }
+    }
+
+    /** The record has the rows of those that its campaigns name. */
+    private static Map<String, FactorTable> readModels(Path folder) throws IOException {
+        Map<String, FactorTable> models = new HashMap<>();
+        if (Files.exists(folder.resolve("models.jsonl"))) {
+            forEachLine(
+                    folder.resolve("models.jsonl"),
+                    json -> models.put(json.required("name").asText(), new FactorTable(json)));
+        }
+        for (Map.Entry<String, FactorTable> model : models.entrySet()) {
+            Path rows = folder.resolve("model-" + model.getKey() + ".jsonl");
+            if (Files.exists(rows)) {
+                forEachLine(rows, model.getValue()::add);
+            }
+        }
+        return models;
     }
 
     private static void forEachLine(Path file, Consumer<JsonNode> reader) throws IOException {

@@ -17,12 +17,12 @@ public record Seen(List<Gap> gaps, List<Long> victimBids) {
     public static Seen read(Path record, Part part) throws IOException {
         RecordFolder all = RecordFolder.open(record);
         var run = new Recording(record, List.of(part));
-        List<Gap> gaps =
-                GapFinder.find(new RecordFolder(run, all.campaignsById(), all.chargedByCampaign(), all.events()))
-                        .all()
-                        .stream()
-                        .filter(gap -> gap.campaign().startsWith(Sentinels.PREFIX))
-                        .toList();
+        List<Gap> gaps = GapFinder.find(new RecordFolder(
+                        run, all.campaignsById(), all.priceRulesById(), all.chargedByCampaign(), all.events()))
+                .all()
+                .stream()
+                .filter(gap -> gap.campaign().startsWith(Sentinels.PREFIX))
+                .toList();
         List<Long> victimBids = new ArrayList<>();
         run.replay((_, event) -> {
             if (event instanceof Answer answer

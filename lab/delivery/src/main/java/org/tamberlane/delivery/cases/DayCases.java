@@ -88,7 +88,7 @@ final class DayCases {
         }
     }
 
-    private static double volume(int slot) {
+    static double volume(int slot) {
         return 1 + 0.45 * Math.cos(2 * Math.PI * (slot - SLOTS * 16 / 24.0) / SLOTS);
     }
 

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,10 +46,24 @@ final class ExchangeCases {
 
     /** Each habit is an exchange on which another campaign has been bidding. The leader changes at half time. */
     static void knownExchanges(Case.Size size, Figures figures) {
+        onKnownExchanges(size, figures, _ -> {});
+    }
+
+    /** The same, where the campaigns start under a leader that has just loaded a snapshot. */
+    static void restartedLeader(Case.Size size, Figures figures) {
+        onKnownExchanges(size, figures, market -> {
+            market.world.shards().getFirst().store().capture();
+            market.changeLeader();
+            market.run(5_000);
+        });
+    }
+
+    private static void onKnownExchanges(Case.Size size, Figures figures, Consumer<Market> beforeStart) {
         var market = new Market(size.bidders(), SteadyCases.NOON, size.seed());
         List<Exchange> exchanges =
                 HABITS.stream().map(habit -> exchange(market, habit)).toList();
         bidOn(market, exchanges);
+        beforeStart.accept(market);
         List<Line> lines = new ArrayList<>();
         for (Exchange exchange : exchanges) {
             lines.addAll(hourPlans(market, exchange.name(), List.of(exchange)));

@@ -8,6 +8,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.pacing.Plan;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Pricing;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.Json;
 
@@ -17,6 +18,7 @@ public final class Line {
 
     public final String kind;
     public long priceNanoUsd;
+    public Pricing.Strategy strategy = Pricing.Strategy.FIXED;
     public long budgetNanoUsd;
     public Campaign.Pacing pacing = Campaign.Pacing.ASAP;
     public long totalNanoUsd = 1_000_000_000 * DOLLAR;
@@ -66,6 +68,10 @@ public final class Line {
 
     public long matches;
     public long bids;
+
+    /** In {@link Auctions}. */
+    public long wins;
+
     public long referenceBids;
     public long spendNanoUsd;
     public long referenceSpendNanoUsd;
@@ -104,7 +110,7 @@ public final class Line {
     Campaign toCampaign() {
         return CampaignJson.parse("""
                 {"id": "%s", "advertiser": "a", "status": "%s", "pacing": "%s", "time_zone": "%s",
-                 "daily_budget": "%s", "total_budget": "%s", "end_time": "%s", "bid_cpm": "%s",
+                 "daily_budget": "%s", "total_budget": "%s", "end_time": "%s", "bid_cpm": "%s", "bid_strategy": "%s",
                  "targeting": {"hours_of_week": [%s]},
                  "creatives": [{"id": "c", "type": "banner", "sizes": ["300x250"], "markup": "ad", "domain": "a.example"}]}
                 """.formatted(
@@ -116,6 +122,7 @@ public final class Line {
                         BigDecimal.valueOf(totalNanoUsd, 9).toPlainString(),
                         end,
                         BigDecimal.valueOf(priceNanoUsd, 6).toPlainString(),
+                        Json.name(strategy),
                         hourOfWeek < 0 ? "" : hourOfWeek));
     }
 }

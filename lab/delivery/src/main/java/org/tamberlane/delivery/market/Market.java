@@ -38,6 +38,9 @@ public final class Market {
     public final SplittableRandom random;
     public final List<Line> lines = new ArrayList<>();
 
+    /** Where campaigns do compete, with each other and with rivals. */
+    public final List<Auctions> auctions = new ArrayList<>();
+
     /** Scales all demand. */
     public double volume = 1;
 
@@ -86,6 +89,7 @@ public final class Market {
                 lines.forEach(this::followDay);
             }
             double seconds = volume * STEP_MILLIS / 1_000;
+            auctions.forEach(each -> each.run(this, seconds));
             for (Line line : lines) {
                 line.untilNextMatch -= line.paused ? 0 : line.matchesPerSecond * seconds;
                 for (; line.untilNextMatch < 0; line.untilNextMatch += random.nextExponential()) {
@@ -175,6 +179,10 @@ public final class Market {
         }
     }
 
+    BidderNode anyBidder() {
+        return picks.getLast().get(random.nextInt(picks.getLast().size()));
+    }
+
     private void match(Line line) {
         List<BidderNode> candidates = picks.get(line.region < 0 ? Fleet.REGIONS : line.region);
         match(line, candidates.get(random.nextInt(candidates.size())));
@@ -236,7 +244,7 @@ public final class Market {
         }
     }
 
-    private void notifyAfter(long millis, BidderNode bidder, Notice notice) {
+    void notifyAfter(long millis, BidderNode bidder, Notice notice) {
         world.scheduler().after(millis, () -> bidder.take(notice, _ -> {}));
     }
 

@@ -1,7 +1,6 @@
 package org.tamberlane.delivery.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tamberlane.delivery.market.Line.DOLLAR;
 
 import java.time.Instant;
@@ -188,15 +187,17 @@ class LargeBidsTest {
     }
 
     @Test
-    void savingsStillPayForARushOfSmallerMultiples() {
+    void savingsDoNotPayForARushOfSmallerMultiples() {
         Line line = saveUpAtABidder(600);
         long spent = rushNanoUsd(line, 2);
-        // Savings are what the plan has let out and the campaign has left, so even that rush only catches up.
+
         assertThat(line.spendNanoUsd)
                 .isLessThan(market.plan(line).plannedNanoUsd(market.world.wallMillis()) + 2 * DOLLAR);
-        assertThat(spent).isLessThan((6 + 15) * DOLLAR);
-        assertThatThrownBy(() -> assertThat(spent).isLessThan(6 * DOLLAR), "expected to fail")
-                .isInstanceOf(AssertionError.class);
+        assertThat(spent).isBetween(DOLLAR, 6 * DOLLAR);
+        market.run(5_000);
+        long before = line.spendNanoUsd;
+        market.offer(line, market.world.bidders().getFirst(), 300);
+        assertThat(line.spendNanoUsd - before).isEqualTo(15 * DOLLAR);
     }
 
     @ParameterizedTest

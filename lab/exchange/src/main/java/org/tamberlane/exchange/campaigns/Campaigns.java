@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.tamberlane.exchange.Json;
 import org.tamberlane.exchange.workload.Campaign;
 
 /** A cluster's campaigns, as a run needs them before it starts. */
@@ -35,11 +37,20 @@ public record Campaigns(AdminClient admin) {
         return Duration.ofNanos(nanos);
     }
 
-    /** Saves the campaigns and their spend so far for the audit, unless an earlier part of the record has. */
+    /** Saves the campaigns, their models and their spend so far for the audit, unless an earlier part of the record has. */
     public void saveTo(Path record) throws IOException {
         Files.createDirectories(record);
         download("/v1/campaigns", record.resolve("campaigns.jsonl"));
         download("/v1/spend", record.resolve("spend.jsonl"));
+        try (Stream<String> lines = Files.lines(record.resolve("campaigns.jsonl"))) {
+            for (String line : lines.filter(each -> each.contains("bid_model")).toList()) {
+                String model = Json.MAPPER.readTree(line).path("bid_model").asText();
+                if (!model.isEmpty()) {
+                    download("/v1/models", record.resolve("models.jsonl"));
+                    download("/v1/models/" + model + "/rows", record.resolve("model-" + model + ".jsonl"));
+                }
+            }
+        }
     }
 
     private void download(String path, Path file) throws IOException {

@@ -4,7 +4,9 @@ import java.util.function.Function;
 
 /** The kinds of run, each with its share of the seeds. */
 public enum Scenario {
-    FAULTS(700, FaultScript::new),
+    FAULTS(696, FaultScript::new),
+    PRICES(2, PricesScript::new),
+    MODELS(2, ModelsScript::new),
     BILLING_WINDOWS(107, FaultScript::withMixedWindows),
     LONG_RESTORES(8, setup -> new RestoreScript(setup, 120)),
     RATES(4, RatesScript::new),

@@ -32,6 +32,8 @@ class RemovedRulesTest {
     private static final List<Scenario> LONG = List.of(
             Scenario.SLOW_LINK,
             Scenario.ELECTION,
+            Scenario.PRICES,
+            Scenario.MODELS,
             Scenario.OVERLOAD,
             Scenario.STARVED,
             Scenario.HUGE_TOTALS,
@@ -48,6 +50,7 @@ class RemovedRulesTest {
                         BooksMutants.all(),
                         FenceMutants.all(),
                         WindowMutants.all(),
+                        PriceMutants.all(),
                         SourceMutants.all())
                 .flatMap(List::stream);
     }

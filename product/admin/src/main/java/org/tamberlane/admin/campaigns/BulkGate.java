@@ -48,7 +48,10 @@ public final class BulkGate {
 
     /** Commits a write's campaign in pieces, and returns what is left to write. */
     CampaignWrite upload(CampaignWrite write) {
-        byte[] whole = CampaignCodec.encode(write.campaign());
+        return write.after(upload(CampaignCodec.encode(write.campaign())));
+    }
+
+    Upload upload(byte[] whole) {
         var upload = new Upload(EditKeys.fresh(), whole.length);
         var failure = new AtomicReference<RuntimeException>();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -72,7 +75,7 @@ public final class BulkGate {
         if (failure.get() != null) {
             throw failure.get();
         }
-        return write.after(upload);
+        return upload;
     }
 
     int batchBytes() {

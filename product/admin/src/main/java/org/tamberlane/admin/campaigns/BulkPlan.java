@@ -171,6 +171,7 @@ record BulkPlan(
         Change change = isHuge(before) && !isHuge(row)
                 ? HeavyWork.HUGE_ROWS.get(() -> edit.against(before))
                 : edit.against(before);
+        ModelRoutes.requireModel(shards, change, true);
         Shard shard = shards.of(change.after().id());
         writer.requireUnfenced(shard, Joinings.requireAllowed(shard, change));
         long extraBytes = change.copiedBytes() - row.bytes();

@@ -82,7 +82,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
     }
 
     /** What the call would do to a stored campaign, or to none. */
-    private static Function<@Nullable PackedCampaign, Change> planner(Call call, Edit.Mode mode, ObjectNode json) {
+    private Function<@Nullable PackedCampaign, Change> planner(Call call, Edit.Mode mode, ObjectNode json) {
         if (json.hasNonNull("id") && !call.id().equals(json.get("id").textValue())) {
             throw Problem.invalid("id", "must be the id in the path, '" + call.id() + "'");
         }
@@ -95,14 +95,17 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
             if (stored != null
                     && stored.offer().length > Lane.SMALL_BYTES
                     && call.ticket().lane() == Lane.EDIT) {
-                boolean unpacks = json.has("targeting") || json.has("creatives") || json.has("seats");
+                boolean unpacks = json.has("targeting")
+                        || json.has("creatives")
+                        || json.has("seats")
+                        || json.has("bid_modifiers");
                 long bytes = stored.offer().length;
                 call.ticket()
                         .moveTo(
                                 unpacks ? Lane.UPLOAD : Lane.LARGE_EDIT,
                                 (unpacks ? Lane.EXPANSION : COPIES_TO_COMMIT) * bytes);
             }
-            return expected.require(edit.against(stored));
+            return ModelRoutes.requireModel(shards, expected.require(edit.against(stored)), false);
         };
     }
 

@@ -62,7 +62,7 @@ final class ImportCommand extends AdminCommand {
     @Override
     protected void run(AdminClient client) throws InterruptedException {
         fence = null;
-        byte[] bytes = read();
+        byte[] bytes = read(file);
         if (bytes.length > LONG_IMPORT_BYTES) {
             progress("Checking " + (bytes.length >> 20) + " MiB of campaigns");
         }
@@ -123,7 +123,7 @@ final class ImportCommand extends AdminCommand {
                 : client.send(path, complete);
     }
 
-    private byte[] read() {
+    static byte[] read(Path file) {
         try (InputStream in = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
             byte[] bytes = in.readNBytes((CampaignFile.MAX_MIB << 20) + 1);
             if (bytes.length > CampaignFile.MAX_MIB << 20) {

@@ -3,6 +3,7 @@ package org.tamberlane.admin.delivery;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -90,7 +91,14 @@ public record DeliveryRoutes(
                 .put("free", Money.format(standing.freeNanoUsd()))
                 .put("refused", Money.format(standing.refused().nanoUsd()))
                 .put("refused_earlier", Money.format(standing.refused().earlierNanoUsd()))
+                .put("paced_cpm", Money.format(1_000 * situation.priceNanoUsd()))
                 .put("charged_all_days", Money.format(standing.lifetimeChargedNanoUsd()));
+        if (standing.wins() > 0) {
+            json.put(
+                    "paid_cpm",
+                    Money.format(BigInteger.valueOf(standing.chargedNanoUsd() / standing.wins())
+                            .multiply(BigInteger.valueOf(1_000))));
+        }
         ObjectNode leased = json.putObject("leased");
         standing.leasedNanoUsdByRegion().forEach((region, nanoUsd) -> leased.put(region, Money.format(nanoUsd)));
         BiddingHours hours = hours(situation);

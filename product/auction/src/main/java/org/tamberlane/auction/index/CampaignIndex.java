@@ -1,6 +1,7 @@
 package org.tamberlane.auction.index;
 
 import java.util.List;
+import org.tamberlane.auction.rules.Models;
 import org.tamberlane.auction.rules.Traits;
 
 /**
@@ -23,10 +24,14 @@ public final class CampaignIndex {
 
     public final Traits traits;
 
+    final Models models;
+
     private final int size;
     private final int slotLimit;
 
-    CampaignIndex(long[][] pages, List<Layer> layers, Exclusions exclusions, long[] unsifted, Traits traits) {
+    CampaignIndex(
+            long[][] pages, List<Layer> layers, Exclusions exclusions, long[] unsifted, Traits traits, Models models) {
+        this.models = models;
         this.traits = traits;
         this.pages = pages;
         this.layers = layers.toArray(new Layer[0]);

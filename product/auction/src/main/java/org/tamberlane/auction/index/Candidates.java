@@ -6,6 +6,7 @@ import java.util.function.IntToLongFunction;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Fit;
+import org.tamberlane.auction.rules.Models;
 import org.tamberlane.auction.rules.Opportunity;
 
 /** Walks the campaigns that match an imp: each once, from the highest ceiling down, and equal ones in random order. Reused by one thread. */
@@ -49,6 +50,7 @@ public final class Candidates {
     public long start(CampaignIndex index, long[] slots) {
         keys.read(index.anchorSorts);
         sieve.start(index, slots);
+        opportunity.pricer.use(index.models);
         return lists.find(index.layers);
     }
 
@@ -60,6 +62,7 @@ public final class Candidates {
     /** Lets go of the index, whose old pages an idle thread would otherwise keep in memory. */
     public void finish() {
         sieve.start(CampaignIndex.EMPTY, sieve.slots());
+        opportunity.pricer.use(Models.NONE);
     }
 
     /** Starts on the imp that the opportunity has selected. */

@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Clauses;
+import org.tamberlane.auction.rules.Models;
 import org.tamberlane.auction.rules.Pricer;
 import org.tamberlane.auction.rules.Traits;
 import org.tamberlane.campaign.Money;
@@ -46,6 +47,7 @@ public final class IndexWriter {
     private Exclusions exclusions = new Exclusions(table);
     private final Traits traits = new Traits();
     private @Nullable Traits publishedTraits;
+    private Models models = Models.NONE;
 
     /** Adds or replaces a campaign. Its bids will name this revision. */
     public void put(int slot, long revision, Offer offer) {
@@ -80,6 +82,10 @@ public final class IndexWriter {
         reprice(slot, outline.bidCpm().nanoUsd());
         CampaignRules.revise(table.page(slot), table.row(slot), revision, outline);
         unsifted.set(slot);
+    }
+
+    public void setModels(Models latest) {
+        models = latest;
     }
 
     public void remove(int slot) {
@@ -164,7 +170,8 @@ public final class IndexWriter {
         if (publishedTraits == null) {
             publishedTraits = traits.copy();
         }
-        return new CampaignIndex(table.rows.pages(), layers, exclusions, unsifted.toLongArray(), publishedTraits);
+        return new CampaignIndex(
+                table.rows.pages(), layers, exclusions, unsifted.toLongArray(), publishedTraits, models);
     }
 
     /** Returns how many postings the slots have. */

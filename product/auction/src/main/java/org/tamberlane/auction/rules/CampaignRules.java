@@ -104,6 +104,7 @@ public final class CampaignRules {
         opportunity.pricer.startCampaign();
         for (int ad = firstAd, end = texts(words, row); ad < end; ad = Clauses.end(words, ad), index++) {
             trial.cpmNanoUsd = cpmNanoUsd;
+            trial.ad = ad;
             if (Ad.fits(words, ad, opportunity, trial)
                     && opportunity.pods.admit(words, ad)
                     && meetsTerms(words, row, ad, opportunity, trial)) {

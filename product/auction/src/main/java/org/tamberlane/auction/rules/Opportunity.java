@@ -42,7 +42,7 @@ public final class Opportunity {
     public final Pods pods = new Pods();
 
     final Zones zones = new Zones();
-    final Pricer pricer = new Pricer(this);
+    public final Pricer pricer = new Pricer(this);
 
     /** For the creative being tried. */
     final Fit trial = new Fit();

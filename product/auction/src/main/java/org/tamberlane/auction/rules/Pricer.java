@@ -11,7 +11,7 @@ import org.tamberlane.campaign.Pricing;
  * Works out what a campaign bids for an imp. A campaign whose price can fall below its {@code bid_cpm} ends its row with:
  *
  * <pre>
- * its paced price | its lowest paced price | a clause for each modifier, with its factor as the operand and an {@link Audience} as the body
+ * its paced price | its lowest one | its model | its zone | a clause for each modifier, with its factor as the operand and an {@link Audience} as the body
  * </pre>
  *
  * <p>An instance prices one campaign at a time, and is reused by one thread.
@@ -19,7 +19,9 @@ import org.tamberlane.campaign.Pricing;
 public final class Pricer {
     private static final int PACED = 0;
     private static final int LEAST_PACED = 1;
-    private static final int MODIFIERS = 2;
+    private static final int MODEL = 2;
+    private static final int ZONE = 3;
+    private static final int MODIFIERS = 4;
 
     private static final long MILLION = 1_000_000;
 
@@ -30,6 +32,7 @@ public final class Pricer {
     private static final long UNKNOWN = -1;
 
     private final Opportunity opportunity;
+    private Models models = Models.NONE;
 
     /** The price after the modifiers that name no deal, which is the same for all creatives. */
     private long sharedParts;
@@ -52,6 +55,8 @@ public final class Pricer {
                 pricing.strategy() == Pricing.Strategy.FIXED
                         ? Long.MAX_VALUE
                         : pricing.minCpm().nanoUsd());
+        out.add(Models.key(pricing.model()));
+        out.add(Zones.number(offer.zoneRules()));
         for (Pricing.Modifier modifier : pricing.modifiers()) {
             int clause = out.open(0, modifier.factor().millionths());
             Audience.write(offer.withDetails(modifier.targeting(), List.of()), out);
@@ -75,6 +80,13 @@ public final class Pricer {
         return (end(words, row) - start(words, row)) / 4;
     }
 
+    @SuppressWarnings("ReferenceEquality")
+    public void use(Models latest) {
+        if (models != latest) { // Storing a reference costs a collector's barrier.
+            models = latest;
+        }
+    }
+
     void startCampaign() {
         sharedParts = UNKNOWN;
     }
@@ -93,6 +105,15 @@ public final class Pricer {
         long parts = sharedParts;
         if (hasModifiersOfDeals && deal != Kind.NO_KEY) {
             parts = modified(parts, words, row, deal);
+        }
+        int start = start(words, row);
+        if (words[start + MODEL] != Kind.NO_KEY) {
+            // Without its table a campaign can't know its price.
+            Model model = models.get(words[start + MODEL]);
+            parts = model == null
+                    ? 0
+                    : times(parts, model.millionths(opportunity, Clauses.code(words[fit.ad]), fit, deal, (int)
+                            words[start + ZONE]));
         }
         return parts / MILLION * (MILLION / PARTS_PER_NANO_USD);
     }

@@ -16,11 +16,13 @@ import org.slf4j.LoggerFactory;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.IndexWriter;
 import org.tamberlane.auction.index.RowWriter;
+import org.tamberlane.auction.rules.Models;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.message.ModelPiece;
 import org.tamberlane.escrow.wallet.Wallet;
 
 /** The campaigns of all shards: their index, and a hint of which have money here. Any thread may use it. */
@@ -57,6 +59,7 @@ public final class CampaignIndexer {
     private final int shards;
     private final Executor indexer;
     private final Executor afterQuiet;
+    private final ModelLoader models;
     private final Executor afterGathering;
     private final IndexWriter writer = new IndexWriter();
     private final Digests digests = new Digests();
@@ -83,6 +86,7 @@ public final class CampaignIndexer {
     public CampaignIndexer(int shards, Executor indexer) {
         this.shards = shards;
         this.indexer = indexer;
+        models = new ModelLoader(indexer, this::swapModels);
         afterQuiet = CompletableFuture.delayedExecutor(QUIET_MILLIS, TimeUnit.MILLISECONDS, indexer);
         afterGathering = CompletableFuture.delayedExecutor(GATHER_MILLIS, TimeUnit.MILLISECONDS, indexer);
     }
@@ -92,6 +96,11 @@ public final class CampaignIndexer {
             @Override
             public void defined(List<Definition> definitions) {
                 define(shard, definitions);
+            }
+
+            @Override
+            public void modelled(List<ModelPiece> pieces) {
+                models.load(pieces);
             }
 
             @Override
@@ -129,9 +138,9 @@ public final class CampaignIndexer {
         return index;
     }
 
-    /** Whether every definition and price received is in the index. */
+    /** Whether every definition, model and price received is in the index. */
     public boolean isIndexed() {
-        return !indexing && !indexingLarge;
+        return !indexing && !indexingLarge && models.isIdle();
     }
 
     /** Makes look-ups quicker. It also happens by itself once edits have ended. */
@@ -275,6 +284,13 @@ public final class CampaignIndexer {
                 index = writer.publish();
             }
             prices.applied(batch);
+        }
+    }
+
+    private void swapModels(Models latest) {
+        synchronized (writer) {
+            writer.setModels(latest);
+            index = writer.publish();
         }
     }
 

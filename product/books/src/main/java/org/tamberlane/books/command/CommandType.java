@@ -34,7 +34,8 @@ public enum CommandType {
     COPY_GROUPS,
     YIELD_SHARES,
     DIVIDE_SHARES,
-    SET_RATES;
+    SET_RATES,
+    PUT_MODEL;
 
     Command read(WireReader in, int format) {
         return switch (this) {
@@ -59,6 +60,7 @@ public enum CommandType {
             case KEEP -> NoticeCommand.Keep.read(in);
             case SET_STANDING -> PacerCommand.SetStanding.read(in);
             case SET_PRICE -> PacerCommand.SetPrice.read(in);
+            case PUT_MODEL -> EditCommand.PutModel.read(in);
             case MARK_PLAN -> PacerCommand.MarkPlan.read(in);
             case RECALL -> PacerCommand.Recall.read(in);
             case COUNT_BIDS -> NoticeCommand.CountBids.read(in);

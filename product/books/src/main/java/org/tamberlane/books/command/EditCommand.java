@@ -304,4 +304,38 @@ public sealed interface EditCommand extends Command {
     private static long readKey(WireReader in) {
         return in.more() ? in.number() : Command.NO_KEY;
     }
+
+    /**
+     * Replaces a model with one that went ahead in pieces. The result is {@link Result.Edited}, with one outcome. If a piece is missing,
+     * that is stale at the very version that the command names.
+     *
+     * @param upload null to delete the model
+     * @param basedOnVersion as for a {@link CampaignWrite}
+     * @param fence it is refused if the model was set after this, since any change may raise a price
+     */
+    record PutModel(
+            String name,
+            @Nullable Upload upload,
+            long basedOnVersion,
+            long key,
+            @Nullable EditPosition fence) implements EditCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.PUT_MODEL;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.text(name)
+                    .optional(upload, Upload::write)
+                    .number(basedOnVersion)
+                    .number(key)
+                    .optional(fence, EditPosition::write);
+        }
+
+        static PutModel read(WireReader in) {
+            return new PutModel(
+                    in.text(), in.optional(Upload::read), in.number(), in.number(), in.optional(EditPosition::read));
+        }
+    }
 }

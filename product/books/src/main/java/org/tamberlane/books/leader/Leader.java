@@ -21,6 +21,7 @@ import org.tamberlane.books.state.CommandCheck;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.books.state.Timeline;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.message.DefinitionMessage;
 import org.tamberlane.escrow.message.DefinitionMessage.FetchDefinitions;
 import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.LeaseMessage.Open;
@@ -88,6 +89,8 @@ public final class Leader {
             case Notices notices -> backlog.notices.add(new NoticeCommand.Settle(peer, notices));
             case Claims claims -> neededClaims.of(claims).ifPresent(backlog::add);
             case NoticeMessage.BidsSent sent when state.isNews(sent) -> backlog.add(sent);
+            case DefinitionMessage.FetchPiece fetch ->
+                outbox.send(peer, state.models().answer(fetch));
             case FetchDefinitions fetch -> outbox.send(peer, state.definitions(fetch));
             default -> {}
         }

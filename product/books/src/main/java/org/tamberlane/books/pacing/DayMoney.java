@@ -21,7 +21,7 @@ import org.tamberlane.books.state.Timeline;
  * @param lapsed the part of that which had no notice within its window
  * @param awaited what its open bids should bring
  * @param savingFor the least that a large bid is waiting for
- * @param bid what one bid reserves
+ * @param bid what one bid reserves at the campaign's highest price
  * @param winWindowMillis the billing window that its bids usually have
  */
 public record DayMoney(
@@ -43,6 +43,7 @@ public record DayMoney(
         AwaitedWins awaited,
         long savingFor,
         long bid,
+        boolean isPriceSteered,
         long winWindowMillis) {
     public static DayMoney of(CampaignBook book, Timeline timeline, WinEstimator estimator) {
         return of(book, timeline, estimator.awaited(book), estimator.usualWindowMillis(book.number()));
@@ -76,6 +77,7 @@ public record DayMoney(
                 awaited,
                 book.isWanted() ? book.leastLargeWantNanoUsd() : 0,
                 Math.max(1, book.terms().bidNanoUsd()),
+                book.terms().isPriceSteered(),
                 windowMillis);
     }
 

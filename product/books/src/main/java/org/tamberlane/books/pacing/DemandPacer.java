@@ -99,6 +99,7 @@ public final class DemandPacer implements Pacer {
     private final Throttles throttles;
     private final StandingBids standingBids;
     private final LongHolds longHolds;
+    private final PriceSteering prices;
     private final List<Note> notes = new ArrayList<>();
 
     /** The campaigns that are wanted or scarce, or soon may be. Each has a turn every {@link #DIVIDE_MILLIS}. */
@@ -120,6 +121,7 @@ public final class DemandPacer implements Pacer {
     public DemandPacer(WinEstimator estimator) {
         throttles = new Throttles(fleet, estimator);
         longHolds = new LongHolds(estimator);
+        prices = new PriceSteering(throttles);
         standingBids = new StandingBids(fleet, throttles);
     }
 
@@ -184,6 +186,7 @@ public final class DemandPacer implements Pacer {
         List<Command> marks = new ArrayList<>();
         fleet.recount(state);
         standingBids.review(state, marks);
+        prices.review(state, marks);
         takeTurns(state, Math.min(millis, DIVIDE_MILLIS), marks);
         throttles.drainTo(marks);
         return marks;

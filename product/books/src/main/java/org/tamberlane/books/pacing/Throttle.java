@@ -156,13 +156,12 @@ final class Throttle {
     Limit limit(DayMoney money, long holders, DoubleUnaryOperator bidInLast) {
         long now = money.wallMillis();
         double share = money.awaited().chargedShare();
-        double planned = covers(now) ? mark.plannedAt(now) : planned(mark, money);
+        double planned = plannedNow(money);
         double ahead = money.expected() - planned;
         boolean isSilent = money.awaited().basis() == AwaitedWins.Basis.CHANGED;
         double weight = isSilent ? share : weight(share);
         double firstLead = FIRST_LEAD_BIDS * (double) money.bid();
-        double gained = firstLead + mark.perMilli() * (LEAD_MILLIS + (double) mark.biddingMillisAt(now));
-        double gainedLead = money.opensInDay() ? Math.min(lead, gained) : lead;
+        double gainedLead = gainedLead(money);
         double byLead = (gainedLead - ahead) / weight;
         double byPlan = ahead > gainedLead / 2 ? Math.max(byLead, slowed(money, ahead, weight, bidInLast)) : byLead;
 
@@ -194,6 +193,21 @@ final class Throttle {
                 (isLong || isEve)
                         && share * (leased - most - (isEve ? 0 : saved(mark, money)))
                                 > 2 * (isEve ? lastingLead : lead));
+    }
+
+    /** How much of its lead the campaign has taken. */
+    double leadUsed(DayMoney money) {
+        return (money.expected() - plannedNow(money)) / gainedLead(money);
+    }
+
+    private double plannedNow(DayMoney money) {
+        return covers(money.wallMillis()) ? mark.plannedAt(money.wallMillis()) : planned(mark, money);
+    }
+
+    private double gainedLead(DayMoney money) {
+        double gained = FIRST_LEAD_BIDS * (double) money.bid()
+                + mark.perMilli() * (LEAD_MILLIS + (double) mark.biddingMillisAt(money.wallMillis()));
+        return money.opensInDay() ? Math.min(lead, gained) : lead;
     }
 
     /** What a campaign may have out however far ahead it is, so that it gives that back without a pause. */

@@ -63,6 +63,17 @@ final class Throttles {
         return limit(book, timeline, false);
     }
 
+    /** Where a campaign stands against its plan. An {@code asap} one is held against the plan that it would have if it were {@code even}. */
+    record Progress(DayMoney money, double planPerMilli, double leadUsed) {}
+
+    Progress progress(CampaignBook book, Timeline timeline) {
+        DayMoney money = money(book, timeline);
+        Throttle throttle = book.terms().pacing() == Campaign.Pacing.ASAP
+                ? new Throttle(money, hoursOf(BiddingHours.Schedule.of(book)), null, 0)
+                : throttle(book, money, true);
+        return new Progress(money, throttle.mark().perMilli(), throttle.leadUsed(money));
+    }
+
     /** Whether a paced campaign has been edited since its limit was last worked out. */
     boolean isOutdated(CampaignBook book) {
         if (book.terms().pacing() == Campaign.Pacing.ASAP) {

@@ -13,6 +13,9 @@ public record WinRates(double noticedShare, double priceShare, double noticeMill
     /** Money that a notice frees takes about this long to reach another request. */
     private static final double TURNAROUND_MILLIS = 500;
 
+    /** No plan counts on a higher price to get more of its bid money charged than this. */
+    private static final double MOST_HOPED_SHARE = 0.1;
+
     /** Counts one more bid as won in full, and as lost neither the young bids, a quarter as many stragglers, nor the awaited wins. */
     static WinRates of(DayMoney money, PlanMark mark) {
         double noticed = (double) money.resolved() + (double) money.bid();
@@ -27,7 +30,22 @@ public record WinRates(double noticedShare, double priceShare, double noticeMill
                         / (noticed + slow));
         // By Little's law. Late reports swell the young money, so the wait is capped at a typical notice's.
         double waitMillis = noticedShare * priceShare * money.young() / Math.max(1, mark.perMilli());
-        return new WinRates(noticedShare, priceShare, Math.min(waitMillis, AwaitedWins.YOUNG_MILLIS / 3.0));
+        return new WinRates(
+                money.isPriceSteered() ? atHighestPrice(noticedShare, priceShare, money) : noticedShare,
+                priceShare,
+                Math.min(waitMillis, AwaitedWins.YOUNG_MILLIS / 3.0));
+    }
+
+    /**
+     * A low price wins few bids, but it can rise when the hold begins to bind, so its plan need not hurry. The share is taken to
+     * grow in proportion to the price.
+     */
+    private static double atHighestPrice(double noticedShare, double priceShare, DayMoney money) {
+        double rise = (double) money.bid()
+                * (double) money.wins()
+                * money.awaited().paidShare()
+                / (double) (money.owed() + 1);
+        return Math.max(noticedShare, Math.min(noticedShare * rise, Math.min(1, MOST_HOPED_SHARE / priceShare)));
     }
 
     double chargedShare() {

@@ -13,7 +13,6 @@ import org.tamberlane.books.history.FinalDay;
 import org.tamberlane.books.history.History;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.campaign.Campaign;
-import org.tamberlane.campaign.Pricing;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.message.Definition;
@@ -139,14 +138,6 @@ public final class CampaignBook extends Page {
 
     public Listing listing() {
         return listing;
-    }
-
-    /** The least for one impression that the pacer may list, which for a {@code fixed} campaign is its only price. */
-    public long lowestPriceNanoUsd() {
-        Pricing pricing = CampaignCodec.decodeOutline(definition.offer()).pricing();
-        return pricing.strategy() == Pricing.Strategy.FIXED
-                ? terms.bidNanoUsd()
-                : Math.min(Math.max(1, pricing.minCpm().nanoUsd() / 1_000), terms.bidNanoUsd());
     }
 
     /** Decodes the whole campaign. */

@@ -316,7 +316,7 @@ final class CampaignTable {
 
     /** Lists the nearest price that the campaign allows. An edit may have overtaken the pacer's proposal. */
     private void pace(CampaignBook book, long nanoUsd) {
-        long raised = Math.max(nanoUsd, book.lowestPriceNanoUsd());
+        long raised = Math.max(nanoUsd, book.terms.leastBidNanoUsd());
         long paced = raised < book.terms.bidNanoUsd() ? raised : 0;
         if (paced != book.listing.pacedNanoUsd()) {
             book.beforeChange();

@@ -8,6 +8,7 @@ import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Naming;
 import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.Pricing;
 import org.tamberlane.campaign.codec.GroupCodec;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -17,6 +18,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  *
  * @param totalNanoUsd {@link #UNLIMITED} if it has no total budget
  * @param endMillis the first moment after its flight
+ * @param leastBidNanoUsd the lowest price that the pacer may list, which for a {@code fixed} campaign is its only one
  */
 public record CampaignTerms(
         String id,
@@ -30,9 +32,14 @@ public record CampaignTerms(
         String zoneName,
         long startMillis,
         long endMillis,
+        long leastBidNanoUsd,
         @Nullable String order,
         Naming naming) {
     public static final long UNLIMITED = Long.MAX_VALUE;
+
+    public CampaignTerms {
+        leastBidNanoUsd = leastBidNanoUsd == 0 ? bidNanoUsd : leastBidNanoUsd;
+    }
 
     static CampaignTerms of(Campaign campaign, long version) {
         Offer offer = campaign.offer();
@@ -50,8 +57,16 @@ public record CampaignTerms(
                 offer.zoneName(),
                 offer.startTime() == null ? 0 : offer.startTime().toEpochMilli(),
                 offer.endTime() == null ? Long.MAX_VALUE : offer.endTime().toEpochMilli(),
+                offer.pricing().strategy() == Pricing.Strategy.FIXED
+                        ? offer.bidCostNanoUsd()
+                        : Math.min(Math.max(1, offer.pricing().minCpm().nanoUsd() / 1_000), offer.bidCostNanoUsd()),
                 campaign.order(),
                 campaign.naming());
+    }
+
+    /** Whether the pacer may lower its price. */
+    public boolean isPriceSteered() {
+        return leastBidNanoUsd < bidNanoUsd;
     }
 
     Campaign toCampaign(Offer offer) {
@@ -101,6 +116,7 @@ public record CampaignTerms(
         out.text(id).text(advertiser).number(version).choice(status).choice(pacing);
         out.number(dailyNanoUsd).number(totalNanoUsd).number(bidNanoUsd);
         out.text(zoneName).number(startMillis).number(endMillis);
+        out.number(isPriceSteered() ? leastBidNanoUsd : 0);
         if (order != null || !naming.equals(Naming.NONE)) {
             out.optional(order, WireWriter::text).bytes(GroupCodec.encode(naming));
         }
@@ -119,6 +135,7 @@ public record CampaignTerms(
                 in.text(),
                 in.number(),
                 in.number(),
+                in.more() ? in.amount() : 0,
                 in.more() ? in.optional(WireReader::text) : null,
                 in.more() ? GroupCodec.decodeNaming(in.bytes()) : Naming.NONE);
     }

@@ -17,6 +17,7 @@ final class EditHandler {
     private final Switches switches;
     private final RecentEdits recentEdits;
     private final Uploads uploads;
+    private final ModelTable models;
     private final CampaignEdits edits;
 
     EditHandler(ShardState state) {
@@ -27,6 +28,7 @@ final class EditHandler {
         switches = state.switches;
         recentEdits = state.recentEdits;
         uploads = state.uploads;
+        models = state.models;
         edits = new CampaignEdits(state.timeline, campaigns, state.editOrder, state.campaignMarks, uploads);
     }
 
@@ -40,6 +42,7 @@ final class EditHandler {
                 uploads.add(piece);
                 yield Result.DONE;
             }
+            case EditCommand.PutModel put -> recentEdits.once(put.key(), () -> models.apply(put), earlier -> earlier);
             case EditCommand.Reaffirm reaffirm -> edits.apply(reaffirm);
             case EditCommand.Switch flip -> switches.turn(flip);
             case EditCommand.SetRates set -> setRates(set);

@@ -62,6 +62,7 @@ public final class ShardState {
     final Marks campaignMarks = new Marks(editOrder);
     final Marks groupMarks = new Marks(editOrder);
     final Uploads uploads = new Uploads(timeline);
+    final ModelTable models = new ModelTable(timeline, editOrder, uploads);
     final Switches switches = new Switches(timeline, recentEdits, editOrder);
 
     public ShardState(HistoryLog historyLog) {
@@ -168,6 +169,10 @@ public final class ShardState {
 
     public Definitions definitions(FetchDefinitions fetch) {
         return Definitions.page(fetch, campaigns.definitions);
+    }
+
+    public ModelTable models() {
+        return models;
     }
 
     public Collection<Zone> zones() {

@@ -60,6 +60,7 @@ public final class SnapshotLayout {
             state.editOrder.write(header);
             state.switches.writeMarks(header);
             header.number(state.campaignMarks.addPagesTo(pages)).number(state.uploads.addPagesTo(pages));
+            header.number(state.models.addPagesTo(pages));
         }
         if (state.timeline.format() >= Format.RANDOM_EPOCHS) {
             header.number(state.epochs.upgradeMark);
@@ -149,6 +150,7 @@ public final class SnapshotLayout {
             state.switches.readMarks(header);
             state.campaignMarks.read(snapshot, header.index());
             state.uploads.read(snapshot, header.index());
+            state.models.read(snapshot, header.index());
         }
         if (state.timeline.format() >= Format.RANDOM_EPOCHS) {
             state.epochs.upgradeMark = header.amount();

@@ -20,7 +20,7 @@ import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
-/** The pieces of large campaigns whose writes have yet to come. */
+/** The pieces of large campaigns and of models, whose writes have yet to come. */
 final class Uploads {
     /** Far longer than a node waits for one commit. */
     private static final long IDLE_MILLIS = 60_000;
@@ -72,14 +72,12 @@ final class Uploads {
         if (upload == null) {
             return write;
         }
-        Pieces pieces = byId.remove(upload.id());
-        if (pieces == null || pieces.bytes != upload.bytes()) {
+        byte[] whole = take(upload);
+        if (whole == null) {
             return null;
         }
-        ByteBuffer whole = ByteBuffer.allocate(upload.bytes());
-        pieces.byOffset.values().forEach(piece -> whole.put(piece.bytes()));
         try {
-            PackedCampaign campaign = CampaignCodec.decodeCampaign(whole.array());
+            PackedCampaign campaign = CampaignCodec.decodeCampaign(whole);
             // Only the outline has passed the command's check.
             return campaign.outline().equals(write.campaign().outline())
                     ? new CampaignWrite(campaign, write.basedOnVersion(), write.merge(), write.guard(), null)
@@ -87,6 +85,17 @@ final class Uploads {
         } catch (IllegalArgumentException | DateTimeException _) {
             return null;
         }
+    }
+
+    /** All of its bytes, or null if they are not all here. Either way its pieces are dropped. */
+    byte @Nullable [] take(Upload upload) {
+        Pieces pieces = byId.remove(upload.id());
+        if (pieces == null || pieces.bytes != upload.bytes()) {
+            return null;
+        }
+        ByteBuffer whole = ByteBuffer.allocate(upload.bytes());
+        pieces.byOffset.values().forEach(piece -> whole.put(piece.bytes()));
+        return whole.array();
     }
 
     void forgetIdle() {

@@ -10,7 +10,7 @@ import org.tamberlane.campaign.Targeting;
 import org.tamberlane.campaign.Targeting.DeviceType;
 
 /** A campaign's {@code targeting}. Empty lists are left out when writing. */
-final class TargetingJson {
+public final class TargetingJson {
     private static final int MAX_ENTRIES = 100_000;
     private static final int LAST_HOUR_OF_WEEK = 7 * 24 - 1;
     private static final Map<String, String> ALPHA_3_BY_CODE = countryCodes();
@@ -93,7 +93,8 @@ final class TargetingJson {
                 : value.line();
     }
 
-    private static String country(Value value) {
+    /** Its three-letter code. */
+    public static String country(Value value) {
         String alpha3 = ALPHA_3_BY_CODE.get(value.line().toUpperCase(Locale.ROOT));
         if (alpha3 == null) {
             throw value.mustBe("an ISO 3166-1 country code such as USA");

@@ -5,15 +5,17 @@ import java.util.Map;
 import java.util.SequencedMap;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.message.DefinitionMessage;
 import org.tamberlane.escrow.message.DefinitionMessage.Definitions;
 import org.tamberlane.escrow.message.DefinitionMessage.FetchDefinitions;
 import org.tamberlane.escrow.message.DefinitionMessage.PackedDefinitions;
 import org.tamberlane.escrow.message.DefinitionPacking;
 import org.tamberlane.escrow.message.Feed;
+import org.tamberlane.escrow.message.ModelFeed;
 import org.tamberlane.escrow.message.Outbox;
 
 /**
- * A broker's copy of a shard's definitions, which it serves to bidders in turn. They all ask for the same pages, so each
+ * A broker's copy of a shard's definitions and models, which it serves to bidders in turn. They all ask for the same pages, so each
  * is packed once. A page that has aged does no harm, as whatever replaced its definitions is on a later one.
  */
 final class DefinitionServer {
@@ -23,6 +25,8 @@ final class DefinitionServer {
     private static final long MOST_KEPT_BYTES = 64 << 20;
     private static final long KEEP_NANOS = 60_000 * Terms.NANOS_PER_MILLI;
 
+    final ModelFeed models = new ModelFeed();
+    private final SequencedMap<String, DefinitionMessage.FetchPiece> pieceFetchesByBidder = new LinkedHashMap<>();
     private final Feed<Definition> definitions = new Feed<>();
     private final SequencedMap<String, FetchDefinitions> fetchesByBidder = new LinkedHashMap<>();
     private final SequencedMap<Long, PackedDefinitions> pagesByStart = new LinkedHashMap<>();
@@ -44,11 +48,21 @@ final class DefinitionServer {
         fetchesByBidder.put(bidder, fetch);
     }
 
-    /** Call it at the end of a turn, so that pages get only what the leases have left of its ration. */
+    void ask(String bidder, DefinitionMessage.FetchPiece fetch) {
+        pieceFetchesByBidder.put(bidder, fetch);
+    }
+
+    /** Call it at the end of a turn, so that pages get only what the leases have left of its ration, and models the rest. */
     void tick(long nowNanos) {
         for (; bulk.hasRoom() && !fetchesByBidder.isEmpty(); servedNanos = nowNanos) {
             Map.Entry<String, FetchDefinitions> next = fetchesByBidder.pollFirstEntry();
             bulk.count(serve(next.getKey(), next.getValue()) / BulkWork.BYTES_PER_ITEM);
+        }
+        while (bulk.hasRoom() && !pieceFetchesByBidder.isEmpty()) {
+            var next = pieceFetchesByBidder.pollFirstEntry();
+            DefinitionMessage.NextPiece answer = models.answer(next.getValue());
+            toBidders.send(next.getKey(), answer);
+            answer.pieces().forEach(piece -> bulk.count(piece.bytes().length / BulkWork.BYTES_PER_ITEM));
         }
         while (keptBytes > MOST_KEPT_BYTES || (keptBytes > 0 && nowNanos - servedNanos > KEEP_NANOS)) {
             keptBytes -= pagesByStart.pollFirstEntry().getValue().bytes().length;

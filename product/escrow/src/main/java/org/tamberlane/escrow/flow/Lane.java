@@ -44,8 +44,10 @@ public enum Lane {
             case QuorumMessage.Return answer -> of(answer.message(), bytes);
             case NoticeMessage.Notices batch -> of(batch);
             case NoticeMessage.Claims _ -> CLAIMS;
-            case DefinitionMessage.FetchDefinitions _ -> LARGE_CONTROL;
-            case DefinitionMessage.Definitions _, DefinitionMessage.PackedDefinitions _ -> OTHER;
+            case DefinitionMessage.FetchDefinitions _, DefinitionMessage.FetchPiece _ -> LARGE_CONTROL;
+            case DefinitionMessage.Definitions _,
+                    DefinitionMessage.PackedDefinitions _,
+                    DefinitionMessage.NextPiece _ -> OTHER;
             default -> CONTROL.orIfLarge(LARGE_CONTROL, bytes);
         };
     }
@@ -70,6 +72,7 @@ public enum Lane {
             case NoticeMessage.Claims claims -> subject(claims, claims.taker());
             case LeaseMessage.Renewal renewal -> subject(renewal, renewal.lease());
             case LeaseMessage.Reply reply -> subject(reply, reply.lease());
+            case DefinitionMessage.NextPiece piece -> subject(piece, piece.after());
             case DefinitionMessage.Definitions page -> subject(page, page.after());
             case DefinitionMessage.PackedDefinitions page -> subject(page, page.after());
             default -> null;

@@ -4,7 +4,7 @@ import java.util.List;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
-/** Campaigns' definitions, which travel apart from their listings. */
+/** Campaigns' definitions and their models, which travel apart from their listings. */
 public sealed interface DefinitionMessage extends Message {
     /**
      * Up: asks for a page of the definitions that follow a sequence.
@@ -67,6 +67,40 @@ public sealed interface DefinitionMessage extends Message {
 
         static Definitions read(WireReader in, int shard) {
             return new Definitions(shard, in.amount(), in.records(Definition::read));
+        }
+    }
+
+    /** Up: asks for the piece of a model that follows a sequence. */
+    record FetchPiece(int shard, long after) implements DefinitionMessage {
+        @Override
+        public MessageType type() {
+            return MessageType.FETCH_PIECE;
+        }
+
+        @Override
+        public void write(WireWriter out, int format) {
+            out.number(after);
+        }
+
+        static FetchPiece read(WireReader in, int shard) {
+            return new FetchPiece(shard, in.amount());
+        }
+    }
+
+    /** Down: that piece, or none if the sender does not have it yet. */
+    record NextPiece(int shard, long after, List<ModelPiece> pieces) implements DefinitionMessage {
+        @Override
+        public MessageType type() {
+            return MessageType.NEXT_PIECE;
+        }
+
+        @Override
+        public void write(WireWriter out, int format) {
+            out.number(after).records(pieces, ModelPiece::write);
+        }
+
+        static NextPiece read(WireReader in, int shard) {
+            return new NextPiece(shard, in.amount(), in.records(ModelPiece::read));
         }
     }
 }

@@ -18,6 +18,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param withoutWins the sources that have long had no new win here
  * @param wallMillis the books' wall time, or zero if they do not know it
  * @param keyPins the fingerprint that each signing key's id had first
+ * @param modelSequence that of the newest {@link ModelPiece}, or zero
  */
 public record LedgerTerms(
         int format,
@@ -30,7 +31,8 @@ public record LedgerTerms(
         List<Winless> withoutWins,
         long wallMillis,
         KeyPins keyPins,
-        RateTable rates) {
+        RateTable rates,
+        long modelSequence) {
     /** Before the first reply. */
     public static final LedgerTerms UNKNOWN =
             new LedgerTerms(Format.OLDEST_LIVE, 0, 0, 0, Bid.UNTAGGED, 0, 0, List.of());
@@ -55,7 +57,8 @@ public record LedgerTerms(
                 withoutWins,
                 0,
                 KeyPins.NONE,
-                RateTable.NONE);
+                RateTable.NONE,
+                0);
     }
 
     /** A broker that has yet to hear the ledger names no window. */
@@ -88,6 +91,7 @@ public record LedgerTerms(
                 .number(terms.wallMillis());
         terms.keyPins().write(out);
         out.record(terms.rates(), RateTable::write);
+        out.number(terms.modelSequence());
     }
 
     public static LedgerTerms read(WireReader in) {
@@ -102,6 +106,7 @@ public record LedgerTerms(
                 in.more() ? in.records(Winless::read) : List.of(),
                 in.more() ? in.amount() : 0,
                 KeyPins.read(in),
-                in.more() ? in.record(RateTable::read) : RateTable.NONE);
+                in.more() ? in.record(RateTable::read) : RateTable.NONE,
+                in.more() ? in.amount() : 0);
     }
 }

@@ -21,7 +21,9 @@ public enum MessageType {
     FORWARD,
     RETURN,
     BIDS_SENT,
-    PACKED_DEFINITIONS;
+    PACKED_DEFINITIONS,
+    FETCH_PIECE,
+    NEXT_PIECE;
 
     Message read(WireReader in, int shard, int format) {
         return switch (this) {
@@ -32,6 +34,8 @@ public enum MessageType {
             case ENDED -> LeaseMessage.Ended.read(in, shard);
             case FETCH_DEFINITIONS -> DefinitionMessage.FetchDefinitions.read(in, shard);
             case DEFINITIONS -> DefinitionMessage.Definitions.read(in, shard);
+            case FETCH_PIECE -> DefinitionMessage.FetchPiece.read(in, shard);
+            case NEXT_PIECE -> DefinitionMessage.NextPiece.read(in, shard);
             case NOTICES -> NoticeMessage.Notices.read(in, shard, format);
             case RECEIPTS -> NoticeMessage.Receipts.read(in, shard);
             case PERMIT_QUERY -> QuorumMessage.PermitQuery.read(in, shard);

@@ -79,6 +79,9 @@ final class Demand {
 
     private static final int MOST_PAGE_BIDS = 10;
 
+    /** Savings that are not made up go to smaller bids after all, once nothing else has paid for one in this time. */
+    private static final long NEXT_DIP_NANOS = 3_000 * Terms.NANOS_PER_MILLI;
+
     private static final int IDLE_GAPS = 3;
     private static final long LEAST_IDLE_NANOS = 300 * Terms.NANOS_PER_MILLI;
 
@@ -96,7 +99,8 @@ final class Demand {
     private static final int QUIET_SINCE = UNPAID_UNTIL + 1;
     private static final int USUAL_GAP = QUIET_SINCE + 1;
     private static final int RECENT_UNTIL = USUAL_GAP + 1;
-    private static final int LARGE = RECENT_UNTIL + 1;
+    private static final int LARGE_PAID_AT = RECENT_UNTIL + 1;
+    private static final int LARGE = LARGE_PAID_AT + 1;
     private static final int WIDTH = LARGE + LargeDemand.WIDTH;
 
     private final Slice slice;
@@ -189,6 +193,12 @@ final class Demand {
         } else {
             slice.save(
                     Math.min(large.keptNanoUsd() - slice.savedNanoUsd(), slice.availableNanoUsd() - ordinaryNanoUsd));
+        }
+        if (slice.collect(Slice.LARGE_PAID) != 0) {
+            set(LARGE_PAID_AT, nowNanos);
+        }
+        if (slice.savedNanoUsd() >= slice.get(Slice.BEFORE_DIP) || nowNanos - get(LARGE_PAID_AT) > NEXT_DIP_NANOS) {
+            slice.set(Slice.BEFORE_DIP, 0);
         }
         return slice.savedNanoUsd();
     }

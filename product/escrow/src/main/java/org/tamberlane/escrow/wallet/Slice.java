@@ -42,7 +42,13 @@ final class Slice extends HeldAccount {
     /** A long window in which the campaign has had a match, and has no slice. */
     static final int MISSED_WINDOW = DRAWN + 1;
 
-    static final int SLICE_WIDTH = MISSED_WINDOW + 1;
+    /** The savings before a far smaller bid took some, or zero. Changed without synchronisation, as is the next. */
+    static final int BEFORE_DIP = MISSED_WINDOW + 1;
+
+    /** Whether a bid above the ordinary one was paid for since the wallet last looked. */
+    static final int LARGE_PAID = BEFORE_DIP + 1;
+
+    static final int SLICE_WIDTH = LARGE_PAID + 1;
 
     /** More than any standing money, so that a broker which has not heard of the recall grants nothing either. */
     private static final long REFUSAL_NANO_USD = 1_000_000_000_000_000_000L;

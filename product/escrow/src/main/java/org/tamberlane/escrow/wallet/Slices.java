@@ -6,10 +6,12 @@ import static org.tamberlane.escrow.lease.HeldAccount.EXCHANGE_MARK;
 import static org.tamberlane.escrow.lease.HeldAccount.KEY;
 import static org.tamberlane.escrow.wallet.Slice.ATOMIC;
 import static org.tamberlane.escrow.wallet.Slice.AVAILABLE;
+import static org.tamberlane.escrow.wallet.Slice.BEFORE_DIP;
 import static org.tamberlane.escrow.wallet.Slice.COMMITTED;
 import static org.tamberlane.escrow.wallet.Slice.DRAWN;
 import static org.tamberlane.escrow.wallet.Slice.LARGEST_MISS;
 import static org.tamberlane.escrow.wallet.Slice.LARGE_MISSES;
+import static org.tamberlane.escrow.wallet.Slice.LARGE_PAID;
 import static org.tamberlane.escrow.wallet.Slice.LEAST_MISS;
 import static org.tamberlane.escrow.wallet.Slice.MISSES;
 import static org.tamberlane.escrow.wallet.Slice.REVISION;
@@ -137,10 +139,17 @@ final class Slices {
         }
     }
 
-    /** Only if the bid can then be paid, since ordinary bids could take what it left. */
+    /** Only if the bid can then be paid, since ordinary bids could take what it left. Of the bids that are far smaller than the savings, only one may dip into them until they are made up, so that no rush spends them. */
     private static void drawSavings(long[] page, int start, long nanoUsd) {
         long saved = (long) ATOMIC.getVolatile(page, start + SAVED);
-        if (saved > 0 && saved + (long) ATOMIC.getVolatile(page, start + AVAILABLE) >= nanoUsd) {
+        long available = (long) ATOMIC.getVolatile(page, start + AVAILABLE);
+        boolean isSmaller = nanoUsd <= saved / 2;
+        boolean draws = saved > 0
+                && saved + available >= nanoUsd
+                && !(isSmaller && (available >= nanoUsd || page[start + BEFORE_DIP] != 0));
+        page[start + LARGE_PAID] |= draws || available >= nanoUsd ? 1 : 0;
+        if (draws) {
+            page[start + BEFORE_DIP] = isSmaller ? saved : 0;
             long drawn = Slice.take(page, start + SAVED, nanoUsd);
             if (drawn > 0) {
                 var _ = (long) ATOMIC.getAndAdd(page, start + DRAWN, drawn);

@@ -1,0 +1,140 @@
+package org.tamberlane.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ModelsTest extends ApiTest {
+    private static final String SMALL = "country,factor\nDEU,0.5\n";
+
+    @Test
+    void aModelIsStoredInItsUsualSpellings() {
+        TestApi.Answer made = put(
+                        "m?default=0.25",
+                        "\uFEFFFactor,device_type,property,country\r\n0.30000000000000004,phone,News.Example,de\r\n\r\n1e-3,,,\r\n")
+                .expect(201);
+        assertThat(made.text("default")).isEqualTo("0.25");
+        assertThat(api.get("/v1/models/m").json()).isEqualTo(made.json());
+        assertThat(api.get("/v1/models").json()).isEqualTo(made.json());
+        String csv = api.get("/v1/models/m/rows?format=csv").response().body();
+        assertThat(csv.substring(1).lines())
+                .containsExactly("property,country,device_type,factor", "news.example,DEU,4,0.3", ",,,0.001");
+        assertThat(put("m?default=0.25", csv).expect(200).json()).isEqualTo(made.json());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            country,factor/DEU,0.5/FRA,1.1      | row 3, column factor: must be a number from 0 to 1
+            country,factor/DEU,-0.5             | row 2, column factor
+            country,factor/DEU,NaN              | row 2, column factor
+            country,factor/DEU,                 | row 2, column factor
+            country,factor/DEU                  | row 2, column factor: is missing
+            country,factor/DEU,0,5              | row 2 has more cells
+            country,factor/DEU,1/FRA,1/de,0     | row 4 has the same key as row 2
+            property,factor/a.com,1/WWW.a.com,0 | row 3 has the same key as row 2
+            property,factor/a.com b.com,1       | row 2, column property
+            country,factor/Germany,1            | row 2, column country
+            size,factor/300,1                   | row 2, column size
+            format,factor/popup,1               | row 2, column format
+            device_type,factor/9,1              | row 2, column device_type
+            hour_of_week,factor/168,1           | row 2, column hour_of_week
+            city,factor/Ulm,1                   | row 1, column city: is not known
+            deal,deal,factor                    | row 1, column deal: is there twice
+            country/DEU                         | row 1, column factor: is missing
+            factor/1                            | row 1 has no key column
+            deal,factor/"a,1                    | row 2 is not valid CSV
+            """)
+    void aBadFileIsRefusedByItsRowAndColumnAndChangesNothing(String rows, String detail) {
+        put("m", SMALL).expect(201);
+        assertThat(put("m", rows.replace('/', '\n')).expect(400).text("detail")).startsWith(detail);
+        assertThat(api.get("/v1/models/m").text("version")).isEqualTo("1");
+    }
+
+    @Test
+    void aMillionRowsAreTheMost() {
+        var csv = new StringBuilder("deal,hour_of_week,factor\n");
+        for (int row = 0; row < 1_000_000; row++) {
+            csv.append(row / 100).append(',').append(row % 100).append(",1\n");
+        }
+        assertThat(put("m", csv.toString()).expect(201).text("rows")).isEqualTo("1000000");
+        assertThat(put("m", csv + "x,0,1").expect(400).text("row")).isEqualTo("1000002");
+    }
+
+    @Test
+    void aCampaignNamesOnlyAModelThatExistsAndKeepsItFromBeingDeleted() {
+        ObjectNode campaign = TestApi.campaign("a").put("bid_model", "m");
+        assertThat(api.put(campaign).expect(400).text("field")).isEqualTo("bid_model");
+        assertThat(api.bulk("POST", "", campaign.toString()).expect(400).text("errors/0/field"))
+                .isEqualTo("bid_model");
+        put("m", SMALL).expect(201);
+        api.put(campaign).expect(201);
+        api.call("DELETE", "/v1/models/m", "").expect(409);
+        api.patch("a", "{\"bid_model\": null}").expect(200);
+        api.call("DELETE", "/v1/models/m", "").expect(200);
+        api.get("/v1/models/m").expect(404);
+        api.patch("a", "{\"bid_model\": \"m\"}").expect(400);
+        assertThat(put("m", SMALL).expect(201).text("version")).isEqualTo("3");
+    }
+
+    @Test
+    void aStaleVersionAFenceOrARepeatUndoesNoLaterTable() {
+        String position = put("m", SMALL, "Idempotency-Key", "k")
+                .expect(201)
+                .response()
+                .headers()
+                .firstValue("Tamberlane-Position")
+                .orElseThrow();
+        put("m", SMALL + "FRA,0", "If-Match", "\"1\"").expect(200);
+        put("m", SMALL + "FRA,0", "If-Match", "\"1\"").expect(200);
+        put("m", SMALL, "If-Match", "\"1\"").expect(412);
+        put("m", SMALL, "If-None-Match", "*").expect(412);
+        put("m", SMALL, "Tamberlane-Fence", position).expect(412);
+        put("m", SMALL, "Idempotency-Key", "k").expect(201);
+        assertThat(api.get("/v1/models/m").text("version")).isEqualTo("2");
+    }
+
+    @Test
+    void pricingSurvivesPatchesAndASpreadsheet() {
+        put("007", SMALL).expect(201);
+        ObjectNode campaign = TestApi.campaign("a")
+                .put("bid_cpm", "3")
+                .put("bid_model", "007")
+                .put("bid_strategy", "lowest_cost");
+        campaign.withArrayProperty("bid_modifiers")
+                .addObject()
+                .put("factor", 0.5)
+                .withArray("/targeting/countries")
+                .add("de");
+        assertThat(api.put(campaign.put("min_bid_cpm", "3.01")).expect(400).text("field"))
+                .isEqualTo("min_bid_cpm");
+        api.put(campaign.put("min_bid_cpm", "2")).expect(201);
+        api.patch("a", "{\"min_bid_cpm\": 1.5}").expect(200);
+        TestApi.Answer cut = api.patch("a", "{\"bid_cpm\": 1}").expect(200);
+        assertThat(cut.json().get("bid_modifiers"))
+                .hasToString("[{\"targeting\":{\"countries\":[\"DEU\"]},\"factor\":\"0.5\"}]");
+        api.call(
+                        "POST",
+                        "/v1/campaigns",
+                        api.get("/v1/campaigns?format=csv").response().body(),
+                        "Content-Type",
+                        "text/csv")
+                .expect(200);
+        assertThat(api.get("/v1/campaigns/a").json()).isEqualTo(cut.json());
+        assertThat(api.patch("a", "{\"bid_modifiers\": [{\"targeting\": {}, \"factor\": 1.5}]}")
+                        .expect(400)
+                        .text("field"))
+                .isEqualTo("bid_modifiers[0].factor");
+        api.call("PATCH", "/v1/campaigns", "id,bid_modifiers,bid_strategy\na,,\n", "Content-Type", "text/csv")
+                .expect(200);
+        assertThat(api.get("/v1/campaigns/a").json().toString())
+                .doesNotContain("bid_modifiers", "bid_strategy")
+                .contains("bid_model");
+    }
+
+    private TestApi.Answer put(String nameAndQuery, String csv, String... headers) {
+        return api.call("PUT", "/v1/models/" + nameAndQuery, csv, headers);
+    }
+}

@@ -1,0 +1,80 @@
+package org.tamberlane.campaign.model;
+
+import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.tamberlane.campaign.Targeting.DeviceType;
+import org.tamberlane.campaign.json.Json;
+import org.tamberlane.campaign.json.TargetingJson;
+import org.tamberlane.campaign.json.Value;
+import org.tamberlane.campaign.meaning.PropertyNames;
+import org.tamberlane.campaign.meaning.Reading;
+
+/** What a model's rows can be keyed by. The order is part of the format. An empty value stands for an imp that has none. */
+public enum ModelColumn {
+    PROPERTY,
+    COUNTRY,
+    DEVICE_TYPE,
+    FORMAT,
+    SIZE,
+    EXCHANGE,
+    DEAL,
+    HOUR_OF_WEEK;
+
+    public static final List<String> FORMATS = List.of("banner", "video", "audio", "native");
+
+    private static final Pattern ANY_FORMAT = Pattern.compile(String.join("|", FORMATS));
+    private static final Pattern ANY_SIZE = Pattern.compile("[1-9]\\d{0,4}x[1-9]\\d{0,4}");
+    private static final Pattern WHOLE_NUMBER = Pattern.compile("(\\d{1,9})(\\.0+)?");
+
+    /** Bidders compare properties without it. */
+    private static final Pattern IGNORED_START = Pattern.compile("^(www\\.|id(?=\\d+$))");
+
+    private static final int LAST_HOUR_OF_WEEK = 7 * 24 - 1;
+
+    public String heading() {
+        return Json.name(this);
+    }
+
+    /** The one spelling in which a cell is stored. A device type becomes its code. */
+    String value(String cell) {
+        if (cell.isEmpty() && this != FORMAT && this != EXCHANGE && this != HOUR_OF_WEEK) {
+            return "";
+        }
+        var text = new Value(TextNode.valueOf(this == DEAL ? cell : cell.toLowerCase(Locale.ROOT)), heading());
+        return switch (this) {
+            case PROPERTY -> property(text);
+            case COUNTRY -> TargetingJson.country(text);
+            case DEVICE_TYPE ->
+                Integer.toString(
+                        WHOLE_NUMBER.matcher(cell).matches()
+                                ? number(cell).integer(1, DeviceType.values().length)
+                                : text.oneOf(DeviceType.values()).code());
+            case FORMAT -> text.matching(ANY_FORMAT, "one of " + String.join(", ", FORMATS));
+            case SIZE -> text.matching(ANY_SIZE, "a size such as 300x250");
+            case EXCHANGE, DEAL -> text.line();
+            case HOUR_OF_WEEK -> Integer.toString(number(cell).integer(0, LAST_HOUR_OF_WEEK));
+        };
+    }
+
+    private Value number(String cell) {
+        Matcher number = WHOLE_NUMBER.matcher(cell);
+        return new Value(
+                number.matches() ? LongNode.valueOf(Long.parseLong(number.group(1))) : TextNode.valueOf(cell),
+                heading());
+    }
+
+    private static String property(Value text) {
+        Reading reading = PropertyNames.targeted(text.line());
+        if (reading.fault() != null) {
+            throw text.invalid(reading.fault());
+        }
+        if (reading.values().size() != 1) {
+            throw text.mustBe("one domain or app bundle");
+        }
+        return IGNORED_START.matcher(reading.values().getFirst()).replaceFirst("");
+    }
+}
