@@ -253,9 +253,10 @@ class PacingTest {
         assertThat(named(figures, "furthest ahead")).hasSize(14).allMatch(percent -> percent <= 5);
     }
 
-    @Test
-    void anHoursPlanOnAKnownExchangeKeepsWithinFivePercentWhateverItsDelays() {
-        Figures figures = Case.KNOWN_EXCHANGES.run(new Case.Size(12, 20, 480, 7));
+    @ParameterizedTest
+    @ValueSource(strings = {"KNOWN_EXCHANGES", "RESTARTED_LEADER"})
+    void anHoursPlanOnAKnownExchangeKeepsWithinFivePercentWhateverItsDelays(Case start) {
+        Figures figures = start.run(new Case.Size(12, 20, 480, 7));
         assertThat(named(figures, "longest pause")).hasSize(18).allMatch(pause -> pause <= 30);
         assertThat(named(figures, "furthest ahead")).hasSize(18).allMatch(percent -> percent <= 5);
     }

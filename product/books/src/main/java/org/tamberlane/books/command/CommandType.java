@@ -35,7 +35,8 @@ public enum CommandType {
     YIELD_SHARES,
     DIVIDE_SHARES,
     SET_RATES,
-    PUT_MODEL;
+    PUT_MODEL,
+    NOTE_DELAYS;
 
     Command read(WireReader in, int format) {
         return switch (this) {
@@ -61,6 +62,7 @@ public enum CommandType {
             case SET_STANDING -> PacerCommand.SetStanding.read(in);
             case SET_PRICE -> PacerCommand.SetPrice.read(in);
             case PUT_MODEL -> EditCommand.PutModel.read(in);
+            case NOTE_DELAYS -> PacerCommand.NoteDelays.read(in);
             case MARK_PLAN -> PacerCommand.MarkPlan.read(in);
             case RECALL -> PacerCommand.Recall.read(in);
             case COUNT_BIDS -> NoticeCommand.CountBids.read(in);

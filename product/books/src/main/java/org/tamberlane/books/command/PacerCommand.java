@@ -1,5 +1,6 @@
 package org.tamberlane.books.command;
 
+import java.util.List;
 import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -54,6 +55,33 @@ public sealed interface PacerCommand extends Command {
 
         static SetPrice read(WireReader in) {
             return new SetPrice(in.index(), in.amount());
+        }
+    }
+
+    /**
+     * The pacer notes how long an exchange's wins take, for replicas that start afresh. The books only store it.
+     *
+     * @param exchangeMark as in a report
+     * @param holdMillis that of the bids that were measured
+     * @param meanWaitMillis the part of the mean in which wins only waited for a batch
+     * @param millionthsByStep the share of the wins that comes in each step of age
+     */
+    record NoteDelays(
+            int exchangeMark, long holdMillis, long meanMillis, long meanWaitMillis, List<Integer> millionthsByStep)
+            implements PacerCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.NOTE_DELAYS;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.number(exchangeMark).number(holdMillis).number(meanMillis).number(meanWaitMillis);
+            out.list(millionthsByStep, (item, share) -> item.number(share));
+        }
+
+        public static NoteDelays read(WireReader in) {
+            return new NoteDelays(in.index(), in.amount(), in.amount(), in.amount(), in.list(WireReader::index));
         }
     }
 

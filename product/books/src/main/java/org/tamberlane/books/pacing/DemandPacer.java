@@ -20,6 +20,7 @@ import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.table.RowSet;
+import org.tamberlane.escrow.wire.Format;
 
 /**
  * Meets a want at once when the campaign could do the same for every broker. Otherwise the campaign is short, and a few
@@ -42,6 +43,9 @@ public final class DemandPacer implements Pacer {
     private static final long SCARCE_MILLIS = 10_000;
 
     private static final int LUMP_BIDS = 8;
+
+    /** The exchanges' delays are noted in the books this often. */
+    private static final long NOTE_MILLIS = 30_000;
 
     /** Renewals wait meanwhile, and a new leader finds every short campaign at once. */
     private static final int MOST_DIVISIONS_PER_REVIEW = 4_000;
@@ -100,6 +104,7 @@ public final class DemandPacer implements Pacer {
     private final StandingBids standingBids;
     private final LongHolds longHolds;
     private final PriceSteering prices;
+    private final WinEstimator estimator;
     private final List<Note> notes = new ArrayList<>();
 
     /** The campaigns that are wanted or scarce, or soon may be. Each has a turn every {@link #DIVIDE_MILLIS}. */
@@ -122,6 +127,7 @@ public final class DemandPacer implements Pacer {
         throttles = new Throttles(fleet, estimator);
         longHolds = new LongHolds(estimator);
         prices = new PriceSteering(throttles);
+        this.estimator = estimator;
         standingBids = new StandingBids(fleet, throttles);
     }
 
@@ -177,13 +183,18 @@ public final class DemandPacer implements Pacer {
                 1, state.leases().stream().filter(lease -> !lease.hasEnded()).count());
         long millis = firstReview ? SWEEP_MILLIS : Math.min(now - reviewedMillis, SWEEP_MILLIS);
         firstReview = false;
+        List<Command> marks = new ArrayList<>();
         if (now / 1_000 != reviewedMillis / 1_000) {
             throttles.forgetSchedules();
             sharesByLease.keySet().removeIf((long id) -> state.lease(id) == null);
         }
+        if (now / NOTE_MILLIS != reviewedMillis / NOTE_MILLIS
+                && state.timeline().format() >= Format.DELAY_NOTES) {
+            estimator.noteDelays(marks);
+        }
         reviewedMillis = now;
         sweep(state.campaigns(), millis, now);
-        List<Command> marks = new ArrayList<>();
+
         fleet.recount(state);
         standingBids.review(state, marks);
         prices.review(state, marks);

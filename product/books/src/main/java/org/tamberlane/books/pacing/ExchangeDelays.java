@@ -2,6 +2,9 @@ package org.tamberlane.books.pacing;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.command.PacerCommand.NoteDelays;
 
 /**
  * How long one exchange's wins take, over all campaigns. Those that have come so far are the quicker ones, so each step
@@ -16,6 +19,8 @@ final class ExchangeDelays {
 
     /** The oldest age counts as seen once bids with so many wins have passed it, so that a stray says little. */
     private static final double TELLING_WINS = 20;
+
+    private static final double MILLION = 1e6;
 
     private final Hold hold;
     private final long rowMillis;
@@ -36,12 +41,33 @@ final class ExchangeDelays {
     private long measuredMillis;
     private final double[] shares;
 
-    ExchangeDelays(Hold hold) {
+    /** What the books had on the exchange, which stands until its wins have been watched here for a whole hold. */
+    private @Nullable NoteDelays noted;
+
+    ExchangeDelays(Hold hold, @Nullable NoteDelays noted) {
+        this.noted = noted;
         this.hold = hold;
         rowMillis = Math.ceilDiv(hold.millis(), ROWS_PER_HOLD);
         closed = new double[hold.steps()];
         shares = new double[hold.steps()];
         shares[hold.steps() - 1] = 1;
+        if (noted != null) {
+            Arrays.setAll(shares, step -> noted.millionthsByStep().get(step) / MILLION);
+        }
+    }
+
+    /** Empty unless this replica has watched it for a whole hold, and has seen a win of late. */
+    Optional<NoteDelays> toNote(int exchangeMark) {
+        return isWatched() && wins >= 1
+                ? Optional.of(new NoteDelays(
+                        exchangeMark,
+                        hold.millis(),
+                        Math.round(meanMillis()),
+                        Math.round(meanWaitMillis()),
+                        Arrays.stream(shares)
+                                .mapToObj(share -> Math.max(0, (int) Math.round(share * MILLION)))
+                                .toList()))
+                : Optional.empty();
     }
 
     void won(long stampMillis, long nowMillis) {
@@ -67,16 +93,20 @@ final class ExchangeDelays {
     }
 
     double meanMillis() {
-        return wins == 0 ? 0 : delayMillis / wins;
+        return noted != null ? (double) noted.meanMillis() : wins == 0 ? 0 : delayMillis / wins;
     }
 
     /** The part of that in which they only waited for a batch. */
     double meanWaitMillis() {
-        return wins == 0 ? 0 : waitMillis / wins;
+        return noted != null ? (double) noted.meanWaitMillis() : wins == 0 ? 0 : waitMillis / wins;
     }
 
     /** Whether wins could have been seen at every age. */
     boolean isKnown() {
+        return noted != null || isWatched();
+    }
+
+    private boolean isWatched() {
         return measuredMillis - oldestStampMillis >= hold.millis();
     }
 
@@ -103,6 +133,10 @@ final class ExchangeDelays {
             } else {
                 count(rows.get(key), (int) hold.stepAt((double) ageMillis), inStep, upToStep);
             }
+        }
+        noted = isWatched() ? null : noted;
+        if (noted != null) {
+            return;
         }
         count(closed, hold.steps(), inStep, upToStep);
 

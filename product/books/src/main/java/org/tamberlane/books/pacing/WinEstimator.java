@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalDouble;
+import org.tamberlane.books.command.Command;
 import org.tamberlane.books.state.BidObserver;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.Timeline;
@@ -17,7 +18,7 @@ import org.tamberlane.escrow.message.Report;
  * exchange, and all campaigns together measure that well.
  *
  * <p>Every replica keeps one as it applies the log, so a new leader knows what the last one did. It only advises, and
- * is in no snapshot, so it may use floating point. It starts afresh with a snapshot, or with another win window.
+ * is in no snapshot, so it may use floating point. It starts afresh with a snapshot, but for the exchanges' delays that the leader has noted in the books, and with another win window.
  */
 public final class WinEstimator implements BidObserver {
     /** Any more share the last place. A bidder's key could make up any number. */
@@ -186,11 +187,22 @@ public final class WinEstimator implements BidObserver {
         return sum;
     }
 
+    /** Adds a note for each exchange whose delays it has measured. */
+    void noteDelays(List<Command> entry) {
+        exchangeNumbers
+                .int2IntEntrySet()
+                .forEach(each -> exchanges
+                        .get(each.getIntValue())
+                        .toNote(each.getIntKey())
+                        .ifPresent(entry::add));
+        longer.values().forEach(each -> each.noteDelays(entry));
+    }
+
     private int numberOf(int exchangeMark) {
         int number = exchangeNumbers.getOrDefault(exchangeMark, Math.min(exchanges.size(), MOST_EXCHANGES - 1));
         if (number == exchanges.size()) {
             exchangeNumbers.put(exchangeMark, number);
-            exchanges.add(new ExchangeDelays(hold));
+            exchanges.add(new ExchangeDelays(hold, timeline.delayNotes.get(exchangeMark, hold.millis())));
         }
         return number;
     }

@@ -114,6 +114,7 @@ public final class ShardState {
             case PacerCommand.MarkPlan plan -> campaigns.markPlan(plan);
             case PacerCommand.RestartPlan restart -> campaigns.restartPlan(restart);
             case PacerCommand.SetPrice price -> campaigns.setPrice(price);
+            case PacerCommand.NoteDelays note -> timeline.delayNotes.add(note);
             case PacerCommand.Recall recall -> campaigns.recall(recall);
             case PacerCommand.SetStanding standing -> campaigns.setStanding(standing);
         }

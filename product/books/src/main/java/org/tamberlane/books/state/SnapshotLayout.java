@@ -61,6 +61,7 @@ public final class SnapshotLayout {
             state.switches.writeMarks(header);
             header.number(state.campaignMarks.addPagesTo(pages)).number(state.uploads.addPagesTo(pages));
             header.number(state.models.addPagesTo(pages));
+            state.timeline.delayNotes.write(header);
         }
         if (state.timeline.format() >= Format.RANDOM_EPOCHS) {
             header.number(state.epochs.upgradeMark);
@@ -151,6 +152,7 @@ public final class SnapshotLayout {
             state.campaignMarks.read(snapshot, header.index());
             state.uploads.read(snapshot, header.index());
             state.models.read(snapshot, header.index());
+            state.timeline.delayNotes.read(header);
         }
         if (state.timeline.format() >= Format.RANDOM_EPOCHS) {
             state.epochs.upgradeMark = header.amount();

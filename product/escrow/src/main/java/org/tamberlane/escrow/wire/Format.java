@@ -149,6 +149,9 @@ public final class Format {
     /** A campaign may set the fields that its first layout lacks. */
     public static final int ADDED_CAMPAIGN_FIELDS = 7;
 
+    /** The books keep the pacer's notes of how long each exchange's wins take. */
+    public static final int DELAY_NOTES = 7;
+
     // Format 7: users
 
     /** A token, a notice and a win's row may have further numbers, such as the user's hash. */
