@@ -130,8 +130,7 @@ public final class ExchangeCommand implements Subcommand, Callable<Integer> {
             names = "--rates",
             split = ",",
             paramLabel = "EUR=1.08",
-            description =
-                    "Also takes bids in these currencies, for CPMs of whole cents. List each rate that is in force during the run.")
+            description = "Also takes bids in these currencies. List each rate that is in force during the run.")
     private List<String> rates = new ArrayList<>();
 
     @Option(names = "--no-admin", description = "Calls no admin API: loads no campaigns, and saves none for the audit.")

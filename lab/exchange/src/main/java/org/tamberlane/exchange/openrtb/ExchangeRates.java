@@ -1,34 +1,67 @@
 package org.tamberlane.exchange.openrtb;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tamberlane.command.UserError;
+import org.tamberlane.exchange.Json;
 
 /**
  * The rates that a cluster may have during a run. With them a bid in another currency is judged and recorded in dollars,
  * so that the audit can hold the books to the exact cost of each bill.
  */
-public record ExchangeRates(List<Rate> rates) {
-    public static final ExchangeRates NONE = new ExchangeRates(List.of());
-
-    private static final long CENT_CPM_NANO_USD = 10_000;
+public record ExchangeRates(List<Rate> rates, Map<String, Long> nanoUsdByCampaign) {
+    public static final ExchangeRates NONE = new ExchangeRates(List.of(), Map.of());
 
     /** Dollars for one unit. */
-    public record Rate(String currency, BigDecimal dollars) {}
+    public record Rate(String currency, BigDecimal dollars) {
+        long bidNanos(long nanoUsd) {
+            return BigDecimal.valueOf(nanoUsd)
+                    .divide(dollars, 0, RoundingMode.FLOOR)
+                    .longValue();
+        }
+    }
 
     /** From entries such as EUR=1.08. */
     public static ExchangeRates parse(List<String> entries) {
-        return new ExchangeRates(entries.stream()
-                .map(entry -> {
-                    if (!entry.matches("[A-Z]{3}=(?=.*[1-9])\\d+(\\.\\d+)?")) {
-                        throw new UserError("--rates takes entries such as EUR=1.08, not " + entry);
-                    }
-                    return new Rate(entry.substring(0, 3), new BigDecimal(entry.substring(4)));
-                })
-                .toList());
+        return new ExchangeRates(
+                entries.stream()
+                        .map(entry -> {
+                            if (!entry.matches("[A-Z]{3}=(?=.*[1-9])\\d+(\\.\\d+)?")) {
+                                throw new UserError("--rates takes entries such as EUR=1.08, not " + entry);
+                            }
+                            return new Rate(entry.substring(0, 3), new BigDecimal(entry.substring(4)));
+                        })
+                        .toList(),
+                Map.of());
+    }
+
+    /** With the prices of the campaigns that a record has saved. A bid does not say its rate: 4 euros are $4.32 at 1.08, and $4.36 at 1.09. */
+    public ExchangeRates withPricesIn(Path record) {
+        if (rates.isEmpty()) {
+            return this;
+        }
+        Map<String, Long> prices = new HashMap<>();
+        try (MappingIterator<JsonNode> campaigns = Json.MAPPER
+                .readerFor(JsonNode.class)
+                .readValues(record.resolve("campaigns.jsonl").toFile())) {
+            campaigns.forEachRemaining(campaign -> prices.put(
+                    campaign.get("id").asText(),
+                    new BigDecimal(campaign.get("bid_cpm").asText())
+                            .movePointRight(6)
+                            .longValue()));
+        } catch (IOException e) {
+            throw new UserError("--rates needs the campaigns in the record: " + e.getMessage(), e);
+        }
+        return new ExchangeRates(rates, prices);
     }
 
     /** The inside of a request's {@code cur}. */
@@ -38,26 +71,16 @@ public record ExchangeRates(List<Rate> rates) {
                 .collect(Collectors.joining("\",\"", "\"", "\""));
     }
 
-    /** The price of one impression, at a CPM of whole cents, that rounds down to this bid at one of the rates. Zero if there is none. */
-    public long nanoUsd(String currency, long bidNanos) {
+    /** The campaign's price of one impression, if it rounds down to this bid at one of the rates, and otherwise zero. */
+    public long nanoUsd(String currency, SeatBid bid) {
         if (currency.equals("USD")) {
-            return bidNanos;
+            return bid.priceNanoUsd();
         }
-        for (Rate rate : rates) {
-            long least = rate.dollars
-                    .multiply(BigDecimal.valueOf(bidNanos))
-                    .setScale(0, RoundingMode.CEILING)
-                    .longValue();
-            long price = Math.ceilDiv(least, CENT_CPM_NANO_USD) * CENT_CPM_NANO_USD;
-            if (rate.currency.equals(currency)
-                    && BigDecimal.valueOf(price)
-                                    .divide(rate.dollars, 0, RoundingMode.FLOOR)
-                                    .longValue()
-                            == bidNanos) {
-                return price;
-            }
-        }
-        return 0;
+        long price = nanoUsdByCampaign.getOrDefault(String.valueOf(bid.cid()), 0L);
+        return rates.stream()
+                        .anyMatch(rate -> rate.currency.equals(currency) && rate.bidNanos(price) == bid.priceNanoUsd())
+                ? price
+                : 0;
     }
 
     /** An amount times a fraction. */

@@ -57,8 +57,7 @@ public record ResponseBody(
         if (!requestId.equals(id)) {
             return "the response's id is not the request's";
         }
-        return currency().equals("USD")
-                        || bids().stream().allMatch(bid -> rates.nanoUsd(currency(), bid.priceNanoUsd()) > 0)
+        return currency().equals("USD") || bids().stream().allMatch(bid -> rates.nanoUsd(currency(), bid) > 0)
                 ? ""
                 : "cur is not USD, and none of --rates gives the price";
     }

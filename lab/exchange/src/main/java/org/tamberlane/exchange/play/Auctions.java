@@ -76,7 +76,7 @@ final class Auctions {
         this.gzip = plan.gzip ? new Gzip() : null;
         this.protobuf = plan.protobuf;
         this.requestBytes = plan.requestBytes;
-        this.rates = plan.rates;
+        this.rates = plan.rates.withPricesIn(plan.record);
         this.currencies = rates.accepted();
         for (Target target : targets) {
             endpoints.add(Endpoint.of(target, false, plan));
@@ -189,7 +189,7 @@ final class Auctions {
             if (flaw.isEmpty() && sent.exp() < workload.windowSeconds(request)) {
                 flaw = "exp is shorter than the imp's";
             }
-            long priceNanoUsd = rates.nanoUsd(currency, sent.priceNanoUsd());
+            long priceNanoUsd = rates.nanoUsd(currency, sent);
             Outcome outcome = workload.outcome(request, Math.max(0, impIndex), priceNanoUsd);
 
             boolean onTime = kernelMicros - writtenMicros <= request.tmaxMillis() * 1000L;

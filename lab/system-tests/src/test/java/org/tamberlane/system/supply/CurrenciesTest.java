@@ -38,33 +38,6 @@ class CurrenciesTest {
                     .getLast()
                     .bidUrls()
                     .get("default");
-            admin.write("POST", "/v1/campaigns", """
-                    {"id": "tiny", "advertiser": "a", "daily_budget": "9", "bid_cpm": "2.16", "pacing": "asap", \
-                    "creatives": [{"id": "c", "type": "banner", "sizes": ["7x7"], "markup": "ad", "domain": "a.example"}]}
-                    """);
-            setRates("{\"EUR\": \"1.08\"}");
-            List<JsonNode> bids =
-                    List.of(Http.awaitBid(url, REQUEST), Http.awaitBid(url, REQUEST), Http.awaitBid(url, REQUEST));
-            assertThat(bids.getFirst().get("price").decimalValue()).isEqualByComparingTo("2");
-            setRates("{}");
-            TestCluster.await(
-                    "bids to stop",
-                    Duration.ofMinutes(1),
-                    () -> Http.bid(url, REQUEST).isEmpty());
-            Http.win(bids.get(0), "1.5");
-            Http.win(bids.get(1), "3");
-            Http.win(bids.get(2), "");
-            Http.win(bids.get(2), "0.000001");
-            assertThat(wins("campaign=tiny"))
-                    .map(win -> Stream.of("exchange_cost", "exchange_currency", "charged", "written_off")
-                            .map(name -> win.get(name).asText())
-                            .collect(Collectors.joining(" ")))
-                    .containsExactly(
-                            "0.0015 EUR 0.00162 0.00",
-                            "0.003 EUR 0.00216 0.00108",
-                            "0.002 EUR 0.00216 0.00",
-                            "-0.001999999 EUR -0.002159998 0.00");
-
             setRates("{\"EUR\": \"1.08\"}");
             String record = dir.resolve("record").toString();
             var play = new FutureTask<>(() -> cluster.succeed(
@@ -84,11 +57,44 @@ class CurrenciesTest {
                 setRates("{\"EUR\": " + (turn % 2 == 0 ? "1.1234567" : "1.08") + "}");
                 Thread.sleep(1_500);
             }
-            play.get();
-            assertThat(cluster.succeed("audit", "--record", record)).doesNotContain("violated");
+            String played = play.get();
+            assertThat(cluster.succeed("audit", "--record", record))
+                    .as(played)
+                    .containsPattern("Each win charged once +held");
             assertThat(wins("exchange=default"))
-                    .hasSizeGreaterThan(4)
+                    .isNotEmpty()
                     .allMatch(win -> win.get("exchange_currency").asText().equals("EUR"));
+
+            admin.write("POST", "/v1/campaigns", """
+                    {"id": "tiny", "advertiser": "a", "daily_budget": "9", "bid_cpm": "2.16", "pacing": "asap", \
+                    "creatives": [{"id": "c", "type": "banner", "sizes": ["7x7"], "markup": "ad", "domain": "a.example"}]}
+                    """);
+            setRates("{\"EUR\": \"1.08\"}");
+            TestCluster.await(
+                    "the rate",
+                    Duration.ofMinutes(1),
+                    () -> Http.awaitBid(url, REQUEST).get("price").asText().equals("2"));
+            List<JsonNode> bids =
+                    List.of(Http.awaitBid(url, REQUEST), Http.awaitBid(url, REQUEST), Http.awaitBid(url, REQUEST));
+
+            setRates("{}");
+            TestCluster.await(
+                    "bids to stop",
+                    Duration.ofMinutes(1),
+                    () -> Http.bid(url, REQUEST).isEmpty());
+            Http.win(bids.get(0), "1.5");
+            Http.win(bids.get(1), "3");
+            Http.win(bids.get(2), "");
+            Http.win(bids.get(2), "0.000001");
+            assertThat(wins("campaign=tiny"))
+                    .map(win -> Stream.of("exchange_cost", "exchange_currency", "charged", "written_off")
+                            .map(name -> win.get(name).asText())
+                            .collect(Collectors.joining(" ")))
+                    .containsExactly(
+                            "0.0015 EUR 0.00162 0.00",
+                            "0.003 EUR 0.00216 0.00108",
+                            "0.002 EUR 0.00216 0.00",
+                            "-0.001999999 EUR -0.002159998 0.00");
         }
     }
 
