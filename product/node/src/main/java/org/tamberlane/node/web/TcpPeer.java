@@ -42,8 +42,8 @@ final class TcpPeer {
                     Linker.nativeLinker().defaultLookup().findOrThrow("getsockopt"),
                     FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS));
 
-    private record Info(int state, boolean hasTakenAll, long lastSegmentAfterDataMillis) {
-        static final Info CLOSED = new Info(0, false, Integer.MAX_VALUE);
+    private record TcpInfo(int state, boolean hasTakenAll, long lastSegmentAfterDataMillis) {
+        static final TcpInfo CLOSED = new TcpInfo(0, false, Integer.MAX_VALUE);
     }
 
     private final SocketChannel socket;
@@ -72,7 +72,7 @@ final class TcpPeer {
             socket.socket().sendUrgentData('\n');
             for (long start = System.nanoTime(); System.nanoTime() - start < PROBE_PATIENCE.toNanos(); ) {
                 Thread.sleep(PROBE_CHECK);
-                Info now = info();
+                TcpInfo now = info();
                 if (now.state != CLOSE_WAIT || now.hasTakenAll) {
                     return now.state == CLOSE_WAIT;
                 }
@@ -86,7 +86,7 @@ final class TcpPeer {
         }
     }
 
-    private Info info() {
+    private TcpInfo info() {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment info = arena.allocate(INFO_BYTES, Long.BYTES);
             Method getter = socket.getClass().getMethod("getFDVal");
@@ -96,9 +96,9 @@ final class TcpPeer {
                     descriptor, SOL_TCP, TCP_INFO, info, arena.allocateFrom(JAVA_INT, INFO_BYTES));
             // The descriptor of a socket that has closed may be another's by now.
             if (result != 0 || !socket.isOpen()) {
-                return Info.CLOSED;
+                return TcpInfo.CLOSED;
             }
-            return new Info(
+            return new TcpInfo(
                     info.get(JAVA_BYTE, STATE),
                     info.get(JAVA_INT, UNACKED) == 0 && info.get(JAVA_INT, NOTSENT_BYTES) == 0,
                     (long) info.get(JAVA_INT, LAST_DATA_RECV) - info.get(JAVA_INT, LAST_ACK_RECV));
