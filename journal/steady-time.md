@@ -87,6 +87,9 @@ A witness only corrects an outage that would have been believed anyway, so it ca
 In 3 of 4,000 seeds the time had stayed about 16 s behind for good. We guessed that a second outage let stale reports set it, and had an outage start the wait again. That mended one seed.
 In the other two, a trace showed three replicas back from a boot, one of them 15 or 21 s slow. Clocks within a minute counted as agreeing, the slowest set the time, and the right ones were then too far from it to count. Without an operator they must now agree within 10 s.
 
+With only crashes, boots, wrong clocks and bad links, 3 of 2,000 more seeds lagged, for two more reasons. A lone survivor's count fell to its slow wall clock, because that matched books which were stale from the outage, so such a fall now needs 10 s of steady reports.
+The third was our new rule's own: a dead broker's renewal arrived 14 s late, and refuted clocks that were right. A broker now sends its count only after a reply has shown it that the books await the time.
+
 ## Tests and cost
 
 `WrongClockTest` drives five machines' clocks, and `WrongDateTest` runs leaps, boots and confirmations on real processes. The simulator's `WRONG_DATE` has eight mutants, and half of its ledger crashes are now boots.

@@ -225,6 +225,16 @@ class WrongClockTest {
     }
 
     @Test
+    void aLoneSurvivorsCountOutweighsItsWallClockThatFellBehindInTheOutage() {
+        nowMillis += 22_000;
+        boot("abcd");
+        setErrors(-16, "e");
+        run(15);
+
+        assertThat(lead()).isBetween(Duration.ofSeconds(-2), Duration.ZERO);
+    }
+
+    @Test
     void oneSlowClockInABareMajorityThatBootedDoesNotSetTheTime() {
         nowMillis += 30_000;
         boot("abcde");

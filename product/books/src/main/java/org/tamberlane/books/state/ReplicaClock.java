@@ -32,6 +32,9 @@ final class ReplicaClock {
     /** The ledger time since its last report, until it is silent. */
     private long ageMillis;
 
+    /** How long it has reported without a gap, up to {@link #LEAP_MILLIS}. By then the books are up to date. */
+    private long steadyMillis;
+
     ReplicaClock(ClockReading first) {
         last = first;
     }
@@ -44,6 +47,7 @@ final class ReplicaClock {
         // A container's monotonic clock can be offset, so a long gap counts only if the wall clock bears it out.
         boolean isDoubtful = elapsedMillis > LONG_GAP_MILLIS
                 && countedMillis + elapsedMillis - reading.wallMillis() > LONG_GAP_MILLIS;
+        steadyMillis = elapsedMillis > SILENT_MILLIS ? 0 : Math.clamp(steadyMillis + elapsedMillis, 0, LEAP_MILLIS);
         if (!reading.follows(last) || isOutdated || isDoubtful) {
             state = State.LOST;
         } else if (state == State.COUNTING) {
@@ -64,7 +68,8 @@ final class ReplicaClock {
         long wallMillis = reading.wallMillis();
         if (seenMillis <= wallMillis
                 && wallMillis <= counted
-                && Math.min(wallMillis - seenMillis, counted - wallMillis) <= LEAP_MILLIS) {
+                && (counted - wallMillis <= LEAP_MILLIS
+                        || (steadyMillis == LEAP_MILLIS && wallMillis - seenMillis <= LEAP_MILLIS))) {
             // Only the count was ahead, which would otherwise stay so until the next boot.
             return wallMillis;
         }
@@ -95,7 +100,7 @@ final class ReplicaClock {
 
     void write(WireWriter out) {
         last.write(out);
-        out.choice(state).number(countedMillis).number(ageMillis);
+        out.choice(state).number(countedMillis).number(ageMillis).number(steadyMillis);
     }
 
     static ReplicaClock read(WireReader in) {
@@ -103,6 +108,7 @@ final class ReplicaClock {
         clock.state = in.choice(State.values());
         clock.countedMillis = in.number();
         clock.ageMillis = in.amount();
+        clock.steadyMillis = in.more() ? in.amount() : 0;
         return clock;
     }
 }

@@ -115,7 +115,7 @@ public final class WallClock {
 
     /** Hears a broker's count of the time, which is zero if it has none. */
     void witness(long countedMillis) {
-        if (awaitsTime() && !isPast(countedMillis)) {
+        if (awaitsTime() && countedMillis > millis) {
             witnessedMillis = Math.max(witnessedMillis, countedMillis);
         }
     }

@@ -14,9 +14,11 @@ final class BooksClock {
     private long toldNanos;
     private long sureMillis;
     private long sureNanos;
+    private boolean isAsked;
 
     void hear(long wallMillis, long nowNanos) {
-        if (wallMillis == 0 || wallMillis == toldMillis) {
+        isAsked = wallMillis == 0;
+        if (isAsked || wallMillis == toldMillis) {
             return;
         }
         if (toldMillis != 0 && nowNanos - toldNanos <= SILENCE_NANOS) {
@@ -27,8 +29,8 @@ final class BooksClock {
         toldNanos = nowNanos;
     }
 
-    /** Zero until it has seen the time move. */
+    /** Zero unless it has seen the time move, and the books have since lost it. A count that set out before then may be stale. */
     long millis(long nowNanos) {
-        return sureMillis == 0 ? 0 : sureMillis + (nowNanos - sureNanos) / Terms.NANOS_PER_MILLI;
+        return !isAsked || sureMillis == 0 ? 0 : sureMillis + (nowNanos - sureNanos) / Terms.NANOS_PER_MILLI;
     }
 }
