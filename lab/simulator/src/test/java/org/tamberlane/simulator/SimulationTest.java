@@ -73,7 +73,8 @@ class SimulationTest {
         "PRICES, 10, WINS",
         "MODELS, 10, FAULTS",
         "MANY_DAYS, 3, WINS",
-        "SILENT_EXCHANGE, 4, FAULTS"
+        "SILENT_EXCHANGE, 4, FAULTS",
+        "GROUPS, 300, BIDS_NEAR_A_GROUPS_BUDGET"
     })
     void theyHoldInTheOtherScenarios(Scenario scenario, int seeds, Figure exercised) {
         var plan = new Simulation.Plan(scenario, List.of(), 0);

@@ -1076,11 +1076,24 @@ components:
             properties:
               code:
                 enum: [paused, archived, not_started, ended, outside_hours, shown_too_late, budget_too_small, total_budget_spent,
-                  daily_budget_spent, budget_written_off, budget_held, wrong_date, restored, unconfirmed_time, unusable_list, all_blocked, unknown_exchanges, stopped, no_bidders]
+                  daily_budget_spent, budget_written_off, budget_held, wrong_date, restored, unconfirmed_time, unusable_list, all_blocked, unknown_exchanges, stopped, no_bidders,
+                  order_paused, order_archived, order_not_started, order_ended, order_daily_budget_spent, order_total_budget_spent, order_budget_held, order_other_time_zone,
+                  advertiser_paused, advertiser_archived, advertiser_daily_budget_spent, advertiser_total_budget_spent, advertiser_budget_held, advertiser_other_time_zone]
               detail: {type: string}
         since: {$ref: "#/components/schemas/Time", description: "The start of its day, or of this node if that is later"}
         warnings: {$ref: "#/components/schemas/Warnings"}
         shortfall: {$ref: "#/components/schemas/Shortfall"}
+        binding_budget:
+          type: object
+          description: Of the campaign's, its order's and its advertiser's budgets, the one with least left
+          additionalProperties: false
+          required: [of, id, field, amount, left]
+          properties:
+            of: {enum: [campaign, order, advertiser]}
+            id: {type: string}
+            field: {enum: [daily_budget, total_budget]}
+            amount: {$ref: "#/components/schemas/Dollars"}
+            left: {$ref: "#/components/schemas/Dollars", description: What can still be bid}
         time_zone_edition: {type: string, description: "Of the rules by which its days turn, such as 2026f"}
         won: {$ref: "#/components/schemas/Count", description: All of the day's wins}
         recent: {$ref: "#/components/schemas/Stages", description: The last one to two minutes}

@@ -244,6 +244,27 @@ class GroupsTest {
                 .doesNotContain("1-2");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            orders/spring    | {'status': 'paused'}                   | order_paused                  | order daily_budget
+            orders/spring    | {'start_time': '2020-01-05T00:00:00Z'} | order_not_started             | order daily_budget
+            orders/spring    | {'end_time': '2020-01-04T12:00:00Z'}   | order_ended                   | order daily_budget
+            orders/spring    | {'daily_budget': 0}                    | order_daily_budget_spent      | order daily_budget
+            advertisers/acme | {'total_budget': 0}                    | advertiser_total_budget_spent | advertiser total_budget
+            orders/spring    | {'daily_budget': 101}                  | no_bidders                    | campaign daily_budget
+            """)
+    void theFunnelNamesTheGroupThatIsInTheWay(String group, String patch, String code, String binding) {
+        api.call("PUT", ACME, "{}").expect(201);
+        api.put(TestApi.campaign("a").put("order", "spring")).expect(201);
+        api.call("PATCH", "/v1/" + group, patch.replace('\'', '"')).expect(200);
+
+        TestApi.Answer funnel = api.get("/v1/campaigns/a/funnel").expect(200);
+
+        assertThat(funnel.json().findValuesAsText("code")).containsOnly(code, "no_bidders");
+        assertThat(funnel.text("binding_budget/of") + " " + funnel.text("binding_budget/field"))
+                .isEqualTo(binding);
+    }
+
     private TestApi.Answer patch(String body, String... headers) {
         return api.call("PATCH", ORDER, body.replace('\'', '"'), headers);
     }

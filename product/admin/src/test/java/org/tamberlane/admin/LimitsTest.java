@@ -159,6 +159,8 @@ class LimitsTest {
     @Test
     void noReadDecodesACampaignWhileItHoldsTheBooks() throws IOException {
         start(SHORT, NEVER);
+        api.call("PUT", "/v1/advertisers/large0", "{}").expect(201);
+        api.call("PUT", "/v1/orders/large0", "{\"advertiser\": \"acme\"}").expect(201);
         List<String> paths = api.api.routes().stream()
                 .filter(route -> route.role() != null && route.method().equals("GET"))
                 .map(route -> route.path().replace("{id}", "large0"))

@@ -221,9 +221,15 @@ final class Story {
 
     /** The same in a long billing window. */
     Holder holder(int windowSeconds) {
+        return holder(ID, windowSeconds);
+    }
+
+    Holder holder(String campaign, int windowSeconds) {
         var answer = (Result.Answer) apply(new LeaseCommand.OpenLease("broker", new Open(0, KEY, "broker", "east")));
         return new Holder(
-                ((Opened) answer.message()).lease(), book().listing(), Windows.covering(windowSeconds, windowSeconds));
+                ((Opened) answer.message()).lease(),
+                books.state().campaignsById().get(campaign).listing(),
+                Windows.covering(windowSeconds, windowSeconds));
     }
 
     /** The dollars that the pacer gives a new broker, which wants any amount. */

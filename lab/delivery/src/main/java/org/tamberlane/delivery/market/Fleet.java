@@ -12,7 +12,7 @@ import org.tamberlane.simulator.world.Layout;
 import org.tamberlane.simulator.world.Network;
 import org.tamberlane.simulator.world.World;
 
-/** The simulated world that delivery is measured in: one shard, four regions, fixed delays and no faults. */
+/** The simulated world that delivery is measured in: four regions, fixed delays and no faults. */
 public final class Fleet {
     public static final int REGIONS = 4;
     static final long WIN_WINDOW_MILLIS = 300_000;
@@ -34,6 +34,10 @@ public final class Fleet {
     private Fleet() {}
 
     static World start(int bidders, long startWallMillis, long seed) {
+        return start(bidders, 1, startWallMillis, seed);
+    }
+
+    static World start(int bidders, int shards, long startWallMillis, long seed) {
         List<Integer> bidderRegions = new ArrayList<>();
         for (int region = 0; region < REGIONS; region++) {
             long count = region == REGIONS - 1
@@ -44,10 +48,10 @@ public final class Fleet {
         var settings = new BooksSettings(Duration.ofMillis(WIN_WINDOW_MILLIS), Duration.ofHours(1));
         var geography = new Geography(ROUND_TRIP_MILLIS, 2, bidderRegions);
         var world = new World(
-                new Layout(geography, 1, SERVER_TICK_MILLIS, BIDDER_TICK_MILLIS, startWallMillis, settings), seed);
+                new Layout(geography, shards, SERVER_TICK_MILLIS, BIDDER_TICK_MILLIS, startWallMillis, settings), seed);
         world.network().setWeather(Network.Weather.STILL);
         world.network().encodeEvery(Long.MAX_VALUE);
-        world.shards().getFirst().setDiskMillis(DISK_MILLIS);
+        world.shards().forEach(shard -> shard.setDiskMillis(DISK_MILLIS));
         return world;
     }
 

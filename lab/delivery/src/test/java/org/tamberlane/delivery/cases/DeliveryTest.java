@@ -43,6 +43,23 @@ class DeliveryTest {
     }
 
     @Test
+    void anOrdersMoneyGoesToTheMembersAndShardsThatCanSpendIt() {
+        assertThat(Case.ORDER.run(new Case.Size(20, 200, 600, 7)).byName().entrySet())
+                .filteredOn(figure -> figure.getKey().startsWith("of the counter's bids"))
+                .hasSize(10)
+                .allMatch(figure -> figure.getValue() >= 97 && figure.getValue() <= 100);
+    }
+
+    @Test
+    void theLastDollarsOfAnOrderAreBidSoonAndNoMore() {
+        assertThat(Case.LAST_OF_AN_ORDER.run(SIZE).byName())
+                .hasSize(4)
+                .allSatisfy((name, value) -> assertThat(value)
+                        .as(name)
+                        .matches(each -> name.startsWith("ms") ? each <= 4_000 : each == 100));
+    }
+
+    @Test
     void moneyFollowsDemand() {
         assertThat(figures(Case.DEMAND_SHIFT, "ms to 95%")).hasSize(6).allMatch(millis -> millis <= 2_000);
     }

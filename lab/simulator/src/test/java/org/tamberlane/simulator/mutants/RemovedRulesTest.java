@@ -49,6 +49,7 @@ class RemovedRulesTest {
                         QuorumMutants.all(),
                         BooksMutants.all(),
                         FenceMutants.all(),
+                        GroupMutants.all(),
                         WindowMutants.all(),
                         PriceMutants.all(),
                         SourceMutants.all())

@@ -22,6 +22,7 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
     private static final List<String> SHOWN = List.of(
             "campaign",
             "advertiser",
+            "order",
             "exchange",
             "day",
             "month",
@@ -107,7 +108,7 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
         var table = new TextTable();
         for (String name : SHOWN.stream().filter(rows.getFirst()::has).toList()) {
             List<String> cells = new ArrayList<>(
-                    rows.stream().map(row -> row.path(name).asText()).toList());
+                    rows.stream().map(row -> row.path(name).asText("")).toList());
             if (RARE.contains(name) && cells.stream().allMatch(cell -> new BigDecimal(cell).signum() == 0)) {
                 continue;
             }

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -45,7 +47,11 @@ public record DeliveryRoutes(
                 funnels.of(call.id(), standing.number(), (int) standing.day().toEpochDay());
         Campaign campaign = call.unpack(situation.packed());
         List<NodeReport> bidders = board.liveBidders();
-        var diagnosis = new Diagnosis(situation, campaign, fleet.get(), bidders);
+        if (!situation.groups().isEmpty()) {
+            shards.catchUp(call.seen());
+        }
+        List<BudgetLeft> budgets = BudgetLeft.over(situation, shards);
+        var diagnosis = new Diagnosis(situation, budgets, campaign, fleet.get(), bidders);
         BiddingHours hours = hours(situation);
         Funnels.Lately lately = funnels.lately(funnel, situation.settingsKey());
         if (lately.secondsSinceBid() > Verdict.PRESENT_SECONDS) {
@@ -65,6 +71,8 @@ public record DeliveryRoutes(
         diagnosis
                 .obstacles()
                 .forEach(each -> problems.addObject().put("code", each.code()).put("detail", each.detail()));
+        Collections.min(budgets, Comparator.comparingLong(BudgetLeft::unbid))
+                .writeTo(json.putObject("binding_budget"), call.id());
         json.set("warnings", CampaignView.warnings(Flaws.of(campaign)));
         Shortfall.of(situation, hours).ifPresent(shortfall -> shortfall.writeTo(json));
         json.put("time_zone_edition", situation.zoneEdition());

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.pacing.BiddingHours;
 import org.tamberlane.books.report.Standing;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Group;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.campaign.json.Json;
@@ -35,9 +37,28 @@ final class Diagnosis {
     private final List<Obstacle> obstacles = new ArrayList<>();
     private final List<String> stoppedExchanges = new ArrayList<>();
 
-    Diagnosis(Situation situation, Campaign campaign, FleetConfig fleet, List<NodeReport> liveBidders) {
-        checkSchedule(campaign, situation.allHours().zone(), Instant.ofEpochMilli(situation.wallMillis()));
-        checkMoney(situation);
+    Diagnosis(
+            Situation situation,
+            List<BudgetLeft> budgets,
+            Campaign campaign,
+            FleetConfig fleet,
+            List<NodeReport> liveBidders) {
+        checkFlight(
+                null,
+                campaign.status(),
+                campaign.offer().startTime(),
+                campaign.offer().endTime(),
+                situation);
+        checkHours(campaign.offer(), situation.allHours().zone(), Instant.ofEpochMilli(situation.wallMillis()));
+        for (Group group : situation.groups()) {
+            checkFlight(group.id(), group.status(), group.startTime(), group.endTime(), situation);
+            check(
+                    !group.admitsZone(campaign.offer().zoneName()),
+                    code(group.id(), "other_time_zone"),
+                    "Its " + group.id() + " has a daily budget in " + group.zoneName()
+                            + ", and it needs that time zone too.");
+        }
+        checkMoney(situation, budgets);
         check(
                 situation.awaitsRestoredBids(),
                 "restored",
@@ -80,18 +101,32 @@ final class Diagnosis {
                         .formatted(situation.delaySeconds()));
     }
 
-    private void checkSchedule(Campaign campaign, ZoneRules zone, Instant now) {
-        Offer offer = campaign.offer();
-        String status = Json.name(campaign.status());
-        check(campaign.status() != Campaign.Status.ACTIVE, status, "It is " + status + ".");
+    /** @param group whose they are, or null for the campaign's own */
+    private void checkFlight(
+            @Nullable GroupId group,
+            Campaign.Status status,
+            @Nullable Instant start,
+            @Nullable Instant end,
+            Situation situation) {
+        ZoneRules zone = situation.allHours().zone();
+        Instant now = Instant.ofEpochMilli(situation.wallMillis());
+        String subject = group == null ? "It" : "Its " + group;
         check(
-                offer.startTime() != null && now.isBefore(offer.startTime()),
-                "not_started",
-                "It starts at " + local(offer.startTime(), zone) + ".");
+                status != Campaign.Status.ACTIVE,
+                code(group, Json.name(status)),
+                subject + " is " + Json.name(status) + ".");
         check(
-                offer.endTime() != null && !now.isBefore(offer.endTime()),
-                "ended",
-                "It ended at " + local(offer.endTime(), zone) + ".");
+                start != null && now.isBefore(start),
+                code(group, "not_started"),
+                subject + " starts at " + local(start, zone) + ".");
+        check(end != null && !now.isBefore(end), code(group, "ended"), subject + " ended at " + local(end, zone) + ".");
+    }
+
+    private static String code(@Nullable GroupId group, String problem) {
+        return group == null ? problem : Json.name(group.kind()) + "_" + problem;
+    }
+
+    private void checkHours(Offer offer, ZoneRules zone, Instant now) {
         OffsetDateTime local = now.atOffset(zone.getOffset(now));
         int hour = (local.getDayOfWeek().getValue() - 1) * 24 + local.getHour();
         List<Integer> hours = offer.targeting().hoursOfWeek();
@@ -106,10 +141,22 @@ final class Diagnosis {
         return time == null ? "" : DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time.atOffset(zone.getOffset(time)));
     }
 
-    private void checkMoney(Situation situation) {
+    private void checkMoney(Situation situation, List<BudgetLeft> budgets) {
         Campaign campaign = situation.campaign();
         Standing standing = situation.standing();
         long bidNanoUsd = campaign.offer().bidCostNanoUsd();
+        for (BudgetLeft budget : budgets) {
+            String name = (budget.isDaily() ? "daily" : "total") + " budget of its " + budget.group();
+            if (budget.group() != null && budget.unbid() < bidNanoUsd) {
+                obstacles.add(
+                        budget.unspent() < bidNanoUsd
+                                ? new Obstacle(
+                                        code(budget.group(), budget.field() + "_spent"), "The " + name + " is spent.")
+                                : new Obstacle(
+                                        code(budget.group(), "budget_held"),
+                                        "The rest of the " + name + " is held for bids that may yet win."));
+            }
+        }
         if (standing.budgetNanoUsd() < bidNanoUsd) {
             obstacles.add(new Obstacle("budget_too_small", "Its daily budget is less than the cost of one bid."));
         } else if (campaign.totalBudget() != null
@@ -124,7 +171,7 @@ final class Diagnosis {
             obstacles.add(new Obstacle(
                     "budget_written_off",
                     "The rest of its budget went to wins that were written off, as late or after a restore."));
-        } else if (standing.freeNanoUsd() + situation.leasedNanoUsd() < bidNanoUsd) {
+        } else if (situation.ownFreeNanoUsd() + situation.leasedNanoUsd() < bidNanoUsd) {
             obstacles.add(
                     standing.limitedByOtherDates()
                             ? new Obstacle(

@@ -192,7 +192,9 @@ public final class Funnels {
     }
 
     private static long[] stages(Matches matches, CampaignBook book) {
-        if (matches.unfunded() == 0 || book.terms().status() != Campaign.Status.ACTIVE) {
+        if (matches.unfunded() == 0
+                || book.terms().status() != Campaign.Status.ACTIVE
+                || book.groups().stream().anyMatch(each -> each.group().status() != Campaign.Status.ACTIVE)) {
             return new long[] {matches.unfunded(), matches.outbid(), 0, 0, matches.bid()};
         }
         return book.budget().grantableNanoUsd() < book.terms().bidNanoUsd()

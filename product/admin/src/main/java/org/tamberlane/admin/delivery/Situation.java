@@ -2,6 +2,7 @@ package org.tamberlane.admin.delivery;
 
 import java.math.BigInteger;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
@@ -11,14 +12,18 @@ import org.tamberlane.books.pacing.BiddingHours;
 import org.tamberlane.books.pacing.DayMoney;
 import org.tamberlane.books.report.Standing;
 import org.tamberlane.books.state.CampaignBook;
+import org.tamberlane.books.state.GroupBook;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.message.Stops;
 
 /** One campaign at one moment, as the books have it. */
 record Situation(
         PackedCampaign packed,
+        List<Group> groups,
         Standing standing,
+        long ownFreeNanoUsd,
         BigInteger writtenOffNanoUsd,
         long settingsKey,
         long priceNanoUsd,
@@ -41,7 +46,9 @@ record Situation(
         BiddingHours.Schedule allHours = BiddingHours.Schedule.ofAllHours(book);
         return Optional.of(new Situation(
                 book.packed(),
+                book.groups().stream().map(GroupBook::group).toList(),
                 books.reports().standing(id).orElseThrow(),
+                book.budget().ownFreeNanoUsd(),
                 books.reports().today(id).orElseThrow().totals().writtenOffNanoUsd(),
                 Funnels.settingsKey(book),
                 book.listing().priceNanoUsd(),
@@ -51,7 +58,8 @@ record Situation(
                 book.today().planMark(),
                 book.zone().edition(),
                 books.reports().stops(),
-                books.state().timeline().awaitsRestoredBids(book.number()),
+                books.state().timeline().awaitsRestoredBids(book.number())
+                        || book.groups().stream().anyMatch(GroupBook::awaitsLostBids),
                 books.state().timeline().wallClock().awaitsTime(),
                 books.reports().wallMillis()));
     }

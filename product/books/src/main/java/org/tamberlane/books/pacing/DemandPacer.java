@@ -101,6 +101,7 @@ public final class DemandPacer implements Pacer {
 
     private final FleetSize fleet = new FleetSize();
     private final Throttles throttles;
+    private final GroupMoney groups = new GroupMoney();
     private final StandingBids standingBids;
     private final LongHolds longHolds;
     private final PriceSteering prices;
@@ -128,7 +129,7 @@ public final class DemandPacer implements Pacer {
         longHolds = new LongHolds(estimator);
         prices = new PriceSteering(throttles);
         this.estimator = estimator;
-        standingBids = new StandingBids(fleet, throttles);
+        standingBids = new StandingBids(fleet, throttles, groups);
     }
 
     @Override
@@ -148,7 +149,10 @@ public final class DemandPacer implements Pacer {
                 continue;
             }
             Note note = watch(book, state.timeline().ledgerMillis());
-            if (unmet <= 0 || (note.need == Need.LATER && account != null && book.changeCount() == note.changeCount)) {
+            if (unmet <= 0
+                    || (note.need == Need.LATER
+                            && account != null
+                            && GroupMoney.changeCount(book) == note.changeCount)) {
                 continue;
             }
             long roomNanoUsd = Math.min(
@@ -196,11 +200,21 @@ public final class DemandPacer implements Pacer {
         sweep(state.campaigns(), millis, now);
 
         fleet.recount(state);
+        groups.review(state, millis, standingBids::makeDue, book -> callBackIdleMoney(book, state, marks));
         standingBids.review(state, marks);
         prices.review(state, marks);
         takeTurns(state, Math.min(millis, DIVIDE_MILLIS), marks);
         throttles.drainTo(marks);
         return marks;
+    }
+
+    private void callBackIdleMoney(CampaignBook book, ShardState state, List<Command> marks) {
+        long now = state.timeline().ledgerMillis();
+        watch(book, now).lastShortageMillis = now;
+        if (!book.listing().scarce() && marks.size() < MOST_DIVISIONS_PER_REVIEW) {
+            standingBids.delayRise(book, state.timeline());
+            marks.add(new PacerCommand.MarkScarce(book.number(), book.listing().generation(), true));
+        }
     }
 
     /** What its pacing allows the campaign now. */
@@ -256,7 +270,7 @@ public final class DemandPacer implements Pacer {
     /** Says whether the campaign needed a division. */
     private boolean takeTurn(CampaignBook book, Note note, ShardState state, List<Command> marks) {
         long now = state.timeline().ledgerMillis();
-        boolean unchanged = book.changeCount() == note.changeCount;
+        boolean unchanged = GroupMoney.changeCount(book) == note.changeCount;
         if (now < note.notBeforeMillis
                 || (unchanged && note.need == Need.MONEY)
                 || (unchanged && note.need == Need.ON_CHANGE && now < note.restsUntilMillis)) {
@@ -271,7 +285,7 @@ public final class DemandPacer implements Pacer {
             note.lastShortageMillis = now;
         }
         note.need = divide(book, note, state, marks);
-        note.changeCount = book.changeCount();
+        note.changeCount = GroupMoney.changeCount(book);
         note.notBeforeMillis = note.need == Need.LATER ? now + HELD_BACK_MILLIS : now;
         note.restsUntilMillis = book.listing().scarce() ? note.lastShortageMillis + SCARCE_MILLIS : Long.MAX_VALUE;
         return true;
@@ -310,7 +324,8 @@ public final class DemandPacer implements Pacer {
         // A large bid that all the unbid money could not pay for is no reason to call any back.
         boolean isScattered = large > free && large <= free + book.leasedNanoUsd();
         // What has been gathered for one is no plenty, or standing bids would take from it again.
-        boolean isEased = (free - large) / Math.max(1, bid) > Standing.PAGE * fleet.holders();
+        boolean isEased = (free - large) / Math.max(1, bid) > Standing.PAGE * fleet.holders()
+                && groups.freeBids(book) > Standing.PAGE * (double) fleet.holders();
         if (isScattered || (urgent > free && (scarce || book.leasedNanoUsd() >= bid) && budgetIsTheLimit)) {
             note.lastShortageMillis = now;
             scarce = true;

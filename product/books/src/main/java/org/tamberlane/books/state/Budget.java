@@ -59,7 +59,9 @@ public final class Budget {
 
     /** What its own budgets leave today, whatever its groups do. */
     public long ownFreeNanoUsd() {
-        return sums.ownFreeNanoUsd(row, book.today().row());
+        return isLimitedByOtherDates()
+                ? 0
+                : sums.ownFreeNanoUsd(row, book.today().row());
     }
 
     /** What may be granted now. */

@@ -107,7 +107,7 @@ public final class GroupBook extends Page {
         return from == null ? UNLIMITED : from.getValue();
     }
 
-    /** What this shard may still grant for a day. After a restore, lost bids may have any of the money. */
+    /** What this shard may still grant for a day. */
     public long freeNanoUsd(int epochDay) {
         long free = Math.min(leftNanoUsd(epochDay, true), leftNanoUsd(GroupBalance.LIFETIME, true));
         return free != UNLIMITED && awaitsLostBids() ? 0 : free;
@@ -280,8 +280,10 @@ public final class GroupBook extends Page {
         return sum != null && sum.committed.upTo(1) + sum.lateWriteOffs.upTo(1) > 0;
     }
 
-    private boolean awaitsLostBids() {
+    /** After a restore, the bids that were open may have any of its money. */
+    public boolean awaitsLostBids() {
         return timeline.restoreWait.isOn()
+                && hasBudget()
                 && (shared || members.stream().anyMatch(member -> timeline.restoreWait.holdsBack(member.number())));
     }
 

@@ -1,0 +1,87 @@
+package org.tamberlane.admin.delivery;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.books.state.Budget;
+import org.tamberlane.books.state.CampaignBook;
+import org.tamberlane.books.state.Day;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Group;
+import org.tamberlane.campaign.GroupId;
+import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.json.Json;
+
+/**
+ * What remains of one of the budgets over a campaign, in all shards. Amounts are nano-dollars.
+ *
+ * @param group whose budget it is, or null for the campaign's own
+ * @param unspent what no win has taken
+ * @param unbid the part of that which no open bid holds
+ */
+record BudgetLeft(@Nullable GroupId group, boolean isDaily, long amount, long unspent, long unbid) {
+
+    /** The campaign's own come first. */
+    static List<BudgetLeft> over(Situation situation, Shards shards) {
+        Campaign campaign = situation.campaign();
+        int day = (int) situation.standing().day().toEpochDay();
+        List<BudgetLeft> all = new ArrayList<>();
+        whole(null, campaign.dailyBudget(), campaign.totalBudget())
+                .forEach(own -> all.add(shards.of(campaign.id())
+                        .read(books -> own.less(
+                                Stream.ofNullable(books.state().campaignsById().get(campaign.id()))
+                                        .toList(),
+                                day))));
+        for (Group group : situation.groups()) {
+            for (BudgetLeft whole : whole(group.id(), group.dailyBudget(), group.totalBudget())) {
+                all.add(whole);
+                shards.all()
+                        .forEach(shard -> all.add(shard.read(books ->
+                                all.removeLast().less(books.state().groups().membersOf(group.id()), day))));
+            }
+        }
+        return all;
+    }
+
+    String field() {
+        return isDaily ? "daily_budget" : "total_budget";
+    }
+
+    void writeTo(ObjectNode json, String campaign) {
+        json.put("of", group == null ? "campaign" : Json.name(group.kind()))
+                .put("id", group == null ? campaign : group.name())
+                .put("field", field())
+                .put("amount", Money.format(amount))
+                .put("left", Money.format(unbid));
+    }
+
+    private static List<BudgetLeft> whole(@Nullable GroupId group, @Nullable Money daily, @Nullable Money total) {
+        return Stream.of(true, false)
+                .flatMap(isDaily -> Stream.ofNullable(isDaily ? daily : total)
+                        .map(Money::nanoUsd)
+                        .map(amount -> new BudgetLeft(group, isDaily, amount, amount, amount)))
+                .toList();
+    }
+
+    private BudgetLeft less(List<CampaignBook> campaigns, int epochDay) {
+        long stillUnspent = unspent;
+        long stillUnbid = unbid;
+        for (CampaignBook book : campaigns) {
+            Budget budget = book.budget();
+            long billed = isDaily ? 0 : budget.lifetimeChargedNanoUsd() + budget.lifetimeLateWriteOffsNanoUsd();
+            long held = isDaily ? 0 : budget.lifetimeCommittedNanoUsd() - budget.lifetimeChargedNanoUsd();
+            for (Day day : book.recentDays()) {
+                if (isDaily && day.epochDay() == epochDay) {
+                    billed = day.chargedNanoUsd() + budget.lateWriteOffsNanoUsd(day);
+                    held = day.heldNanoUsd();
+                }
+            }
+            stillUnspent = Math.max(0, stillUnspent - billed);
+            stillUnbid = Math.max(0, stillUnbid - billed - Math.max(0, held - book.leasedNanoUsd()));
+        }
+        return new BudgetLeft(group, isDaily, amount, stillUnspent, stillUnbid);
+    }
+}

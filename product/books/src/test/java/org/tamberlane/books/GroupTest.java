@@ -1,0 +1,215 @@
+package org.tamberlane.books;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.books.Story.DOLLAR;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.tamberlane.books.Story.Holder;
+import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.GroupBalance;
+import org.tamberlane.books.command.GroupCommand;
+import org.tamberlane.books.command.Merge;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.books.shares.ShareRound;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Group;
+import org.tamberlane.campaign.GroupId;
+import org.tamberlane.campaign.Money;
+import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.wire.Format;
+
+/** Advertisers and orders in the books. Each bid and each amount is in whole dollars. */
+class GroupTest {
+    private static final GroupId ORDER = GroupId.order("spring");
+    private static final GroupId ACME = GroupId.advertiser("acme");
+
+    private final Story story = new Story();
+
+    @Test
+    void membersShareTheLeastOfTheirOrdersAndTheirAdvertisersBudgets() {
+        write(story, group(ORDER, 10L, null), false);
+        write(story, group(ACME, null, 14L), false);
+
+        assertThat(member(story, "a", "spring").want(7).granted).isEqualTo(7);
+        assertThat(member(story, "b", "spring").want(7).granted).isEqualTo(3);
+        story.restart();
+        assertThat(member(story, "c", null).want(7).granted).isEqualTo(4);
+    }
+
+    @Test
+    void aCutRecallsOnlyIfItIsBelowTheCommittedMoney() {
+        write(story, group(ORDER, 10L, null), false);
+        member(story, "a", "spring").want(6);
+
+        write(story, group(ORDER, 6L, null), false);
+        assertThat(generation("a")).isOne();
+        write(story, group(ORDER, 5L, null), false);
+        assertThat(generation("a")).isEqualTo(2);
+    }
+
+    @Test
+    void aJoiningCampaignBringsItsSpend() {
+        write(story, group(ORDER, null, 5L), false);
+        member(story, "a", "spring").want(4);
+        Holder outsider = member(story, "b", null).want(2);
+        story.win(outsider.bid(), 1);
+
+        story.put(campaign("b", "spring"));
+
+        assertThat(balance(story).line(GroupBalance.LIFETIME).orElseThrow().taken())
+                .isEqualTo(6 * DOLLAR);
+        assertThat(List.of(generation("a"), generation("b"))).containsOnly(2);
+    }
+
+    @Test
+    void aLateWinThatTheOrderCannotCoverIsWrittenOffAndStillCounts() {
+        write(story, group(ORDER, 1L, null), false);
+        Holder first = member(story, "a", "spring").want(1);
+        Bid late = first.bid();
+        story.pass(Story.UNTIL_CLOSED, first);
+        Holder second = member(story, "b", "spring").want(1);
+
+        story.win(late, 1);
+        write(story, group(ORDER, 3L, null), false);
+
+        assertThat(story.wins.getFirst().chargedNanoUsd()).isZero();
+        assertThat(second.want(9).granted).isEqualTo(2);
+    }
+
+    @Test
+    void aDailyBudgetAppliesFromTodayOnAndAFinalDayStillCountsAgainstItsOwn() {
+        write(story, group(ORDER, 5L, null), false);
+        story.win(member(story, "a", "spring").want(1).bid(), 1);
+        int monday = balance(story).today();
+        story.confirm("2027-01-05T00:00:01Z");
+        write(story, group(ORDER, 9L, null), false);
+
+        story.pass(story.books.state().timeline().settings().horizonMillis() + 120_000);
+        // The campaign is visited when its flight ends, and packs its final days then.
+        story.put(Story.campaign("a", 100, null, "UTC", null, "2027-01-05T23:00:00Z")
+                .withOrder("spring"));
+        story.confirm("2027-01-05T23:00:01Z");
+        story.restart();
+
+        assertThat(story.books.state().campaignsById().get("a").recentDays()).hasSize(1);
+        assertThat(balance(story).line(monday)).contains(new GroupBalance.Line(monday, 5 * DOLLAR, 5 * DOLLAR, DOLLAR));
+    }
+
+    @Test
+    void aCutUnderAFalseDateHoldsWhenTheTimeGoesBack() {
+        write(story, group(ORDER, 10L, null), false);
+        story.put(campaign("a", "spring"));
+        story.confirm("2027-02-01T12:00:00Z");
+        write(story, group(ORDER, 2L, null), false);
+
+        story.confirm("2027-01-04T13:00:00Z");
+
+        assertThat(story.holder("a").want(10).granted).isEqualTo(2);
+    }
+
+    @Test
+    void theLargestBudgetsOverflowNoSum() {
+        for (int i = 0; i < 20; i++) {
+            story.put(Story.campaign("c" + i, 1_000_000_000, null, "UTC", null, null));
+            story.holder("c" + i).want(1_000_000_000);
+        }
+        write(story, group(ACME, 1_000_000_000L, null), false);
+
+        assertThat(member(story, "a", null).want(1).granted).isZero();
+    }
+
+    @Test
+    void theLastReleasesFormatTakesNoGroup() {
+        assertThat(write(new Story(1, Format.OLDEST_LIVE), group(ACME, 1L, null), false))
+                .isInstanceOf(Result.Refused.class);
+    }
+
+    /** Any number of nodes run rounds, whose commands are delayed, repeated and lost, while every shard takes all that it may. */
+    @Test
+    void noInterleavingOfRoundsSharesOutMoreThanTheBudget() {
+        for (int seed = 0; seed < 100; seed++) {
+            var random = new SplittableRandom(seed);
+            List<Story> shards = List.of(new Story(), new Story());
+            shards.forEach(shard -> write(shard, group(ORDER, null, 90L), true));
+            List<Holder> holders =
+                    shards.stream().map(shard -> member(shard, "a", "spring")).toList();
+            List<Runnable> underWay = new ArrayList<>();
+            for (int step = 0; step < 200; step++) {
+                int choice = random.nextInt(10);
+                if (choice == 0) {
+                    Holder holder = holders.get(random.nextInt(2));
+                    holder.want(holder.wanted + random.nextInt(20));
+                } else if (choice <= 2 || underWay.isEmpty()) {
+                    startRound(shards, random.nextLong(1, Long.MAX_VALUE), underWay);
+                } else {
+                    int next = Math.max(0, underWay.size() - 1 - random.nextInt(4));
+                    (choice == 3 ? underWay.get(next) : underWay.remove(next)).run();
+                }
+                assertThat(sharedOut(shards)).as("seed " + seed).isLessThanOrEqualTo(90 * DOLLAR);
+            }
+            underWay.clear();
+            startRound(shards, 1, underWay);
+            while (!underWay.isEmpty()) {
+                underWay.removeFirst().run();
+            }
+            assertThat(sharedOut(shards)).as("after one whole round").isEqualTo(90 * DOLLAR);
+        }
+    }
+
+    private static void startRound(List<Story> shards, long nonce, List<Runnable> underWay) {
+        var round =
+                new ShareRound(List.of(shards.stream().map(GroupTest::balance).toList()), nonce);
+        SortedMap<Integer, Result> opened = new TreeMap<>();
+        IntStream.range(0, shards.size())
+                .forEach(shard -> underWay.add(() -> {
+                    Result result = shards.get(shard).apply(round.openings().get(shard));
+                    if (opened.putIfAbsent(shard, result) == null && opened.size() == shards.size()) {
+                        List<GroupCommand.Divide> divisions = round.divisions(List.copyOf(opened.values()));
+                        IntStream.range(0, shards.size())
+                                .forEach(to -> underWay.add(() -> shards.get(to).apply(divisions.get(to))));
+                    }
+                }));
+    }
+
+    private static long sharedOut(List<Story> shards) {
+        return shards.stream()
+                .mapToLong(shard -> balance(shard).lines().getFirst().bound())
+                .sum();
+    }
+
+    private static GroupBalance balance(Story shard) {
+        return shard.books.state().groups().get(ORDER).balance();
+    }
+
+    private int generation(String id) {
+        return story.books.state().campaignsById().get(id).listing().generation();
+    }
+
+    private static Holder member(Story shard, String id, @Nullable String order) {
+        assertThat(shard.put(campaign(id, order)).stored()).isTrue();
+        return shard.holder(id);
+    }
+
+    private static Campaign campaign(String id, @Nullable String order) {
+        return Story.campaign(id, 100, null, "UTC", null, null).withOrder(order);
+    }
+
+    private static Group group(GroupId id, @Nullable Long daily, @Nullable Long total) {
+        return Group.unlimited(id, "acme")
+                .withLimits(
+                        Campaign.Status.ACTIVE,
+                        daily == null ? null : new Money(daily * DOLLAR),
+                        total == null ? null : new Money(total * DOLLAR));
+    }
+
+    private static Result write(Story shard, Group group, boolean shared) {
+        return shard.apply(new GroupCommand.Write(group, Merge.Part.ALL, CampaignWrite.ANY_VERSION, shared));
+    }
+}
