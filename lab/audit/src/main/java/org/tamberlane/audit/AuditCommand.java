@@ -72,7 +72,7 @@ public final class AuditCommand implements Subcommand, Callable<Integer> {
             names = "--edit",
             paramLabel = ToldEvents.EDIT_FORM,
             description =
-                    "An edit during the run, by the attempt that was acknowledged. VALUE is a daily budget, or a status.")
+                    "An edit during the run, by the attempt that was acknowledged. CAMPAIGN may be orders/ID or advertisers/ID. VALUE is a daily budget, or a status.")
     private List<String> edits = new ArrayList<>();
 
     @Option(

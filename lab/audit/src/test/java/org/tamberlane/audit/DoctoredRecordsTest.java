@@ -134,6 +134,23 @@ class DoctoredRecordsTest {
                         WITHIN_BUDGET,
                         HELD,
                         s -> times(30, at -> s.lostBid(at, at + 2))),
+                story("an order spent exactly", WITHIN_BUDGET, HELD, s -> {
+                    s.order("daily_budget", 3);
+                    times(3, s::win);
+                }),
+                story("over an order's daily budget", WITHIN_BUDGET, VIOLATED, s -> {
+                    s.order("daily_budget", 3);
+                    times(4, s::bid);
+                }),
+                story("over an order's total budget", WITHIN_BUDGET, VIOLATED, s -> {
+                    s.order("total_budget", 3);
+                    times(4, s::bid);
+                }),
+                story("a bid long after its order's cut", CUTS_TAKE_HOLD, VIOLATED, s -> {
+                    s.order("daily_budget", 9);
+                    s.cutOrder(2);
+                    times(5, s::bid);
+                }),
                 story("over a total budget", WITHIN_BUDGET, VIOLATED, s -> {
                     s.campaignFields = "\"total_budget\": \"0.008\",";
                     times(3, s::bid);

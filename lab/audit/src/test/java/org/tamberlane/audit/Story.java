@@ -56,6 +56,7 @@ final class Story implements Ledger {
     final Path folder;
     long budget = BUDGET;
     String campaignFields = "";
+    String groups = "";
     long polledWriteOffs;
     UnaryOperator<Spend> reportedSpend = UnaryOperator.identity();
 
@@ -140,6 +141,17 @@ final class Story implements Ledger {
         witnessed.add(new Edit("c", newBudget, null, false, nanos(sent), nanos(sent), nanos(acknowledged)));
     }
 
+    /** Puts the campaign in an order with a budget of so many bids. */
+    void order(String field, int bids) {
+        campaignFields = "\"order\": \"o\",";
+        groups = """
+                {"id": "o", "advertiser": "a", "status": "active", "%s": "%dE-9"}""".formatted(field, bids * PRICE);
+    }
+
+    void cutOrder(double sent) {
+        witnessed.add(new Edit("orders/o", 0L, null, false, nanos(sent), nanos(sent), nanos(sent + 0.3)));
+    }
+
     void pause(boolean bulk, double sent, double acknowledged) {
         witnessed.add(new Edit("c", null, false, bulk, nanos(sent), nanos(sent), nanos(acknowledged)));
     }
@@ -192,6 +204,7 @@ final class Story implements Ledger {
                  "sizes": ["300x250"], "domain": "c.example", "categories": ["IAB2"]}]}
                 """.formatted(budget, campaignFields));
         Files.writeString(folder.resolve("spend.jsonl"), "");
+        Files.writeString(folder.resolve("groups.jsonl"), groups);
         Events.of(witnessed).write(folder);
         return folder;
     }

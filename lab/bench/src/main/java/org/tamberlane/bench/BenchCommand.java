@@ -67,7 +67,7 @@ public final class BenchCommand extends ConsoleCommand {
         if (!own.isEmpty()) {
             rig.admin().write("POST", "/v1/campaigns", own);
         }
-        var bench = new Bench(rig, options, console, rig.load(campaigns.join()));
+        var bench = new Bench(rig, options, console, rig.load(campaigns.join(), spec));
         var findings = new LinkedHashMap<String, Findings>();
         for (Map.Entry<String, Scenario> scenario : scenarios.entrySet()) {
             findings.put(scenario.getKey(), bench.run(scenario.getValue()));

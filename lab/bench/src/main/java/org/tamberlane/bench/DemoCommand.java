@@ -77,7 +77,7 @@ public final class DemoCommand extends ConsoleCommand {
                 "demo", ClusterSpec.builder().statesGdpr().winWindow(WIN_WINDOW).build(), console);
         var campaigns = new ArrayList<>(new Workload(spec).campaigns());
         campaigns.set(campaigns.size() - 1, SALE);
-        rig.load(campaigns);
+        rig.load(campaigns, spec);
         String webConsole = "The web console is at %s/ (sign in with admin_token from %s)"
                 .formatted(
                         rig.cluster().file().withRole("ledger").getFirst().adminUrl(),

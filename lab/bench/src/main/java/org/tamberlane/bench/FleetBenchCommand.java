@@ -51,7 +51,7 @@ public final class FleetBenchCommand extends ConsoleCommand {
         ClusterSpec.Builder cluster = servers.cluster().regions(regions).brokers(2);
         Rig rig = Rig.up("bench-fleet", cluster.build(), console);
         WorkloadSpec workload = WorkloadSpec.standard(1);
-        rig.load(new Workload(workload).campaigns());
+        rig.load(new Workload(workload).campaigns(), workload);
         boolean exact = new FleetRun(rig, console, workload, bidders, rate).measure(warmUp, duration);
         if (exact) {
             rig.discard();

@@ -111,14 +111,14 @@ class GroupTest {
 
         story.confirm("2027-01-04T13:00:00Z");
 
-        assertThat(story.holder("a").want(10).granted).isEqualTo(2);
+        assertThat(story.holder("a", 0).want(10).granted).isEqualTo(2);
     }
 
     @Test
     void theLargestBudgetsOverflowNoSum() {
         for (int i = 0; i < 20; i++) {
             story.put(Story.campaign("c" + i, 1_000_000_000, null, "UTC", null, null));
-            story.holder("c" + i).want(1_000_000_000);
+            story.holder("c" + i, 0).want(1_000_000_000);
         }
         write(story, group(ACME, 1_000_000_000L, null), false);
 
@@ -194,7 +194,7 @@ class GroupTest {
 
     private static Holder member(Story shard, String id, @Nullable String order) {
         assertThat(shard.put(campaign(id, order)).stored()).isTrue();
-        return shard.holder(id);
+        return shard.holder(id, 0);
     }
 
     private static Campaign campaign(String id, @Nullable String order) {

@@ -38,7 +38,8 @@ public record AdminApi(AdminClient client) implements Ledger {
                 .header("Idempotency-Key", key.toString())
                 .header("Content-Type", "application/merge-patch+json")
                 .method("PATCH", HttpRequest.BodyPublishers.ofString(mergePatch));
-        client.send(request.timeout(CALL_TIMEOUT), "/v1/campaigns/" + campaign).close();
+        client.send(request.timeout(CALL_TIMEOUT), (GroupTerms.isName(campaign) ? "/v1/" : "/v1/campaigns/") + campaign)
+                .close();
     }
 
     /** Tries one address only. */

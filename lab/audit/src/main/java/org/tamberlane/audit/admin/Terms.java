@@ -9,8 +9,10 @@ import java.time.zone.ZoneRules;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -37,7 +39,8 @@ public record Terms(
         Set<String> blockedProperties,
         Set<String> segments,
         Set<String> exchanges,
-        Map<String, Creative> creativesById) {
+        Map<String, Creative> creativesById,
+        List<GroupTerms> groups) {
 
     public record Creative(String domain, Set<String> sizes, Set<String> categories) {
         public boolean fits(Request request, Request.Imp imp) {
@@ -49,6 +52,10 @@ public record Terms(
     }
 
     public static Terms from(JsonNode json) {
+        return from(json, Map.of());
+    }
+
+    public static Terms from(JsonNode json, Map<String, GroupTerms> groupsByName) {
         JsonNode targeting = json.path("targeting");
         Map<String, Creative> creatives = new HashMap<>();
         for (JsonNode creative : json.path("creatives")) {
@@ -75,7 +82,11 @@ public record Terms(
                 texts(targeting.path("blocked_properties"), Terms::spelling),
                 texts(targeting.path("segments"), UnaryOperator.identity()),
                 texts(targeting.path("exchanges"), UnaryOperator.identity()),
-                Map.copyOf(creatives));
+                Map.copyOf(creatives),
+                GroupTerms.namesOver(json)
+                        .map(groupsByName::get)
+                        .filter(Objects::nonNull)
+                        .toList());
     }
 
     /** A domain or bundle in the spelling by which it is compared. */

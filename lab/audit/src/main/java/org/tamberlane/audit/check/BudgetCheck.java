@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.tamberlane.audit.admin.Dollars;
-import org.tamberlane.audit.admin.Spend;
 import org.tamberlane.audit.summary.Account;
 import org.tamberlane.audit.summary.Exposure.Point;
 import org.tamberlane.audit.summary.Tally;
@@ -53,14 +52,14 @@ final class BudgetCheck {
     }
 
     /** Spend above a budget that was cut is left to {@link #checkBids}, which knows when each bid was sent. */
-    void checkLedger(Account account, Spend spend, BudgetHistory history) {
-        if (chargedByCampaign.merge(spend.campaign(), spend.charged(), Long::sum) > account.totalBudget) {
+    void checkLedger(Account account, long charged, BudgetHistory history) {
+        if (chargedByCampaign.merge(account.campaignDay.campaign(), charged, Long::sum) > account.totalBudget) {
             overspends.add(() -> "the ledger charged %s more than its total budget of %s"
-                    .formatted(spend.campaign(), Dollars.text(account.totalBudget)));
+                    .formatted(account.campaignDay.campaign(), Dollars.text(account.totalBudget)));
         }
-        if (spend.charged() > history.budgetSince(0)) {
+        if (charged > history.budgetSince(0)) {
             overspends.add(() -> "the ledger charged %s %s against a budget of %s"
-                    .formatted(spend.campaignDay(), Dollars.text(spend.charged()), Dollars.text(spend.budget())));
+                    .formatted(account.campaignDay, Dollars.text(charged), Dollars.text(history.budgetSince(0))));
         }
     }
 

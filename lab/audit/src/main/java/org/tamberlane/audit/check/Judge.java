@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.tamberlane.audit.admin.CampaignDay;
 import org.tamberlane.audit.admin.FleetNode;
@@ -52,9 +53,27 @@ public final class Judge {
             histories.put(campaign, history);
             budgets.checkBids(account, history, wins.chargedBeforeRun(account.campaignDay));
             if (spend != null) {
-                budgets.checkLedger(account, spend, history);
+                budgets.checkLedger(account, spend.charged(), history);
                 heldMoney.checkLimit(spend);
             }
+        }
+        for (Account group : summary.groups()) {
+            var history = new BudgetHistory(group, edits.getOrDefault(group.campaignDay.campaign(), List.of()));
+            List<CampaignDay> members = group.members.stream()
+                    .map(id -> new CampaignDay(id, group.campaignDay.day()))
+                    .toList();
+            budgets.checkBids(
+                    group,
+                    history,
+                    members.stream().mapToLong(wins::chargedBeforeRun).sum());
+            budgets.checkLedger(
+                    group,
+                    members.stream()
+                            .map(spendAfter::get)
+                            .filter(Objects::nonNull)
+                            .mapToLong(Spend::charged)
+                            .sum(),
+                    history);
         }
         Map<String, List<Poll>> polls = summary.events().polls().stream()
                 .collect(groupingBy(poll -> poll.spend().campaign()));

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.tamberlane.audit.admin.FactorTable;
 import org.tamberlane.audit.admin.PriceRules;
+import org.tamberlane.audit.admin.GroupTerms;
 import org.tamberlane.audit.admin.Spend;
 import org.tamberlane.audit.admin.Terms;
 import org.tamberlane.audit.summary.Detail;
@@ -36,10 +37,17 @@ public record RecordFolder(
     public static RecordFolder open(Path folder) throws IOException {
         Recording recording = Recording.open(folder);
         Map<String, FactorTable> models = readModels(folder);
+        Map<String, GroupTerms> groups = new HashMap<>();
+        if (Files.exists(folder.resolve("groups.jsonl"))) {
+            forEachLine(folder.resolve("groups.jsonl"), json -> {
+                GroupTerms group = GroupTerms.from(json);
+                groups.put(group.name(), group);
+            });
+        }
         Map<String, Terms> campaigns = new HashMap<>();
         Map<String, PriceRules> priceRules = new HashMap<>();
         forEachLine(folder.resolve("campaigns.jsonl"), json -> {
-            Terms campaign = Terms.from(json);
+            Terms campaign = Terms.from(json, groups);
             campaigns.put(campaign.id(), campaign);
             PriceRules.from(json, models).ifPresent(rules -> priceRules.put(campaign.id(), rules));
         });

@@ -2,14 +2,19 @@ package org.tamberlane.audit.summary;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.HashSet;
+import java.util.Set;
 import org.tamberlane.audit.admin.CampaignDay;
 
-/** One campaign's day in the exchange's books, in nano-dollars. */
+/** One campaign's or group's day in the exchange's books, in nano-dollars. */
 public final class Account {
     public final CampaignDay campaignDay;
     public final long budgetAtStart;
     public final long totalBudget;
     public final boolean activeAtStart;
+
+    /** Those of a group's campaigns that have bid. */
+    public Set<String> members = new HashSet<>();
 
     public long bidMoney;
     /** That any of its bids' imps stated. */
@@ -32,6 +37,7 @@ public final class Account {
     }
 
     Account addAll(Account other) {
+        members.addAll(other.members);
         bidMoney += other.bidMoney;
         longestWindowNanos = Math.max(longestWindowNanos, other.longestWindowNanos);
         exposure.addAll(other.exposure);

@@ -20,7 +20,7 @@ public final class Summariser {
     private static final long MIDNIGHT_DOUBT = 5 * SECOND;
 
     /** A campaign's day, less the moments at each end whose bids could belong to the next or the one before. */
-    private record SureDay(long from, long to, Account account) {
+    private record SureDay(long from, long to, Account account, List<Account> groups) {
         boolean contains(Settlement bid) {
             return bid.asked() >= from && bid.received() < to;
         }
@@ -32,6 +32,7 @@ public final class Summariser {
     private final Set<String> editedCampaigns;
     private final Map<String, SureDay> latestDayByCampaign = new HashMap<>();
     private final Map<CampaignDay, Account> accounts = new HashMap<>();
+    private final Map<CampaignDay, Account> groups = new HashMap<>();
     private final List<ListedWin> listedWins = new ArrayList<>();
 
     public Summariser(Run run, Events events, Detail detail) {
@@ -51,7 +52,8 @@ public final class Summariser {
         account.bidMoney += bid.reserved();
         account.longestWindowNanos = Math.max(account.longestWindowNanos, bid.statedWindowNanos());
         if (day.contains(bid)) {
-            expose(bid, account.exposure);
+            expose(bid, account);
+            day.groups().forEach(group -> expose(bid, group));
         }
         if (!bid.won()) {
             return;
@@ -72,12 +74,14 @@ public final class Summariser {
                 events,
                 answers,
                 List.copyOf(accounts.values()),
+                List.copyOf(groups.values()),
                 listedWins,
                 Gaps.NONE);
     }
 
     /** Counts money for the shortest time that the exchange can be sure of, so that no excess is invented. */
-    private void expose(Settlement bid, Exposure exposure) {
+    private void expose(Settlement bid, Account account) {
+Exposure exposure = account.exposure;
         long windowEnd = bid.asked() + bid.windowNanos(run.windowNanos());
         long outcome = Math.max(bid.received(), Math.min(windowEnd, Math.min(bid.lossSent(), bid.winSent())));
         exposure.addBid(bid.asked(), bid.received(), bid.reserved());
@@ -88,7 +92,7 @@ public final class Summariser {
                 exposure.change(Math.max(outcome, windowEnd), -bid.chargeable());
             }
         }
-        boolean edited = editedCampaigns.contains(bid.campaign());
+        boolean edited = editedCampaigns.contains(account.campaignDay.campaign());
         exposure.limitTo(edited ? Detail.STEPS_PER_EDITED_CAMPAIGN : detail.stepsPerCampaign());
     }
 
@@ -97,9 +101,16 @@ public final class Summariser {
         Account account = accounts.computeIfAbsent(
                 new CampaignDay(campaign.id(), day.toString()),
                 key -> new Account(key, campaign.dailyBudget(), campaign.totalBudget(), campaign.active()));
+        List<Account> itsGroups = campaign.groups().stream()
+                .map(group -> groups.computeIfAbsent(
+                        new CampaignDay(group.name(), day.toString()),
+                        key -> new Account(key, group.dailyBudget(), group.totalBudget(), group.active())))
+                .toList();
+        itsGroups.forEach(group -> group.members.add(campaign.id()));
         return new SureDay(
                 campaign.startOfDayNanos(day) + MIDNIGHT_DOUBT,
                 campaign.startOfDayNanos(day.plusDays(1)) - MIDNIGHT_DOUBT,
-                account);
+                account,
+                itsGroups);
     }
 }

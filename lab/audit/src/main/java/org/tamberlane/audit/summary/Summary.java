@@ -27,12 +27,14 @@ public record Summary(
         Events events,
         Answers answers,
         List<Account> accounts,
+        List<Account> groups,
         List<ListedWin> listedWins,
         Gaps gaps) {
     static final int VERSION = 1;
 
     public Summary {
         gaps = Objects.requireNonNullElse(gaps, Gaps.NONE);
+        groups = Objects.requireNonNullElse(groups, List.of());
         if (version != VERSION) {
             throw new IllegalArgumentException("a summary of version " + version + ", but this build reads " + VERSION);
         }
@@ -56,6 +58,7 @@ public record Summary(
         List<Event> events = new ArrayList<>();
         Answers answers = new Answers();
         Map<CampaignDay, Account> accounts = new HashMap<>();
+        Map<CampaignDay, Account> groups = new HashMap<>();
         List<ListedWin> listedWins = new ArrayList<>();
         for (Summary part :
                 parts.stream().sorted(Comparator.comparingLong(Summary::start)).toList()) {
@@ -63,6 +66,7 @@ public record Summary(
             events.addAll(part.events.all());
             answers.addAll(part.answers);
             part.accounts.forEach(account -> accounts.merge(account.campaignDay, account, Account::addAll));
+            part.groups.forEach(group -> groups.merge(group.campaignDay, group, Account::addAll));
             listedWins.addAll(part.listedWins);
         }
         return new Summary(
@@ -72,13 +76,22 @@ public record Summary(
                 Events.of(events.stream().distinct().toList()),
                 answers,
                 List.copyOf(accounts.values()),
+                List.copyOf(groups.values()),
                 listedWins,
                 parts.stream().map(Summary::gaps).reduce(Gaps.NONE, Gaps::plus));
     }
 
     public Summary with(List<Event> moreEvents, Gaps moreGaps) {
         return new Summary(
-                version, runs, end, events.plus(moreEvents), answers, accounts, listedWins, gaps.plus(moreGaps));
+                version,
+                runs,
+                end,
+                events.plus(moreEvents),
+                answers,
+                accounts,
+                groups,
+                listedWins,
+                gaps.plus(moreGaps));
     }
 
     /** With the scope of each fault that was named only by its target. */
@@ -86,7 +99,7 @@ public record Summary(
         List<Event> placed = events.all().stream()
                 .map(event -> event instanceof Event.Fault fault ? fault.among(nodes) : event)
                 .toList();
-        return new Summary(version, runs, end, Events.of(placed), answers, accounts, listedWins, gaps);
+        return new Summary(version, runs, end, Events.of(placed), answers, accounts, groups, listedWins, gaps);
     }
 
     public long start() {

@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.audit.admin.AdminApi;
+import org.tamberlane.audit.admin.GroupTerms;
 import org.tamberlane.audit.admin.Spend;
 import org.tamberlane.audit.witness.Event.Edit;
 import org.tamberlane.audit.witness.Event.Fault;
@@ -27,7 +28,7 @@ import org.tamberlane.audit.witness.Event.Poll;
 import org.tamberlane.exchange.campaigns.AdminClient;
 
 /**
- * Edits campaigns during a run and notes its faults, so that the audit can time cuts and the return of money. It polls
+ * Edits campaigns and {@link GroupTerms groups} during a run and notes its faults, so that the audit can time cuts and the return of money. It polls
  * the spend of each campaign that it has edited. Closing it adds what it saw to the record. Safe for any thread.
  */
 public final class Witness implements AutoCloseable {
@@ -127,7 +128,9 @@ public final class Witness implements AutoCloseable {
             throws IOException, InterruptedException {
         UUID key = UUID.randomUUID();
         edit(List.of(campaign), budget, active, false, node -> node.patch(campaign, patch, key));
-        pollersByCampaign.computeIfAbsent(campaign, _ -> Thread.startVirtualThread(() -> poll(campaign)));
+        if (!GroupTerms.isName(campaign)) {
+            pollersByCampaign.computeIfAbsent(campaign, _ -> Thread.startVirtualThread(() -> poll(campaign)));
+        }
     }
 
     private void edit(List<String> campaigns, @Nullable Long budget, @Nullable Boolean active, boolean bulk, Call call)

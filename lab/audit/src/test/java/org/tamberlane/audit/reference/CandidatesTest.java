@@ -78,6 +78,7 @@ class CandidatesTest {
                 Map.of(
                         "c",
                         new Terms.Creative(
-                                campaign.domain(), Set.copyOf(campaign.sizes()), Set.of(campaign.category()))));
+                                campaign.domain(), Set.copyOf(campaign.sizes()), Set.of(campaign.category()))),
+                List.of());
     }
 }

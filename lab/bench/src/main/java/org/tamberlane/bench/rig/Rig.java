@@ -21,6 +21,7 @@ import org.tamberlane.exchange.campaigns.AdminClient;
 import org.tamberlane.exchange.campaigns.Campaigns;
 import org.tamberlane.exchange.play.Plan;
 import org.tamberlane.exchange.workload.Campaign;
+import org.tamberlane.exchange.workload.WorkloadSpec;
 
 /** A cluster in a temporary folder, and the record of all that is played against it. */
 public final class Rig {
@@ -102,10 +103,10 @@ public final class Rig {
     }
 
     /** Returns once every bidder knows them all, with the time that the admin API took. */
-    public Duration load(List<Campaign> campaigns) throws IOException, InterruptedException {
+    public Duration load(List<Campaign> campaigns, WorkloadSpec workload) throws IOException, InterruptedException {
         console.step("Loading %,d campaigns", campaigns.size());
         var store = new Campaigns(admin());
-        Duration importing = store.load(campaigns);
+        Duration importing = store.load(campaigns, workload);
         store.saveTo(record());
         Instant limit = Instant.now().plus(INDEXING_LIMIT);
         for (ClusterFile.Node bidder : cluster.file().withRole("bidder")) {

@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.exchange.Json;
 import org.tamberlane.exchange.workload.Campaign;
 
@@ -16,10 +17,19 @@ public final class CampaignLines {
 
     /** For a campaign that is made now. */
     public static String line(Campaign campaign) {
-        return line(campaign, Instant.now().truncatedTo(ChronoUnit.SECONDS));
+        return inOrder(campaign, null);
     }
 
     public static String line(Campaign campaign, Instant made) {
+        return json(campaign, made) + "\n";
+    }
+
+    static String inOrder(Campaign campaign, @Nullable String order) {
+        ObjectNode json = json(campaign, Instant.now().truncatedTo(ChronoUnit.SECONDS));
+        return (order == null ? json : json.put("order", order)) + "\n";
+    }
+
+    private static ObjectNode json(Campaign campaign, Instant made) {
         ObjectNode json = Json.MAPPER
                 .createObjectNode()
                 .put("id", campaign.id())
@@ -48,7 +58,7 @@ public final class CampaignLines {
             putList(creative, "sizes", List.of(size));
             putList(creative, "categories", List.of(campaign.category()));
         }
-        return json + "\n";
+        return json;
     }
 
     private static String markup(Campaign campaign, String size) {

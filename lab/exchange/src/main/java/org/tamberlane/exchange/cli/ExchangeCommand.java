@@ -204,7 +204,7 @@ public final class ExchangeCommand implements Subcommand, Callable<Integer> {
         var campaigns = new Campaigns(AdminClient.of(adminOptions));
         if (load == null ? campaigns.isEmpty() : load) {
             out.printf(Locale.ROOT, "Loading %,d campaigns%n", spec.campaigns());
-            campaigns.load(new Workload(spec).campaigns());
+            campaigns.load(new Workload(spec).campaigns(), spec);
             Thread.sleep(CAMPAIGNS_SPREADING);
         }
         campaigns.saveTo(record);

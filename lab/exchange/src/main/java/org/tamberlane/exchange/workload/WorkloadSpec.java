@@ -24,6 +24,7 @@ import org.tamberlane.exchange.Json;
  * @param overdueShare of wins, whose notice waits {@code overdueSeconds}: set that beyond the win window
  * @param withoutDiscounts raises any clearing price to its floor, for bidders of 0.2.0-beta.2, which charge the bid for a lower one
  * @param longWindowShare of requests, whose imps state {@code longWindowSeconds} as their {@code exp}, and whose wins come at any time within that
+ * @param groupBudgetShare puts every campaign under an order and an advertiser, each with this share of its campaigns' daily budgets
  * @param field present in the {@code field} workload
  */
 public record WorkloadSpec(
@@ -42,6 +43,7 @@ public record WorkloadSpec(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withoutDiscounts,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) double longWindowShare,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int longWindowSeconds,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) double groupBudgetShare,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldSpec field) {
     public static final int VERSION = 1;
     public static final int MAX_CAMPAIGNS = 1_000_000;
@@ -65,6 +67,8 @@ public record WorkloadSpec(
                         neverRetriedShare,
                         "long_window_share",
                         longWindowShare,
+                        "group_budget_share",
+                        groupBudgetShare,
                         "overdue_share",
                         overdueShare)
                 .forEach((name, share) -> require(share >= 0 && share <= 1, name + " must be from 0 to 1"));
@@ -72,7 +76,7 @@ public record WorkloadSpec(
 
     /** The default workload. Benchmarks of different versions are compared on it, so it must not change. */
     public static WorkloadSpec standard(long seed) {
-        return new WorkloadSpec(VERSION, seed, 40_000, false, 0.055, 0.25, 8, 0.02, 0.1, 0.15, 0, 0, false, 0, 0, null);
+        return new WorkloadSpec(VERSION, seed, 40_000, false, 0.055, 0.25, 8, 0.02, 0.1, 0.15, 0, 0, false, 0, 0, 0, null);
     }
 
     /** Traffic as it comes to a real bidder: sessions, pages, crowds and rivals. */

@@ -174,7 +174,7 @@ public final class GroupChecks implements Observer {
             int[] spans =
                     after.keySet().stream().mapToInt(Span::span).distinct().toArray();
             for (GroupBook book : books.state().groups().all()) {
-                checkSums(book, after);
+                checkSums(book, after, isEdit);
                 IntStream.of(spans).forEach(span -> checkRise(book, span, after, wins.isEmpty(), books));
             }
             booked.putAll(after);
@@ -185,22 +185,27 @@ public final class GroupChecks implements Observer {
         }
     }
 
-    private void checkSums(GroupBook book, Map<Span, Sums> money) {
+    /** Only a campaign that joins may take a shard past its share. */
+    private void checkSums(GroupBook book, Map<Span, Sums> money, boolean isEdit) {
+        List<String> members =
+                book.members().stream().map(member -> member.terms().id()).toList();
         for (GroupBalance.Line line : book.balance().lines()) {
             // A day that has moved to the history is no longer among the campaign's own.
-            Sums sum = sum(
-                    book.members().stream().map(member -> member.terms().id()).toList(),
-                    line.span(),
-                    key -> money.getOrDefault(key, Sums.NONE));
-            Sums withFinal = sum(
-                    book.members().stream().map(member -> member.terms().id()).toList(),
-                    line.span(),
-                    key -> money.getOrDefault(key, booked.getOrDefault(key, Sums.NONE)));
+            Sums sum = sum(members, line.span(), key -> money.getOrDefault(key, Sums.NONE));
+            Sums withFinal =
+                    sum(members, line.span(), key -> money.getOrDefault(key, booked.getOrDefault(key, Sums.NONE)));
             if (line.taken() < sum.committed + sum.writtenOff
                     || line.taken() > withFinal.committed + withFinal.writtenOff) {
                 throw new Violation(
                         "the %s counts %s, but its members have %s",
                         book.group().id(), line, sum);
+            }
+            if (!isEdit
+                    && sum.committed > line.share()
+                    && sum.committed
+                            > sum(members, line.span(), key -> booked.getOrDefault(key, Sums.NONE)).committed) {
+                throw new Violation(
+                        "the %s rose to %s in one shard, over %s", book.group().id(), sum, line);
             }
         }
     }

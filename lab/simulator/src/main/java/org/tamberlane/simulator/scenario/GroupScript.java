@@ -3,17 +3,23 @@ package org.tamberlane.simulator.scenario;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Merge;
+import org.tamberlane.books.state.CampaignBook;
+import org.tamberlane.books.state.GroupBook;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
@@ -52,10 +58,11 @@ final class GroupScript extends Script {
     private int campaigns;
     private int edits;
     private int lastBids;
+    private boolean trading = true;
 
     GroupScript(Setup setup) {
         super(setup, layout(setup));
-        faults = new Faults(world, operator, setup.plan().faults(), new Dice(dice.seed()), tally, this::trace);
+        faults = new Faults(world, operator, faultKinds(setup), new Dice(dice.seed()), tally, this::trace);
         world.keepFlightsAtBidders();
         world.observe(checks);
         world.observe(exchange);
@@ -70,8 +77,17 @@ final class GroupScript extends Script {
                 dice.pick(List.of(1, 1, 2, 2, 2, 2, 3, 4)),
                 100,
                 100,
-                Instant.parse("2027-01-05T05:00:00Z").toEpochMilli() - dice.between(8_000, 50_000),
+                Instant.parse("2027-01-05T05:00:00Z").toEpochMilli() - dice.between(8_000, 40_000),
                 new BooksSettings(windowMillis, windowMillis + dice.between(20_000, 30_000), 92));
+    }
+
+    /** Most runs have only a few kinds, which leaves more time in which bids test the budgets. */
+    private List<Fault> faultKinds(Setup setup) {
+        return !setup.plan().faults().isEmpty() || dice.chance(0.2)
+                ? setup.plan().faults()
+                : Stream.generate(() -> dice.pick(List.of(Fault.values())))
+                        .limit(dice.count(1, 3))
+                        .toList();
     }
 
     @Override
@@ -81,18 +97,26 @@ final class GroupScript extends Script {
         for (int left = dice.count(2, 5); left > 0; left--) {
             create();
         }
-        exchange.start();
+        if (dice.chance(0.3)) {
+exchange.mixWindows(List.of(0, 5 * dice.count(5, 10)));
+}
+exchange.start();
+        scheduler.every(0, dice.spread(30, 1_000), () -> {
+            if (trading) {
+                dice.pick(world.bidders()).bid(anyCampaign());
+            }
+        });
         faults.start();
         if (dice.chance(0.5)) {
             dice.pick(world.ledgers()).rivalShareKeeper(dice.spread(1, 2_000));
         }
         List<ShardStore.Backup> backups = new ArrayList<>();
-        misbehave(dice.between(5_000, 15_000));
+        misbehave(dice.between(3_000, 8_000));
         for (ShardLog shard : dice.chance(0.1) ? world.shards() : List.<ShardLog>of()) {
             backups.add(shard.store().backup());
             scheduler.runFor(dice.between(0, 1_000));
         }
-        misbehave(dice.chance(0.03) ? 100_000 : dice.between(5_000, 15_000));
+        misbehave(dice.chance(0.1) ? dice.between(20_000, 70_000) : dice.between(3_000, 8_000));
         trace("the faults end");
         faults.mendAll();
         if (!backups.isEmpty()) {
@@ -100,22 +124,35 @@ final class GroupScript extends Script {
         }
         world.ledgers().forEach(node -> node.rivalShareKeeper(0));
         exchange.stop();
-        if (dice.chance(0.3)) {
+        trading = false;
+        if (dice.chance(0.1)) {
             spendTheRest();
         }
         world.shards().forEach(shard -> shard.store().rebuild());
     }
 
     private void misbehave(long millis) {
-        long meanGapMillis = dice.spread(500, 5_000);
+        long meanGapMillis = dice.spread(400, 3_000);
         for (long endMillis = scheduler.millis() + millis; scheduler.millis() < endMillis; ) {
             scheduler.runFor(dice.between(0, 2 * meanGapMillis));
             switch (dice.count(0, 9)) {
                 case 0 -> create();
                 case 1, 2 -> change(campaign -> campaign.order() == null ? campaign.withOrder(anyOrder()) : campaign);
                 case 3 -> change(campaign -> campaign.withStatus(anyStatus()));
+                case 4 -> abandonRound();
                 default -> edit(dice.pick(GROUPS));
             }
+        }
+    }
+
+    /** A shard gives up all that is free of one budget, for a node that is never heard of again. */
+    private void abandonRound() {
+        ShardLog shard = dice.pick(world.shards());
+        GroupBook book = shard.books().state().groups().get(dice.pick(GROUPS));
+        if (book != null && book.isShared()) {
+            int span = dice.pick(List.of(book.today(), book.today() + 1, GroupBalance.LIFETIME));
+            var nothing = new GroupCommand.Amounts(book.group().id(), new TreeMap<>(Map.of(span, 0L)));
+            shard.submit(new GroupCommand.Yield(book.rounds().newest() + 1, 1, List.of(nothing)));
         }
     }
 
@@ -180,8 +217,16 @@ final class GroupScript extends Script {
         Money total = old.totalBudget();
         send(
                 switch (dice.count(0, stored(id).isEmpty() ? 5 : 9)) {
-                    case 0, 1, 2 -> old.withLimits(Campaign.Status.ACTIVE, another(daily), total);
-                    case 3, 4, 5 -> old.withLimits(Campaign.Status.ACTIVE, daily, another(total));
+                    case 0, 1, 2 ->
+                        old.withLimits(
+                                Campaign.Status.ACTIVE,
+                                another(id, book -> book.today().committedNanoUsd()),
+                                total);
+                    case 3, 4, 5 ->
+                        old.withLimits(
+                                Campaign.Status.ACTIVE,
+                                daily,
+                                another(id, book -> book.budget().lifetimeCommittedNanoUsd()));
                     case 6, 7 -> old.withLimits(anyStatus(), daily, total);
                     default -> old.withTimes(ZONE, soon(0.2, 0, 3_000), soon(0.5, 3_001, 10_000));
                 },
@@ -194,6 +239,12 @@ final class GroupScript extends Script {
         Group named = group.withNaming(new Naming("edit " + ++edits, List.of()));
         if (node.isRunning() && !checks.isBeingEdited(group.id())) {
             trace(node + " takes " + named);
+            if (trading && dice.chance(0.1)) {
+                ShardLog slow = dice.pick(world.shards());
+                trace("shard " + slow.number() + " is slow to commit it");
+                slow.setDiskMillis(dice.between(1_000, 4_000));
+                scheduler.after(600, () -> slow.setDiskMillis(ShardLog.USUAL_DISK_MILLIS));
+            }
             long version = stored(group.id()).map(Group::version).orElse(CampaignWrite.ABSENT);
             var write = new GroupCommand.Write(
                     named, Merge.Part.ALL, version, world.shards().size() > 1);
@@ -203,14 +254,19 @@ final class GroupScript extends Script {
         }
     }
 
-    private @Nullable Money another(@Nullable Money budget) {
-        long some = BID_NANO_USD * dice.spread(3, 300) + dice.between(0, 999);
-        if (budget == null) {
-            return new Money(some);
-        }
+    /** A budget near the money that the members have committed, or none. */
+    private @Nullable Money another(GroupId id, ToLongFunction<CampaignBook> committed) {
+        long taken = world.shards().stream()
+                .flatMap(shard -> shard.books().state().groups().membersOf(id).stream())
+                .mapToLong(committed)
+                .sum();
+        long more = BID_NANO_USD * dice.spread(3, 300) * (id.kind() == GroupId.Kind.ORDER ? 1 : 4);
         return dice.chance(0.1)
                 ? null
-                : new Money(dice.chance(0.5) ? dice.between(0, budget.nanoUsd()) : budget.nanoUsd() + some);
+                : new Money(
+                        taken > 0 && dice.chance(0.4)
+                                ? dice.between(taken / 4, taken)
+                                : taken + more + dice.between(0, 999));
     }
 
     private @Nullable Instant soon(double probability, long leastMillis, long mostMillis) {
@@ -259,7 +315,7 @@ final class GroupScript extends Script {
     }
 
     private static Campaign newCampaign(String id) {
-        Campaign campaign = campaign(id, Money.format(1_000 * BID_NANO_USD), "100");
+        Campaign campaign = campaign(id, Money.format(1_000 * BID_NANO_USD), "1");
         return campaign.withOffer(campaign.offer().withZone(ZONE));
     }
 }

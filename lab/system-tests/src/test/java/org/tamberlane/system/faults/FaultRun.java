@@ -39,6 +39,7 @@ import org.tamberlane.exchange.play.Target;
 import org.tamberlane.exchange.record.Answer;
 import org.tamberlane.exchange.record.Recording;
 import org.tamberlane.exchange.workload.Campaign;
+import org.tamberlane.exchange.workload.CampaignClass;
 import org.tamberlane.exchange.workload.Workload;
 import org.tamberlane.exchange.workload.WorkloadSpec;
 import org.tamberlane.system.TestCluster;
@@ -77,7 +78,7 @@ final class FaultRun implements AutoCloseable {
         record = nodes.dir().resolve("record");
         AdminClient admin = AdminClient.of(nodes.file());
         admin.write("POST", "/v1/campaigns", Probes.jsonLines() + Sentinels.jsonLines(shards));
-        new Campaigns(admin).load(new Workload(workload).campaigns());
+        new Campaigns(admin).load(new Workload(workload).campaigns(), workload);
         new Campaigns(admin).saveTo(record);
         witness = new Witness(Audit.adminApi(nodes.file()), record);
         probes = new Probes(witness);
@@ -181,6 +182,20 @@ final class FaultRun implements AutoCloseable {
             default -> Scope.BIDDER;
         };
         return witness.fault(kind, scope, node.name());
+    }
+
+    /** Lowers an order's or an advertiser's daily budget, and returns once that is acknowledged. */
+    void cutGroup(String name, long nanoUsd) throws IOException, InterruptedException {
+        witness.setBudget(name, nanoUsd);
+    }
+
+    String busiestAdvertiser() {
+        return new Workload(exchange.part().workload())
+                .campaigns().stream()
+                        .filter(campaign -> campaign.kind() == CampaignClass.HOT)
+                        .findFirst()
+                        .orElseThrow()
+                        .advertiser();
     }
 
     void cut() {

@@ -141,7 +141,7 @@ class RollingRestartTest {
         Path record = nodes.dir().resolve("record");
         AdminClient admin = AdminClient.of(nodes.file());
         admin.write("POST", "/v1/campaigns", IDLE_CAMPAIGN + PROBE_CAMPAIGN);
-        new Campaigns(admin).load(new Workload(workload).campaigns());
+        new Campaigns(admin).load(new Workload(workload).campaigns(), workload);
         new Campaigns(admin).saveTo(record);
         Phase load = Phase.of(REQUESTS_PER_SECOND, WIN_WINDOW);
         long steadyFrom;
