@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.Story.Holder;
 import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Merge;
@@ -131,6 +132,33 @@ class GroupTest {
                 .isInstanceOf(Result.Refused.class);
     }
 
+    @Test
+    void afterARestoreEveryShardWaitsForOneMembersLongBidsAndNoOtherGroupDoes() {
+        for (boolean isMember : new boolean[] {true, false}) {
+            List<Story> shards = List.of(new Story(), new Story());
+            shards.forEach(shard -> write(shard, group(ORDER, null, 90L), true));
+            shards.forEach(shard -> member(shard, "a", "spring"));
+            runRound(shards);
+            shards.getFirst().put(campaign("long", isMember ? "spring" : null));
+            shards.getFirst().holder("long", 3_600).want(1);
+            for (Story shard : shards) {
+                shard.apply(new EpochCommand.Restore(shard.books.reports().wallMillis() + 1_000, 0, 7));
+                shard.wall("2027-01-04T12:00:01Z");
+                shard.pass(Story.UNTIL_RETURNED);
+            }
+            runRound(shards);
+
+            assertThat(shards)
+                    .map(shard -> shard.holder("a", 0).want(1).granted)
+                    .containsOnly(isMember ? 0L : 1L);
+            shards.forEach(shard -> shard.pass(3_700_000));
+            runRound(shards);
+            assertThat(shards)
+                    .map(shard -> shard.holder("a", 0).want(1).granted)
+                    .containsOnly(1L);
+        }
+    }
+
     /** Any number of nodes run rounds, whose commands are delayed, repeated and lost, while every shard takes all that it may. */
     @Test
     void noInterleavingOfRoundsSharesOutMoreThanTheBudget() {
@@ -154,12 +182,16 @@ class GroupTest {
                 }
                 assertThat(sharedOut(shards)).as("seed " + seed).isLessThanOrEqualTo(90 * DOLLAR);
             }
-            underWay.clear();
-            startRound(shards, 1, underWay);
-            while (!underWay.isEmpty()) {
-                underWay.removeFirst().run();
-            }
+            runRound(shards);
             assertThat(sharedOut(shards)).as("after one whole round").isEqualTo(90 * DOLLAR);
+        }
+    }
+
+    private static void runRound(List<Story> shards) {
+        List<Runnable> underWay = new ArrayList<>();
+        startRound(shards, 1, underWay);
+        while (!underWay.isEmpty()) {
+            underWay.removeFirst().run();
         }
     }
 

@@ -81,7 +81,7 @@ public final class Summariser {
 
     /** Counts money for the shortest time that the exchange can be sure of, so that no excess is invented. */
     private void expose(Settlement bid, Account account) {
-Exposure exposure = account.exposure;
+        Exposure exposure = account.exposure;
         long windowEnd = bid.asked() + bid.windowNanos(run.windowNanos());
         long outcome = Math.max(bid.received(), Math.min(windowEnd, Math.min(bid.lossSent(), bid.winSent())));
         exposure.addBid(bid.asked(), bid.received(), bid.reserved());

@@ -58,7 +58,7 @@ public record Campaigns(AdminClient admin) {
     public void saveTo(Path record) throws IOException {
         Files.createDirectories(record);
         download(this::groups, record.resolve("groups.jsonl"));
-download("/v1/campaigns", record.resolve("campaigns.jsonl"));
+        download("/v1/campaigns", record.resolve("campaigns.jsonl"));
         download("/v1/spend", record.resolve("spend.jsonl"));
         try (Stream<String> lines = Files.lines(record.resolve("campaigns.jsonl"))) {
             for (String line : lines.filter(each -> each.contains("bid_model")).toList()) {
@@ -109,10 +109,10 @@ download("/v1/campaigns", record.resolve("campaigns.jsonl"));
     }
 
     private void download(String path, Path file) throws IOException {
-download(() -> admin.get(path), file);
-}
+        download(() -> admin.get(path), file);
+    }
 
-private static void download(Source source, Path file) throws IOException {
+    private static void download(Source source, Path file) throws IOException {
         if (Files.exists(file)) {
             return;
         }

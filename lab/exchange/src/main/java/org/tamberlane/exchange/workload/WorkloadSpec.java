@@ -76,7 +76,8 @@ public record WorkloadSpec(
 
     /** The default workload. Benchmarks of different versions are compared on it, so it must not change. */
     public static WorkloadSpec standard(long seed) {
-        return new WorkloadSpec(VERSION, seed, 40_000, false, 0.055, 0.25, 8, 0.02, 0.1, 0.15, 0, 0, false, 0, 0, 0, null);
+        return new WorkloadSpec(
+                VERSION, seed, 40_000, false, 0.055, 0.25, 8, 0.02, 0.1, 0.15, 0, 0, false, 0, 0, 0, null);
     }
 
     /** Traffic as it comes to a real bidder: sessions, pages, crowds and rivals. */

@@ -98,9 +98,9 @@ final class GroupScript extends Script {
             create();
         }
         if (dice.chance(0.3)) {
-exchange.mixWindows(List.of(0, 5 * dice.count(5, 10)));
-}
-exchange.start();
+            exchange.mixWindows(List.of(0, 5 * dice.count(5, 10)));
+        }
+        exchange.start();
         scheduler.every(0, dice.spread(30, 1_000), () -> {
             if (trading) {
                 dice.pick(world.bidders()).bid(anyCampaign());

@@ -41,9 +41,10 @@ public record GroupBalance(GroupId group, long version, Rounds rounds, int today
      * @param nonce that round's, or zero once it has ended
      * @param divided the last that set its shares
      * @param outdated no round up to this one knew of the last edit, joining or restore
+     * @param awaitsLostBids whether some shard may still have a member that waits for the bids which a restore lost
      */
-    public record Rounds(long newest, long nonce, long divided, long outdated) {
-        public static final Rounds NONE = new Rounds(0, 0, 0, 0);
+    public record Rounds(long newest, long nonce, long divided, long outdated, boolean awaitsLostBids) {
+        public static final Rounds NONE = new Rounds(0, 0, 0, 0, false);
 
         public boolean isOpen() {
             return nonce != 0;
@@ -53,11 +54,12 @@ public record GroupBalance(GroupId group, long version, Rounds rounds, int today
             out.number(rounds.newest)
                     .number(rounds.nonce)
                     .number(rounds.divided)
-                    .number(rounds.outdated);
+                    .number(rounds.outdated)
+                    .flag(rounds.awaitsLostBids);
         }
 
         public static Rounds read(WireReader in) {
-            return new Rounds(in.amount(), in.number(), in.amount(), in.amount());
+            return new Rounds(in.amount(), in.number(), in.amount(), in.amount(), in.flag());
         }
     }
 
@@ -65,8 +67,9 @@ public record GroupBalance(GroupId group, long version, Rounds rounds, int today
      * What the open members have and want, in nano-dollars.
      *
      * @param leastUseful the least that would pay for a bid of one that wants money, or zero if none does
+     * @param awaitsLostBids whether any member, open or not, waits for the bids that a restore lost
      */
-    public record Demand(int openMembers, long held, long unmet, long leastUseful) {}
+    public record Demand(int openMembers, long held, long unmet, long leastUseful, boolean awaitsLostBids) {}
 
     public Optional<Line> line(int span) {
         return lines.stream().filter(line -> line.span == span).findAny();
@@ -76,7 +79,11 @@ public record GroupBalance(GroupId group, long version, Rounds rounds, int today
         GroupCommand.writeId(out, balance.group).number(balance.version);
         out.record(balance.rounds, Rounds::write).number(balance.today);
         Demand demand = balance.demand;
-        out.number(demand.openMembers).number(demand.held).number(demand.unmet).number(demand.leastUseful);
+        out.number(demand.openMembers)
+                .number(demand.held)
+                .number(demand.unmet)
+                .number(demand.leastUseful)
+                .flag(demand.awaitsLostBids);
         out.records(
                 balance.lines,
                 (item, line) -> item.number(line.span)
@@ -91,7 +98,7 @@ public record GroupBalance(GroupId group, long version, Rounds rounds, int today
                 in.amount(),
                 in.record(Rounds::read),
                 in.index(),
-                new Demand(in.index(), in.amount(), in.amount(), in.amount()),
+                new Demand(in.index(), in.amount(), in.amount(), in.amount(), in.flag()),
                 in.records(item -> new Line(item.index(), item.amount(), item.amount(), item.amount())));
     }
 }

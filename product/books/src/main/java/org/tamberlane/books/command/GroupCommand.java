@@ -128,8 +128,8 @@ public sealed interface GroupCommand extends Command {
         }
     }
 
-    /** Sets the shares of each group for which the round of this nonce is still open, and ends that. */
-    record Divide(long nonce, List<Amounts> shares) implements GroupCommand {
+    /** Sets the shares of each group for which the round of this nonce is still open, and ends that. Those that are waiting grant none of theirs yet. */
+    record Divide(long nonce, List<Amounts> shares, List<GroupId> waiting) implements GroupCommand {
         @Override
         public CommandType type() {
             return CommandType.DIVIDE_SHARES;
@@ -137,11 +137,11 @@ public sealed interface GroupCommand extends Command {
 
         @Override
         public void write(WireWriter out) {
-            out.number(nonce).records(shares, Amounts::write);
+            out.number(nonce).records(shares, Amounts::write).list(waiting, GroupCommand::writeId);
         }
 
         static Divide read(WireReader in) {
-            return new Divide(in.number(), in.records(Amounts::read));
+            return new Divide(in.number(), in.records(Amounts::read), in.list(GroupCommand::readId));
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.campaign.GroupId;
 
 /**
  * Moves some groups' free money between shards. First every shard gives up what it should not keep, and says what it
@@ -51,6 +52,7 @@ public final class ShareRound {
     /** Whether a group needs a round, by its balance in each shard. */
     public static boolean isDue(List<GroupBalance> group) {
         return !isSettled(group.stream().map(GroupBalance::rounds).toList())
+                || group.stream().anyMatch(balance -> balance.rounds().awaitsLostBids() != awaitsLostBids(group))
                 || Division.of(group).stream().anyMatch(Division::isDue);
     }
 
@@ -81,9 +83,18 @@ public final class ShareRound {
                         .filter(balance -> balance.rounds().nonce() == nonce)
                         .toList())
                 .toList();
-        return amounts(byGroup(opened), Division::shares).stream()
-                .map(shares -> new GroupCommand.Divide(nonce, shares))
+        List<List<GroupBalance>> groups = byGroup(opened);
+        List<GroupId> waiting = groups.stream()
+                .filter(ShareRound::awaitsLostBids)
+                .map(group -> group.getFirst().group())
                 .toList();
+        return amounts(groups, Division::shares).stream()
+                .map(shares -> new GroupCommand.Divide(nonce, shares, waiting))
+                .toList();
+    }
+
+    private static boolean awaitsLostBids(List<GroupBalance> group) {
+        return group.stream().anyMatch(balance -> balance.demand().awaitsLostBids());
     }
 
     /** By shard. */

@@ -461,6 +461,7 @@ final class Accounts {
             sums.move(rows.getInt(account, CAMPAIGN_SUMS), rows.getInt(account, DAY_SUMS), chargedNanoUsd, more);
             if (sums.rows.getInt(rows.getInt(account, DAY_SUMS), Sums.SHARES) != 0) {
                 SharedDays.limitShare(day(account), 0);
+                book(account).membership.recount();
             }
         }
         lease(account).heldNanoUsd.add(more);

@@ -114,7 +114,7 @@ final class EpochHandler {
             epoch = epochs.add(new Epochs.Restore(firstLease, known, Bid.UNTAGGED, 0, firstLease, 0));
         }
         campaigns.republish(restoreMillis * SEQUENCES_PER_MILLI);
-        campaigns.groups.all().forEach(GroupBook::outdateShares);
+        campaigns.groups.all().forEach(GroupBook::restore);
         switches.stopEverything();
         timeline.wallClock.restart(backupMillis, timeline.reachedWallMillis());
         if (timeline.format() >= Format.RESTORE_WAITS) {

@@ -193,25 +193,31 @@ public final class GroupBook extends Page {
     /** Ends any open round, and makes another due. */
     void outdateShares() {
         beforeChange();
-        rounds = new Rounds(rounds.newest(), 0, rounds.divided(), rounds.newest());
+        rounds = new Rounds(rounds.newest(), 0, rounds.divided(), rounds.newest(), rounds.awaitsLostBids());
+    }
+
+    /** Only a round can tell when no other shard has a member that waits for lost bids. */
+    void restore() {
+        beforeChange();
+        rounds = new Rounds(rounds.newest(), 0, rounds.divided(), rounds.newest(), shared);
     }
 
     void openRound(long round, long nonce, Map<Integer, Long> keptBySpan) {
         if (round > rounds.newest()) {
             beforeChange();
-            rounds = new Rounds(round, nonce, rounds.divided(), rounds.outdated());
+            rounds = new Rounds(round, nonce, rounds.divided(), rounds.outdated(), rounds.awaitsLostBids());
             keptBySpan.forEach((span, kept) ->
                     shareBySpan.computeIfPresent(span, (_, share) -> share - Sums.left(leftNanoUsd(span, true), kept)));
         }
     }
 
     /** Returns false if another round, or an edit, has come between. */
-    boolean divide(long nonce, Map<Integer, Long> shares) {
+    boolean divide(long nonce, Map<Integer, Long> shares, boolean waits) {
         if (!rounds.isOpen() || nonce != rounds.nonce()) {
             return false;
         }
         beforeChange();
-        rounds = new Rounds(rounds.newest(), 0, rounds.newest(), rounds.outdated());
+        rounds = new Rounds(rounds.newest(), 0, rounds.newest(), rounds.outdated(), waits);
         shareBySpan.putAll(shares);
         forgetOldDays();
         return true;
@@ -282,9 +288,12 @@ public final class GroupBook extends Page {
 
     /** After a restore, the bids that were open may have any of its money. */
     public boolean awaitsLostBids() {
+        return hasBudget() && (rounds.awaitsLostBids() || hasWaitingMember());
+    }
+
+    boolean hasWaitingMember() {
         return timeline.restoreWait.isOn()
-                && hasBudget()
-                && (shared || members.stream().anyMatch(member -> timeline.restoreWait.holdsBack(member.number())));
+                && members.stream().anyMatch(member -> timeline.restoreWait.holdsBack(member.number()));
     }
 
     private Demand demand() {
@@ -310,7 +319,7 @@ public final class GroupBook extends Page {
                 }
             }
         }
-        return new Demand(open, held, unmet, unmet == 0 ? 0 : leastUseful);
+        return new Demand(open, held, unmet, unmet == 0 ? 0 : leastUseful, hasWaitingMember());
     }
 
     private void forgetOldDays() {

@@ -137,7 +137,12 @@ final class GroupHandler {
     private Result divide(GroupCommand.Divide division) {
         for (GroupCommand.Amounts shares : division.shares()) {
             GroupBook book = groups.get(shares.group());
-            if (book != null && book.divide(division.nonce(), shares.nanoUsdBySpan()) && book.countOverdrawn() > 0) {
+            if (book != null
+                    && book.divide(
+                            division.nonce(),
+                            shares.nanoUsdBySpan(),
+                            division.waiting().contains(shares.group()))
+                    && book.countOverdrawn() > 0) {
                 book.members.forEach(member -> campaigns.followGroups(member, false));
             }
         }

@@ -149,7 +149,7 @@ public final class GroupTable {
                 of(campaign.terms.advertiser(), campaign.terms.order()).getFirst();
         long overdrawn = order.countOverdrawn();
         enrol(campaign);
-        if (order.exceedsShares()) {
+        if (order.exceedsShares() || order.hasWaitingMember()) {
             order.outdateShares();
         }
         return order.countOverdrawn() > overdrawn ? order.members() : List.of(campaign);
