@@ -72,6 +72,7 @@ public final class GroupChecks implements Observer {
     private final Map<Span, Sums> booked = new HashMap<>();
 
     private final List<Call> unanswered = new ArrayList<>();
+private boolean wasRestored;
 
     public GroupChecks(World world, Tally tally) {
         this.world = world;
@@ -97,7 +98,8 @@ public final class GroupChecks implements Observer {
 
     /** Every shard holds a backup now. The wins that it lacks are beyond any check, and the bids that are still open are not. */
     public void restored() {
-        groups.clear();
+        wasRestored = true;
+groups.clear();
         chargedNanoUsd.clear();
         booked.clear();
         for (ShardLog shard : world.shards()) {
@@ -175,7 +177,7 @@ public final class GroupChecks implements Observer {
                     after.keySet().stream().mapToInt(Span::span).distinct().toArray();
             for (GroupBook book : books.state().groups().all()) {
                 checkSums(book, after, isEdit);
-                IntStream.of(spans).forEach(span -> checkRise(book, span, after, wins.isEmpty(), books));
+                IntStream.of(spans).forEach(span -> checkRise(book, span, after, wins.isEmpty()));
             }
             booked.putAll(after);
         }
@@ -207,11 +209,27 @@ public final class GroupChecks implements Observer {
                 throw new Violation(
                         "the %s rose to %s in one shard, over %s", book.group().id(), sum, line);
             }
+if (isEdit) {
+    checkShare(book, line, sum);
+}
+        }
+    }
+
+    /** The shares must fit the budget, and no money may stay leased beyond one. */
+    private void checkShare(GroupBook book, GroupBalance.Line line, Sums sum) {
+        if (sum.committed > line.share()
+                && book.members().stream().anyMatch(member -> member.leasedNanoUsd() > 0
+                        && (line.span() == GroupBalance.LIFETIME || line.span() == member.today().epochDay()))) {
+            throw new Violation("the %s has money leased beyond %s", book.group().id(), line);
+        }
+        long shares = copiesOf(book.group().id()).stream().flatMap(copy -> copy.balance().line(line.span()).stream()).mapToLong(GroupBalance.Line::share).sum();
+        if (line.share() > 0 && shares > line.budget() && !wasRestored) {
+            throw new Violation("the shares of the %s come to %d, with %s", book.group().id(), shares, line);
         }
     }
 
     /** Charged and held money may rise only within the budget, and a grant must leave room for this shard's write-offs. */
-    private void checkRise(GroupBook book, int span, Map<Span, Sums> after, boolean onlyGrants, Books books) {
+    private void checkRise(GroupBook book, int span, Map<Span, Sums> after, boolean onlyGrants) {
         List<String> counted = group(book.group().id()).countsFromMillis.entrySet().stream()
                 .filter(member -> member.getValue() != GroupModel.NEVER)
                 .map(Map.Entry::getKey)
@@ -224,7 +242,10 @@ public final class GroupChecks implements Observer {
         boolean paysLostBids = book.isShared()
                 && is.held <= was.held
                 && book.rounds().divided() <= book.rounds().outdated()
-                && books.state().epochs().size() > 1;
+                && wasRestored;
+if (wasRestored && is.held > was.held && budget != Long.MAX_VALUE && counted.stream().anyMatch(this::awaitsLostBids)) {
+    throw new Violation("the %s was granted money that the bids which a restore lost may have", book.group().id());
+}
         if (is.committed > was.committed && is.committed + writtenOff > budget && !paysLostBids) {
             throw new Violation(
                     "the %s rose to %s, over a budget of %d", book.group().id(), is, budget);
@@ -247,10 +268,7 @@ public final class GroupChecks implements Observer {
 
     /** What every shard has committed reaches the bidders through the log, even if it was never acknowledged. */
     private void noteSettled(GroupModel group) {
-        List<GroupBook> copies = world.shards().stream()
-                .map(shard -> shard.books().state().groups().get(group.id))
-                .filter(Objects::nonNull)
-                .toList();
+        List<GroupBook> copies = copiesOf(group.id);
         if (copies.size() < world.shards().size()) {
             return;
         }
@@ -266,7 +284,16 @@ public final class GroupChecks implements Observer {
                 .forEach(edit -> edit.inForceMillis = Math.min(edit.inForceMillis, inForceMillis));
     }
 
-    private void charge(WinRow win) {
+    private List<GroupBook> copiesOf(GroupId id) {
+return world.shards().stream().map(shard -> shard.books().state().groups().get(id)).filter(Objects::nonNull).toList();
+}
+
+private boolean awaitsLostBids(String campaign) {
+ShardState state = world.shardOf(campaign).books().state();
+return state.timeline().awaitsRestoredBids(Objects.requireNonNull(state.campaignsById().get(campaign)).number());
+}
+
+private void charge(WinRow win) {
         openBids.remove(new Key(win.bid()));
         for (int span : new int[] {win.bid().day(), GroupBalance.LIFETIME}) {
             chargedNanoUsd.merge(new Span(win.campaign(), span), win.chargedNanoUsd(), Long::sum);
