@@ -159,6 +159,7 @@ class LimitsTest {
     @Test
     void noReadDecodesACampaignWhileItHoldsTheBooks() throws IOException {
         start(SHORT, NEVER);
+        api.call("PUT", "/v1/models/large0", "country,factor\nUSA,1\n", "Content-Type", "text/csv");
         api.call("PUT", "/v1/advertisers/large0", "{}").expect(201);
         api.call("PUT", "/v1/orders/large0", "{\"advertiser\": \"acme\"}").expect(201);
         List<String> paths = api.api.routes().stream()

@@ -22,6 +22,7 @@ import org.tamberlane.books.state.Budget;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.Day;
 import org.tamberlane.books.state.GroupBook;
+import org.tamberlane.books.state.ShardState;
 import org.tamberlane.books.wins.BidKey;
 import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.campaign.Group;
@@ -72,7 +73,7 @@ public final class GroupChecks implements Observer {
     private final Map<Span, Sums> booked = new HashMap<>();
 
     private final List<Call> unanswered = new ArrayList<>();
-private boolean wasRestored;
+    private boolean wasRestored;
 
     public GroupChecks(World world, Tally tally) {
         this.world = world;
@@ -99,7 +100,7 @@ private boolean wasRestored;
     /** Every shard holds a backup now. The wins that it lacks are beyond any check, and the bids that are still open are not. */
     public void restored() {
         wasRestored = true;
-groups.clear();
+        groups.clear();
         chargedNanoUsd.clear();
         booked.clear();
         for (ShardLog shard : world.shards()) {
@@ -209,22 +210,29 @@ groups.clear();
                 throw new Violation(
                         "the %s rose to %s in one shard, over %s", book.group().id(), sum, line);
             }
-if (isEdit) {
-    checkShare(book, line, sum);
-}
+            if (isEdit) {
+                checkShare(book, line, sum);
+            }
         }
     }
 
     /** The shares must fit the budget, and no money may stay leased beyond one. */
     private void checkShare(GroupBook book, GroupBalance.Line line, Sums sum) {
         if (sum.committed > line.share()
-                && book.members().stream().anyMatch(member -> member.leasedNanoUsd() > 0
-                        && (line.span() == GroupBalance.LIFETIME || line.span() == member.today().epochDay()))) {
-            throw new Violation("the %s has money leased beyond %s", book.group().id(), line);
+                && book.members().stream()
+                        .anyMatch(member -> member.leasedNanoUsd() > 0
+                                && (line.span() == GroupBalance.LIFETIME
+                                        || line.span() == member.today().epochDay()))) {
+            throw new Violation(
+                    "the %s has money leased beyond %s", book.group().id(), line);
         }
-        long shares = copiesOf(book.group().id()).stream().flatMap(copy -> copy.balance().line(line.span()).stream()).mapToLong(GroupBalance.Line::share).sum();
+        long shares = copiesOf(book.group().id()).stream()
+                .flatMap(copy -> copy.balance().line(line.span()).stream())
+                .mapToLong(GroupBalance.Line::share)
+                .sum();
         if (line.share() > 0 && shares > line.budget() && !wasRestored) {
-            throw new Violation("the shares of the %s come to %d, with %s", book.group().id(), shares, line);
+            throw new Violation(
+                    "the shares of the %s come to %d, with %s", book.group().id(), shares, line);
         }
     }
 
@@ -243,9 +251,14 @@ if (isEdit) {
                 && is.held <= was.held
                 && book.rounds().divided() <= book.rounds().outdated()
                 && wasRestored;
-if (wasRestored && is.held > was.held && budget != Long.MAX_VALUE && counted.stream().anyMatch(this::awaitsLostBids)) {
-    throw new Violation("the %s was granted money that the bids which a restore lost may have", book.group().id());
-}
+        if (wasRestored
+                && is.held > was.held
+                && budget != Long.MAX_VALUE
+                && counted.stream().anyMatch(this::awaitsLostBids)) {
+            throw new Violation(
+                    "the %s was granted money that the bids which a restore lost may have",
+                    book.group().id());
+        }
         if (is.committed > was.committed && is.committed + writtenOff > budget && !paysLostBids) {
             throw new Violation(
                     "the %s rose to %s, over a budget of %d", book.group().id(), is, budget);
@@ -285,15 +298,20 @@ if (wasRestored && is.held > was.held && budget != Long.MAX_VALUE && counted.str
     }
 
     private List<GroupBook> copiesOf(GroupId id) {
-return world.shards().stream().map(shard -> shard.books().state().groups().get(id)).filter(Objects::nonNull).toList();
-}
+        return world.shards().stream()
+                .map(shard -> shard.books().state().groups().get(id))
+                .filter(Objects::nonNull)
+                .toList();
+    }
 
-private boolean awaitsLostBids(String campaign) {
-ShardState state = world.shardOf(campaign).books().state();
-return state.timeline().awaitsRestoredBids(Objects.requireNonNull(state.campaignsById().get(campaign)).number());
-}
+    private boolean awaitsLostBids(String campaign) {
+        ShardState state = world.shardOf(campaign).books().state();
+        return state.timeline()
+                .awaitsRestoredBids(Objects.requireNonNull(state.campaignsById().get(campaign))
+                        .number());
+    }
 
-private void charge(WinRow win) {
+    private void charge(WinRow win) {
         openBids.remove(new Key(win.bid()));
         for (int span : new int[] {win.bid().day(), GroupBalance.LIFETIME}) {
             chargedNanoUsd.merge(new Span(win.campaign(), span), win.chargedNanoUsd(), Long::sum);

@@ -34,10 +34,10 @@ final class BooksMutants {
                                 new Edit("books/state/Epochs", "return !restores.isEmpty()", "return false"))
                         .in(Scenario.ODD_MIDNIGHT),
                 new Mutant(
-                        "late write-offs count against their day", new Edit(SUMS, "- lateWriteOffsNanoUsd(day)", "")),
+                        "late write-offs count against their day", new Edit(SUMS, "+ lateWriteOffsNanoUsd(day)", "")),
                 new Mutant(
                         "late write-offs count against a total budget",
-                        new Edit(SUMS, "- rows.get(campaign, LIFETIME_LATE_WRITE_OFFS)", "")),
+                        new Edit(SUMS, "+ rows.get(campaign, LIFETIME_LATE_WRITE_OFFS)", "")),
                 new Mutant(
                                 "no money waits for a longer window than it was leased for",
                                 new Edit(TIMELINE, "return !pastWindows.isEmpty() &&", "return false &&"))
@@ -102,7 +102,7 @@ final class BooksMutants {
                         .in(Scenario.MALFORMED),
                 new Mutant(
                                 "a logged time zone must have rules",
-                                new Edit(COMMAND_CHECK, "!withRules.contains(campaign.offer().zoneName())", "false"))
+                                new Edit(COMMAND_CHECK, "!withRules.contains(name)", "false"))
                         .in(Scenario.MALFORMED),
                 new Mutant(
                                 "an unreadable entry is refused",

@@ -32,11 +32,11 @@ final class FenceMutants {
                                 "a fence lets a cut through",
                                 new Edit(
                                         "books/command/Merge",
-                                        "looserThan(Limits.of(before))",
-                                        "otherThan(Limits.of(before))")),
+                                        "addAll(Limits.of(after).looserThan(",
+                                        "addAll(Limits.of(after).otherThan(")),
                         new Mutant(
                                 "a fence guards the other settings",
-                                new Edit("books/command/Merge", "parts.add(Part.REST);", "")),
+                                new Edit("books/command/Merge", "among.contains(Part.REST)", "false")),
                         new Mutant(
                                 "a fence from before a restore is behind everything",
                                 new Edit(ORDER, "|| fence.epoch() != timeline.epochs.tag()", "")),
