@@ -185,6 +185,11 @@ public final class Replica<R> implements Closeable {
         return members.size() - silent <= members.size() / 2;
     }
 
+    /** A leader has fallen silent, so {@link #isCutOffFrom} will soon be asked. */
+    public void askPeers() {
+        probersByPeer.values().forEach(Prober::askSoon);
+    }
+
     /** There is a sign that a peer is lost, such as a broken link. */
     public void doubt(String peer) {
         Optional.ofNullable(probersByPeer.get(peer)).ifPresent(Prober::doubt);

@@ -80,10 +80,11 @@ final class ShardMachine<R> extends BaseStateMachine {
     private volatile boolean installing;
     private volatile long restedNanos = System.nanoTime();
 
-    private volatile Sync sync = new Sync(-1, 0);
-    private volatile @Nullable RaftStorageImpl storage;
+    /** Ratis tells of no sync's end, so each counts until the next begins. */
+    private final DiskWaits syncs = new DiskWaits();
 
-    private record Sync(long index, long startNanos) {}
+    private volatile long syncingIndex = Long.MIN_VALUE;
+    private volatile @Nullable RaftStorageImpl storage;
 
     /** Hears the state's epoch after each change, before that counts as applied, and may refuse it. */
     interface EpochCheck {
@@ -139,8 +140,7 @@ final class ShardMachine<R> extends BaseStateMachine {
 
     /** Whether a sync of the log, which has come this far, has long been under way. */
     boolean syncHangs(long flushIndex) {
-        Sync last = sync;
-        return last.index > flushIndex && System.nanoTime() - last.startNanos >= DiskWaits.HANG_NANOS;
+        return syncingIndex > flushIndex && syncs.hangs(System.nanoTime());
     }
 
     boolean isWhole() {
@@ -167,7 +167,11 @@ final class ShardMachine<R> extends BaseStateMachine {
     /** Ratis calls this before each sync of the log. It never syncs the name of a new segment. */
     @Override
     public CompletableFuture<Void> flush(long index) {
-        sync = new Sync(index, System.nanoTime());
+        if (syncingIndex != Long.MIN_VALUE) {
+            syncs.end(System.nanoTime());
+        }
+        syncs.begin(System.nanoTime());
+        syncingIndex = index;
         try {
             folder.syncLogNames();
             return CompletableFuture.completedFuture(null);

@@ -324,6 +324,17 @@ class QuorumTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    void aCutIsRefusedWithinHalfASecondOfItsArrivalIfByThenItsNodeHearsNobody(boolean hearsOne) {
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        edit.propose(100, true, nowNanos);
+        assertThat(stepsIn(edit, 200)).contains(Step.SEND);
+        carries = hearsOne ? within("a", "b") : within("a");
+
+        assertThat(stepsIn(edit, 290).contains(Step.NO_MAJORITY)).isEqualTo(!hearsOne);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     void anEditOutlastsAShortPauseOfItsNode(boolean cuts) {
         PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
         edit.allowLateEmbargo(!cuts);

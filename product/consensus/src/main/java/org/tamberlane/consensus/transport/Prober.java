@@ -53,6 +53,7 @@ public final class Prober implements AutoCloseable {
     /** When the first question since the peer's last answer was asked. */
     private volatile @Nullable Long awaitedNanos;
 
+    private volatile long askedNanos = System.nanoTime();
     private volatile boolean closed;
 
     Prober(String self, String peer, Collection<ShardGuard> guards, Peer connections) {
@@ -71,6 +72,13 @@ public final class Prober implements AutoCloseable {
     public boolean isSilent() {
         Long sinceNanos = awaitedNanos;
         return sinceNanos != null && System.nanoTime() - sinceNanos >= SILENCE.toNanos();
+    }
+
+    /** Asks at once, unless it has just done so. */
+    public void askSoon() {
+        if (System.nanoTime() - askedNanos >= WHILE_UNREACHABLE.toNanos()) {
+            doubts.release();
+        }
     }
 
     /** Asks at once, and takes the peer for unreachable until it answers. */
@@ -97,6 +105,7 @@ public final class Prober implements AutoCloseable {
 
     private void run() throws InterruptedException {
         while (!closed) {
+            askedNanos = System.nanoTime();
             probeShards();
             rest();
             doubts.drainPermits();

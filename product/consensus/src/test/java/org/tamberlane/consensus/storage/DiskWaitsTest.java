@@ -1,7 +1,6 @@
 package org.tamberlane.consensus.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import org.junit.jupiter.api.Test;
 
@@ -22,9 +21,19 @@ class DiskWaitsTest {
     }
 
     @Test
-    void knownIssueAHungDiskStillCountsAfterTwoSeconds() {
+    void aDiskThatWasQuickHangsSoonerThanOneThatWasSlow() {
+        for (int write = 0; write < 20; write++) {
+            disk.begin(0);
+            disk.end(0);
+        }
         disk.begin(0);
-        expectToFail(() -> assertThat(disk.hangs(2 * SECOND)).isTrue());
+        assertThat(disk.hangs(14 * SECOND / 10)).isFalse();
+        assertThat(disk.hangs(15 * SECOND / 10)).isTrue();
+
+        disk.end(SECOND);
+        disk.begin(SECOND);
+        assertThat(disk.hangs(4 * SECOND)).isFalse();
+        assertThat(disk.hangs(5 * SECOND)).isTrue();
     }
 
     @Test

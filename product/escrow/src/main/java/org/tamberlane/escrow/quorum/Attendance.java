@@ -34,6 +34,12 @@ final class Attendance {
         return heardNanos != null && awakeNanos(nowNanos) - heardNanos < SILENCE_NANOS;
     }
 
+    /** Whether no other replica has been heard for this long. */
+    boolean isAlone(String self, long nanos, long nowNanos) {
+        return heardNanosByReplica.entrySet().stream()
+                .allMatch(heard -> heard.getKey().equals(self) || awakeNanos(nowNanos) - heard.getValue() >= nanos);
+    }
+
     private long awakeNanos(long nowNanos) {
         return awakeNanos + Math.min(nowNanos - tickedNanos, ReplicaEndpoint.TICK_NANOS);
     }

@@ -179,7 +179,7 @@ public final class PendingEdit {
     }
 
     private Step whenEmbargoed(long nowNanos) {
-        if (embargo != null && embargo.lacksMajority(nowNanos)) {
+        if (embargo != null && endpoint.mustRefuse(embargo, nowNanos)) {
             return Step.NO_MAJORITY;
         }
         return embargo == null || embargo.isNoted() ? Step.PROCEED : Step.WAIT;

@@ -23,6 +23,12 @@ public final class PendingEmbargo {
     /** A node that keeps standing still gives up after this many ticks. */
     private static final int MOST_WAITED_TICKS = 8;
 
+    private static final long REFUSAL_NANOS = Terms.REFUSAL_MILLIS * Terms.NANOS_PER_MILLI;
+    private static final long LAST_LOOK_NANOS = 75 * Terms.NANOS_PER_MILLI;
+
+    /** Each replica answers once a tick. */
+    private static final long ALONE_NANOS = 2 * ReplicaEndpoint.TICK_NANOS;
+
     private final int shard;
     private final long id;
     private final EditScope scope;
@@ -86,6 +92,21 @@ public final class PendingEmbargo {
         }
         boolean isKept = mayBeLate || (noted && isNotedShortlyBefore(keptNanosByReplica, nowNanos));
         return !isKept || !Majorities.agree(memberLists, replica -> mayCommit(replica, nowNanos));
+    }
+
+    /**
+     * At the last moment at which a cut can be refused in time, a short silence is enough if it is everyone's. This node is
+     * then likely the one that is cut off, and the caller should try another.
+     */
+    boolean isAloneAtDeadline(String self, long nowNanos) {
+        long leftNanos = startNanos + REFUSAL_NANOS - nowNanos;
+        boolean hasPaused = wokeNanos != startNanos || isWaking(nowNanos);
+        return !mayBeLate
+                && leftNanos >= 0
+                && leftNanos < LAST_LOOK_NANOS
+                && !hasPaused
+                && !Majorities.agree(memberLists, self::equals)
+                && attendance.isAlone(self, ALONE_NANOS, nowNanos);
     }
 
     /** For an edit that is committed, and so needs only its notes. */

@@ -119,6 +119,10 @@ public final class ReplicaEndpoint {
         }
     }
 
+    boolean mustRefuse(PendingEmbargo pending, long nowNanos) {
+        return pending.lacksMajority(nowNanos) || pending.isAloneAtDeadline(self, nowNanos);
+    }
+
     boolean isSelf(@Nullable String replica) {
         return self.equals(replica);
     }

@@ -3,11 +3,13 @@ package org.tamberlane.ledger.history;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.history.HistoryLog;
+import org.tamberlane.consensus.storage.DiskWaits;
 import org.tamberlane.ledger.blocks.Block;
 import org.tamberlane.ledger.blocks.BlockLog;
 import org.tamberlane.ledger.blocks.MappedSegments;
@@ -16,6 +18,9 @@ import org.tamberlane.ledger.blocks.MappedSegments;
 public final class HistoryFiles implements HistoryLog, Closeable {
     private static final int FLUSH_BYTES = 1 << 20;
 
+    private static final Duration WRITE_PATIENCE = Duration.ofSeconds(10);
+
+    private final DiskWaits heldWaits = new DiskWaits();
     private final BlockLog blocks;
     private final MappedSegments mapped;
     private final List<byte[]> unwritten = new ArrayList<>();
@@ -38,11 +43,18 @@ public final class HistoryFiles implements HistoryLog, Closeable {
         unwritten.add(record);
         unwrittenBytes += FRAME_BYTES + record.length;
         if (unwrittenBytes >= FLUSH_BYTES) {
+            heldWaits.begin(System.nanoTime());
             flush();
+            heldWaits.end(System.nanoTime());
         }
     }
 
-    /** For the applying thread, before it lets anyone read the books. */
+    /** Whether the applying thread has waited this long, while it holds the books, for the disk or for another replica's copy. */
+    public boolean hasHeldBooksFor(Duration time) {
+        return heldWaits.hasStoodStillFor(time, System.nanoTime());
+    }
+
+    /** For the applying thread, after each entry. */
     public void flush() {
         if (!unwritten.isEmpty()) {
             try {
@@ -58,6 +70,7 @@ public final class HistoryFiles implements HistoryLog, Closeable {
     @Override
     public byte[] read(long address) {
         try {
+            awaitWritten(address);
             Block block = mapped.read(address);
             if (block == null) {
                 block = blocks.repair(address).getFirst();
@@ -77,6 +90,7 @@ public final class HistoryFiles implements HistoryLog, Closeable {
 
     @Override
     public byte[] recall(long address) {
+        heldWaits.begin(System.nanoTime());
         try {
             if (address >= blocks.endOffset()) {
                 flush();
@@ -92,6 +106,17 @@ public final class HistoryFiles implements HistoryLog, Closeable {
             throw new UncheckedIOException(new IOException("this node is stopping", e));
         } catch (IOException | RuntimeException e) {
             throw new UncheckedIOException(new IOException("the history can't be read at " + address, e));
+        } finally {
+            heldWaits.end(System.nanoTime());
+        }
+    }
+
+    /** Readers see an entry's books just before its records are written. */
+    private void awaitWritten(long address) throws IOException, InterruptedException {
+        for (long start = System.nanoTime(); address >= blocks.endOffset(); Thread.sleep(1)) {
+            if (System.nanoTime() - start > WRITE_PATIENCE.toNanos()) {
+                throw new IOException("this node's disk hangs");
+            }
         }
     }
 

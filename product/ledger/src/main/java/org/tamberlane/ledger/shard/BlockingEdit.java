@@ -74,7 +74,7 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
                 : asked;
         var made = new Proposal(command, books.encode(List.of(command)));
         record Plan(boolean mayCut, boolean recalls) {}
-        Plan plan = books.withBooks(
+        Plan plan = books.withBooksOrRefuse(
                 now -> new Plan(EmbargoPlan.mayCut(command, now.state()), EmbargoPlan.recalls(command, now.state())));
         try {
             await(nowNanos -> {

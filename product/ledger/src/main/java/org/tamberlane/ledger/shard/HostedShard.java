@@ -130,6 +130,9 @@ public final class HostedShard implements Shard {
         try (BlockingEdit edit = begin(EditScope.NOTHING)) {
             catchUp(() -> {
                 edit.checkMajority();
+                if (books.isStuck()) {
+                    throw new UnavailableException("shard " + books.shard() + ": this node waits for its disk");
+                }
                 if (!hearsLeader()) {
                     // It commits once any replica has a leader, which tells an election from a broken link.
                     var _ = edit.submit(new EditCommand.Edit(self, List.of(CampaignWrite.read(""))));
@@ -143,7 +146,7 @@ public final class HostedShard implements Shard {
 
     @Override
     public boolean hearsLeader() {
-        return endpoint.leaderInReach() != null;
+        return endpoint.leaderInReach() != null && !books.isStuck();
     }
 
     /** Another node is quicker than one that is starting. Neither the check nor the embargo waits for the books or the disk. */
@@ -200,7 +203,7 @@ public final class HostedShard implements Shard {
     public <T> T read(Function<Books, T> query) {
         readers.lock();
         try {
-            return books.withBooks(query);
+            return books.withBooksOrRefuse(query);
         } finally {
             readers.unlock();
         }

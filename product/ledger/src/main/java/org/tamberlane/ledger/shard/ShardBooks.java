@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
@@ -27,6 +29,7 @@ import org.tamberlane.books.state.CampaignNumbers;
 import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.books.wins.WinRows;
 import org.tamberlane.consensus.gate.Origin;
+import org.tamberlane.consensus.storage.DiskWaits;
 import org.tamberlane.consensus.storage.ReplicatedState;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.FeedPosition;
@@ -41,6 +44,11 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     private static final int FORMAT = 1;
     private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES + 1;
 
+    /** As long as a majority may be silent. Another node then serves the caller better. */
+    private static final Duration DISK_PATIENCE = Duration.ofMillis(350);
+
+    private static final long LOCK_CHECK_MILLIS = 25;
+
     private final int shard;
     private final BlockLog winLog;
     private final HistoryFiles history;
@@ -48,6 +56,10 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     /** Fair, so that a stream of admin queries can't keep an entry waiting. */
     private final Lock lock = new ReentrantLock(true);
 
+    /** Taken before the books' lock, and held until an entry's wins and history are written, which no reader waits for. */
+    private final Lock writing = new ReentrantLock(true);
+
+    private final DiskWaits writes = new DiskWaits();
     private final AtomicLong commandsNotApplied = new AtomicLong();
     private final WireWriter rows = new WireWriter();
     private Books books;
@@ -110,6 +122,30 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         }
     }
 
+    /** As {@link #withBooks}, for a call that would rather get 503 than wait while the books wait for their history. */
+    <T> T withBooksOrRefuse(Function<Books, T> use) {
+        try {
+            do {
+                if (history.hasHeldBooksFor(DISK_PATIENCE)) {
+                    throw new UnavailableException("shard " + shard + ": this node waits for its disk");
+                }
+            } while (!lock.tryLock(LOCK_CHECK_MILLIS, TimeUnit.MILLISECONDS));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new UnavailableException("this node is stopping", e);
+        }
+        try {
+            return use.apply(books);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Whether the disk keeps this replica from applying entries. */
+    boolean isStuck() {
+        return writes.hangs(System.nanoTime()) || history.hasHeldBooksFor(DISK_PATIENCE);
+    }
+
     /** The {@link Format} that the shard is at, as far as this replica has applied its log; zero before the first entry. */
     public int format() {
         return withBooks(now -> now.state().timeline().format());
@@ -121,27 +157,44 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     }
 
     public Capture capture() {
-        return withBooks(now -> new Capture(
-                now.capture()::writeTo,
-                winLog.endOffset(),
-                now.state().history().firstStored(),
-                now.state().history().end(),
-                now.state().timeline().reachedWallMillis()));
+        writing.lock();
+        try {
+            return withBooks(now -> new Capture(
+                    now.capture()::writeTo,
+                    winLog.endOffset(),
+                    now.state().history().firstStored(),
+                    now.state().history().end(),
+                    now.state().timeline().reachedWallMillis()));
+        } finally {
+            writing.unlock();
+        }
     }
 
     @Override
     public List<Result> apply(byte[] entry) throws IOException {
         awaitWhole();
-        lock.lock();
+        writing.lock();
         try {
             var wins = new WinRows();
-            List<Result> results = books.applyLogged(entry, wins);
+            List<Result> results = applyToBooks(entry, wins);
+            writes.begin(System.nanoTime());
             history.flush();
             if (!wins.isEmpty()) {
                 wins.writeTo(rows, books.state().timeline().format());
                 winLog.append(books.state().timeline().reachedWallMillis(), rows.toBytes());
                 rows.clear();
             }
+            writes.end(System.nanoTime());
+            return results;
+        } finally {
+            writing.unlock();
+        }
+    }
+
+    private List<Result> applyToBooks(byte[] entry, WinRows wins) {
+        lock.lock();
+        try {
+            List<Result> results = books.applyLogged(entry, wins);
             results.forEach(this::reportIfNotApplied);
             if (awaitsRestore && !results.isEmpty() && results.getFirst() instanceof Result.Restored restored) {
                 awaitsRestore = false;

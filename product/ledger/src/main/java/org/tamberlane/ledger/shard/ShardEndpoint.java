@@ -159,6 +159,9 @@ public final class ShardEndpoint {
         if (log.electedTerm().isPresent()) {
             return new ReplicaView(term, self, members, log.diskHangs());
         }
+        if (log.overdueSilence().compareTo(LEADER_SILENCE.dividedBy(2)) > 0) {
+            replica.askPeers();
+        }
         String leader = log.leader();
         boolean reached = leader != null
                 && peers.isConnected(leader)
