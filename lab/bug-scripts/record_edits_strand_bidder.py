@@ -93,7 +93,7 @@ def check() -> str:
                 if moved[left[-1]] > 2:
                     break
                 cluster.cli("cluster", "start", broker.name)
-                cluster._read_nodes()
+                cluster.read_nodes()
                 time.sleep(10)
             done.set()
         print(f"{sum(edit.result().status == 200 for edit in sent)} of {len(sent)} edits got 200", flush=True)

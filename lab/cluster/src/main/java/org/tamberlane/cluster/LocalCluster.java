@@ -10,14 +10,17 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.tamberlane.cluster.relay.Route;
 import org.tamberlane.command.ClusterFile;
 import org.tamberlane.command.UserError;
+import org.tamberlane.node.config.Address;
+import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.LedgerConfig;
 
 /**
  * A cluster on loopback, with a process for each node, started by the production commands. All that is known about it
@@ -53,6 +56,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         LocalCluster cluster = open(dir);
         cluster.environment = environment;
+        cluster.withListedLedgers(cluster.file()).write(cluster.dir);
         cluster.startAll(isNew);
         return cluster;
     }
@@ -99,6 +103,9 @@ public final class LocalCluster implements AutoCloseable {
                         dir.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 var _ = lock.lock()) {
             ClusterFile file = file();
+            if (file.nodes().stream().noneMatch(each -> each.name().equals(name))) {
+                file = withListedLedgers(file);
+            }
             ClusterFile.Node node = file.node(name);
             relay.start();
             if (processOf(node).isPresent()) {
@@ -342,6 +349,31 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private Plan.Launch launchOf(ClusterFile.Node node) {
-        return Objects.requireNonNull(plan.launches().get(node.name()));
+        return plan.launches().getOrDefault(node.name(), new Plan.Launch(List.of(), ""));
+    }
+
+    /** With the ledger nodes that have been added to the fleet file, and without the stopped ones that have left it. */
+    private ClusterFile withListedLedgers(ClusterFile file) {
+        Map<String, LedgerConfig> added = new LinkedHashMap<>();
+        FleetConfig.read(fleetFile()).ledgers().forEach(ledger -> added.put(ledger.name(), ledger));
+        List<ClusterFile.Node> nodes = new ArrayList<>(file.nodes());
+        for (ClusterFile.Node known : file.withRole("ledger")) {
+            if (added.remove(known.name()) == null && processOf(known).isEmpty()) {
+                nodes.remove(known);
+            }
+        }
+        for (LedgerConfig ledger : added.values()) {
+            String url = "http://" + new Address(ledger.host(), ledger.httpPort());
+            nodes.add(new ClusterFile.Node(
+                    ledger.name(),
+                    "ledger",
+                    ledger.region(),
+                    0,
+                    ledger.dataDir().toString(),
+                    url,
+                    url,
+                    null));
+        }
+        return file.withNodes(nodes);
     }
 }

@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -73,7 +72,7 @@ public final class Replica<R> implements Closeable {
     private final Map<RaftGroupId, StateMachine> machinesByGroup = new ConcurrentHashMap<>();
     private final List<ReplicatedLog<R>> logs = new ArrayList<>();
     private final List<ShardGuard> guards = new ArrayList<>();
-    private final Map<String, Prober> probersByPeer = new ConcurrentSkipListMap<>();
+    private final Roster roster;
     private final Thread watch;
     private volatile boolean running;
 
@@ -89,6 +88,7 @@ public final class Replica<R> implements Closeable {
         RaftProperties properties = RatisSettings.of(settings);
         lineage = openLineage(shards.size());
         transport = new GuardedTransport(settings, shards.size(), new OriginHeaders(lineage, this::fail));
+        roster = new Roster(settings.name(), transport);
         // Shown the folder now, Ratis would load the shards in it with no members, and skip those that fail to load.
         RaftServerConfigKeys.setStorageDir(properties, List.of());
         server = RaftServer.newBuilder()
@@ -108,7 +108,6 @@ public final class Replica<R> implements Closeable {
                             + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
                     e);
         }
-        List<String> members = List.copyOf(settings.members().keySet());
         for (int shard = 0; shard < shards.size(); shard++) {
             ShardFolder folder = new ShardFolder(settings.directory(), shard);
             ShardMachine<R> machine = loadOrSetAside(folder, shards.get(shard));
@@ -116,20 +115,18 @@ public final class Replica<R> implements Closeable {
             ShardGuard guard = new ShardGuard(
                     division,
                     folder,
-                    members.size(),
+                    settings.members().size(),
                     machine::isWhole,
-                    () -> isCutOffFrom(members),
+                    () -> isCutOffFrom(ShardGuard.namesOf(division.getRaftConf().getCurrentPeers())),
                     transport.strain(),
                     this::fail);
-            logs.add(new ReplicatedLog<>(division, machine, guard, lineage, settings, probersByPeer));
+            logs.add(new ReplicatedLog<>(division, machine, guard, lineage, settings.name(), roster));
             guards.add(guard);
         }
         replayToEpoch(shards.getFirst());
         running = true;
         guards.forEach(transport::admit);
-        settings.members().keySet().stream()
-                .filter(member -> !member.equals(settings.name()))
-                .forEach(peer -> probersByPeer.put(peer, transport.probe(peer)));
+        follow(settings.members());
         watch = Thread.ofPlatform().name("raft-watch").daemon().start(this::watchRaft);
     }
 
@@ -170,36 +167,43 @@ public final class Replica<R> implements Closeable {
 
     /** The other replicas that answered when last asked, and have not been {@link #doubt}ed since. */
     public List<String> reachablePeers() {
-        return probersByPeer.entrySet().stream()
-                .filter(peer -> peer.getValue().isReachable())
-                .map(Map.Entry::getKey)
-                .toList();
+        return roster.reachable();
+    }
+
+    /** Takes up a later list of nodes, as in {@link ReplicaSettings#members}. That changes no vote. */
+    public void follow(Map<String, String> addressByName) {
+        roster.follow(addressByName, this::isMember);
+    }
+
+    /** Of any shard. */
+    public boolean isMember(String name) {
+        return logs.stream().anyMatch(log -> log.division().getRaftConf().getPeer(RaftPeerId.valueOf(name)) != null);
     }
 
     /** Whether Raft's calls are known to reach no majority of these members. Ask only while a shard has no leader. */
     public boolean isCutOffFrom(List<String> members) {
         long silent = members.stream()
-                .map(probersByPeer::get)
-                .filter(prober -> prober != null && prober.isSilent())
+                .flatMap(name -> roster.prober(name).stream())
+                .filter(Prober::isSilent)
                 .count();
         return members.size() - silent <= members.size() / 2;
     }
 
     /** A leader has fallen silent, so {@link #isCutOffFrom} will soon be asked. */
-    public void askPeers() {
-        probersByPeer.values().forEach(Prober::askSoon);
+    public void askSoon(List<String> members) {
+        members.forEach(name -> roster.prober(name).ifPresent(Prober::askSoon));
     }
 
     /** There is a sign that a peer is lost, such as a broken link. */
     public void doubt(String peer) {
-        Optional.ofNullable(probersByPeer.get(peer)).ifPresent(Prober::doubt);
+        roster.prober(peer).ifPresent(Prober::doubt);
     }
 
     @Override
     public void close() throws IOException {
         running = false;
         watch.interrupt();
-        probersByPeer.values().forEach(Prober::close);
+        roster.close();
         for (ReplicatedLog<R> log : logs) {
             CacheEviction.stop(log.division().getRaftLog());
         }
@@ -207,7 +211,7 @@ public final class Replica<R> implements Closeable {
         transport.close();
     }
 
-    static List<RaftPeer> peers(ReplicaSettings settings) {
+    private static List<RaftPeer> peers(ReplicaSettings settings) {
         return new TreeMap<>(settings.members())
                 .entrySet().stream()
                         .map(member -> RaftPeer.newBuilder()

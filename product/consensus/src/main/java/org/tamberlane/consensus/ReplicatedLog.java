@@ -3,10 +3,8 @@ package org.tamberlane.consensus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -16,21 +14,16 @@ import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
-import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.thirdparty.com.google.common.collect.Sets;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.consensus.gate.Gate;
 import org.tamberlane.consensus.gate.Lineage;
-import org.tamberlane.consensus.transport.Prober;
-import org.tamberlane.consensus.transport.ReplicaSettings;
 import org.tamberlane.consensus.transport.ShardGuard;
 
 /** One shard's log, as one replica sees it. Safe for any thread. */
@@ -40,9 +33,6 @@ public final class ReplicatedLog<R> {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration HAND_OVER_TIMEOUT = Duration.ofMillis(1500);
 
-    /** Time for a new member that has only just been started. */
-    private static final Duration JOINING_TIMEOUT = Duration.ofSeconds(15);
-
     private record Members(RaftConfiguration configuration, List<String> names) {}
 
     private volatile @Nullable Members members;
@@ -50,8 +40,8 @@ public final class ReplicatedLog<R> {
     private final ShardMachine<R> machine;
     private final ShardGuard guard;
     private final Lineage lineage;
-    private final ReplicaSettings settings;
-    private final Map<String, Prober> probersByPeer;
+    private final String self;
+    private final Roster roster;
     private final ClientId clientId = ClientId.randomId();
 
     ReplicatedLog(
@@ -59,14 +49,14 @@ public final class ReplicatedLog<R> {
             ShardMachine<R> machine,
             ShardGuard guard,
             Lineage lineage,
-            ReplicaSettings settings,
-            Map<String, Prober> probersByPeer) {
+            String self,
+            Roster roster) {
         this.division = division;
         this.machine = machine;
         this.guard = guard;
         this.lineage = lineage;
-        this.settings = settings;
-        this.probersByPeer = probersByPeer;
+        this.self = self;
+        this.roster = roster;
     }
 
     /** The term in which this replica leads, once it has applied all that earlier leaders committed. */
@@ -136,28 +126,20 @@ public final class ReplicatedLog<R> {
         guard.leadership().resign(term, rest);
     }
 
-    /** On the leader, whose settings must name the same members. Returns when new ones have caught up and may vote. */
-    public void setMembers(Set<String> names) throws IOException, InterruptedException {
-        if (!names.equals(settings.members().keySet())) {
-            throw new IOException("the leader, %s, was started with the members %s, not %s"
-                    .formatted(settings.name(), new TreeSet<>(settings.members().keySet()), new TreeSet<>(names)));
-        }
-        // Ratis refuses hand-overs and other changes while it waits for a new member.
-        for (var peer : probersByPeer.entrySet()) {
-            if (!members().contains(peer.getKey()) && !peer.getValue().answersWithin(JOINING_TIMEOUT)) {
-                throw new IOException("the leader, %s, can't reach %s. Start that node, and repeat this command"
-                        .formatted(settings.name(), peer.getKey()));
-            }
-        }
-        try {
-            check(division.getRaftServer()
-                    .setConfiguration(new SetConfigurationRequest(
-                            clientId, division.getId(), groupId(), CallId.getAndIncrement(), Replica.peers(settings))));
-        } catch (ReconfigurationTimeoutException e) {
-            String joining = String.join(" or ", Sets.difference(names, Set.copyOf(members())));
-            throw new IOException(
-                    joining + " stopped answering while it caught up. Start that node, and repeat this command", e);
-        }
+    /** On the leader. Returns when new members have caught up and vote. A leader that is to leave only hands over, and throws. */
+    public void changeMembers(Set<String> before, Set<String> after) throws IOException, InterruptedException {
+        new MemberChange(self, this, roster).run(before, after);
+    }
+
+    void configure(SetConfigurationRequest.Arguments change) throws IOException {
+        check(division.getRaftServer()
+                .setConfiguration(new SetConfigurationRequest(
+                        clientId, division.getId(), groupId(), CallId.getAndIncrement(), change)));
+    }
+
+    /** Whether this replica has applied a change that took that node's vote. */
+    public boolean hasRemoved(String name) throws IOException {
+        return machine.replacements().hasRemoved(name);
     }
 
     /** Whether this replica has applied a change that gave the one's vote to the other. */
@@ -207,6 +189,11 @@ public final class ReplicatedLog<R> {
     /** Whether the stage is the first. This never waits for the disk. */
     public boolean isPolling() {
         return guard.isPolling();
+    }
+
+    /** Until then {@link #members} may be long past, or just the nodes of the fleet file. This never waits. */
+    public boolean hasCaughtUp() {
+        return guard.isGateOpen();
     }
 
     /** Whether entries or votes have long waited for the disk in vain. This never waits. */
@@ -283,13 +270,7 @@ public final class ReplicatedLog<R> {
         RaftConfiguration now = division.getRaftConf();
         Members known = members;
         if (known == null || !known.configuration.equals(now)) {
-            known = new Members(
-                    now,
-                    now.getCurrentPeers().stream()
-                            .map(RaftPeer::getId)
-                            .map(RaftPeerId::toString)
-                            .sorted()
-                            .toList());
+            known = new Members(now, ShardGuard.namesOf(now.getCurrentPeers()));
             members = known;
         }
         return known.names;
@@ -297,9 +278,9 @@ public final class ReplicatedLog<R> {
 
     /** A replica that is unlisted may be joining, or catching up. One that has seen its own replacement is neither. */
     void requireNotReplaced() throws IOException {
-        if (!members().contains(settings.name())
+        if (!members().contains(self)
                 && stage() == Gate.Stage.OPEN
-                && machine.replacements().hasLeft(settings.name())) {
+                && machine.replacements().hasLeft(self)) {
             throw new IOException("This node has been replaced, and is no longer a member");
         }
     }

@@ -134,7 +134,7 @@ class ReplicaTest {
         handOverTo("a");
 
         var change = new FutureTask<>(() -> {
-            cluster.log("a").setMembers(cluster.members.keySet());
+            setMembersAt("a");
             return null;
         });
         Thread.startVirtualThread(change);
@@ -156,7 +156,7 @@ class ReplicaTest {
         handOverTo("a");
 
         var change = new FutureTask<>(() -> {
-            cluster.log("a").setMembers(cluster.members.keySet());
+            setMembersAt("a");
             return null;
         });
         Thread.startVirtualThread(change);
@@ -181,7 +181,7 @@ class ReplicaTest {
 
         await().atMost(PATIENCE).ignoreExceptions().untilAsserted(() -> {
             handOverTo("a");
-            cluster.log("a").setMembers(cluster.members.keySet());
+            setMembersAt("a");
         });
 
         await().atMost(PATIENCE).until(() -> !cluster.failures.isEmpty());
@@ -666,7 +666,7 @@ class ReplicaTest {
                 .pollInSameThread()
                 .ignoreExceptionsMatching(failure -> failure.getCause() instanceof NotLeaderException
                         || failure.getCause() instanceof ReconfigurationInProgressException)
-                .untilAsserted(() -> cluster.log(cluster.leader()).setMembers(cluster.members.keySet()));
+                .untilAsserted(() -> setMembersAt(cluster.leader()));
     }
 
     private void handOverTo(String successor) {
@@ -695,5 +695,9 @@ class ReplicaTest {
             bytes.seek(position);
             bytes.writeLong(0x5555555555555555L);
         }
+    }
+
+    private void setMembersAt(String leader) throws Exception {
+        cluster.log(leader).changeMembers(Set.copyOf(cluster.log(leader).members()), cluster.members.keySet());
     }
 }

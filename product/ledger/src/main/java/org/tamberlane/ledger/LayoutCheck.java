@@ -2,7 +2,6 @@ package org.tamberlane.ledger;
 
 import java.io.IOException;
 import java.util.List;
-import org.tamberlane.command.UserError;
 import org.tamberlane.consensus.storage.ShardFolder;
 import org.tamberlane.ledger.folder.DataDir;
 import org.tamberlane.node.StartCheck;
@@ -20,14 +19,20 @@ public final class LayoutCheck implements StartCheck {
     @Override
     public void check(FleetConfig fleet) throws IOException {
         for (LedgerConfig ledger : fleet.ledgers()) {
-            var folder = new DataDir(ledger.dataDir());
-            folder.requireLayout(fleet.shards());
-            List<String> members = new ShardFolder(folder.log(), 0).members();
+            new DataDir(ledger.dataDir()).requireLayout(fleet.shards());
+        }
+    }
+
+    @Override
+    public List<String> warnings(FleetConfig fleet) throws IOException {
+        for (LedgerConfig ledger : fleet.ledgers()) {
+            List<String> members = new ShardFolder(new DataDir(ledger.dataDir()).log(), 0).members();
             if (!members.isEmpty() && members.size() != fleet.ledgers().size()) {
-                throw new UserError(
-                        "ledgers: lists %d nodes, and the ledger has %d: %s. Listing a node or leaving one out changes no vote; see `ledger replace`"
+                return List.of(
+                        "ledgers: lists %d nodes, and the ledger has %d: %s. Listing a node or leaving one out changes no vote; see `ledger add` and `ledger remove`"
                                 .formatted(fleet.ledgers().size(), members.size(), String.join(", ", members)));
             }
         }
+        return List.of();
     }
 }

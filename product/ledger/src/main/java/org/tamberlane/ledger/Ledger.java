@@ -90,6 +90,10 @@ public final class Ledger implements Service {
         replica = new Replica<>(replicaSettings(node, snapshotEveryBytes), states, onFailure);
         origin.set(replica::origin);
         peers.onDisconnect(replica::doubt);
+        node.onReload(fleet -> {
+            replica.follow(raftAddresses(fleet, self));
+            peers.follow(fleet, replica::isMember);
+        });
         Inbound inbound = new Inbound(
                 replica::origin,
                 this::deliver,
@@ -194,18 +198,20 @@ public final class Ledger implements Service {
         return new BooksSettings(fleet.winWindow(), fleet.horizon(), fleet.shards(), fleet.winRetention());
     }
 
-    private static ReplicaSettings replicaSettings(Node<LedgerConfig> node, long snapshotEveryBytes) {
-        FleetConfig fleet = node.fleet();
-        LedgerConfig self = node.self();
-        Map<String, String> members = fleet.ledgers().stream()
+    private static Map<String, String> raftAddresses(FleetConfig fleet, LedgerConfig self) {
+        return fleet.ledgers().stream()
                 .collect(Collectors.toMap(
                         LedgerConfig::name,
                         member -> fleet.route(self, member.raftAddress()).toString()));
+    }
+
+    private static ReplicaSettings replicaSettings(Node<LedgerConfig> node, long snapshotEveryBytes) {
+        LedgerConfig self = node.self();
         return new ReplicaSettings(
                 self.name(),
                 new DataDir(self.dataDir()).log(),
                 self.listenOn(self.raftPort()).resolve(),
-                members,
+                raftAddresses(node.fleet(), self),
                 new ReplicaSettings.Tls(
                         node.certificate().keys(), node.certificate().trusting(Set.of(Role.LEDGER))),
                 snapshotEveryBytes);

@@ -6,8 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +32,8 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
     List<Route> routes() {
         return List.of(
                 Route.get(PATH + "members", this::members).in(Lane.STATUS),
+                new Route("POST", PATH + "add", Role.OPERATE, List.of("node"), this::add),
+                new Route("POST", PATH + "remove", Role.OPERATE, List.of("node"), this::remove),
                 new Route("POST", PATH + "replace", Role.OPERATE, List.of("old", "new"), this::replace),
                 new Route("POST", PATH + "vouch", Role.OPERATE, List.of("node"), this::vouch),
                 new Route("POST", PATH + "confirm-time", Role.OPERATE, List.of("back"), this::confirmTime),
@@ -79,43 +79,26 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
         return row;
     }
 
-    private void replace(Call call) throws IOException {
-        String leaving = required(call, "old");
-        String joining = required(call, "new");
-        if (leaving.equals(joining)) {
-            throw Problem.invalid("new", "a member can't replace itself");
-        }
-        requireMemberOrRepeat(leaving, joining);
-        for (HostedShard shard : shards) {
-            shard.catchUp();
-            Set<String> members = new TreeSet<>(shard.log().status().members());
-            if (!members.remove(leaving) && !members.contains(joining)) {
-                throw Problem.invalid("old", leaving + " is not a member; the members are " + members);
-            }
-            members.add(joining);
-            try {
-                shard.setMembers(members);
-                shard.catchUp();
-            } catch (IOException | InterruptedException e) {
-                throw new Problem(Problem.Status.STALE, "shard " + shard.books().shard() + ": " + e.getMessage());
-            }
-        }
-        LOG.info("{} replaced the member {} with {}", call.actor(), leaving, joining);
+    private void add(Call call) throws IOException {
+        String joining = required(call, "node");
+        new Membership(self, shards).add(joining);
+        LOG.info("{} added the member {}", call.actor(), joining);
         members(call);
     }
 
-    /** After a replacement OLD is no member, as after a slip. Only a note of that replacement tells its repeat. */
-    private void requireMemberOrRepeat(String leaving, String joining) throws IOException {
-        for (HostedShard shard : shards) {
-            shard.catchUp();
-            if (shard.log().members().contains(leaving) || shard.log().hasReplaced(leaving, joining)) {
-                return;
-            }
-        }
-        throw Problem.invalid(
-                "old",
-                "%s is not a member, and this node has not seen %s replace it; the members are %s"
-                        .formatted(leaving, joining, shards.getFirst().log().members()));
+    private void remove(Call call) throws IOException {
+        String leaving = required(call, "node");
+        new Membership(self, shards).remove(leaving);
+        LOG.info("{} removed the member {}", call.actor(), leaving);
+        members(call);
+    }
+
+    private void replace(Call call) throws IOException {
+        String leaving = required(call, "old");
+        String joining = required(call, "new");
+        new Membership(self, shards).replace(leaving, joining);
+        LOG.info("{} replaced the member {} with {}", call.actor(), leaving, joining);
+        members(call);
     }
 
     private void vouch(Call call) throws IOException {

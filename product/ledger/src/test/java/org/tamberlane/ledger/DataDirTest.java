@@ -64,7 +64,7 @@ class DataDirTest {
     }
 
     @Test
-    void configCheckRefusesMoreNodesThanTheLedgerHasVotes() throws Exception {
+    void configCheckWarnsOfMoreNodesThanTheLedgerHasVotes() throws Exception {
         try (var fleet = new TestFleet(folder, "a")) {
             fleet.onDisk("a", "init");
             fleet.start("a");

@@ -23,13 +23,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.command.EarlyStop;
 import org.tamberlane.command.UserError;
-import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.HttpsFiles;
 import org.tamberlane.node.config.NodeConfig;
 import org.tamberlane.node.config.Role;
-import org.tamberlane.node.link.Dialer;
-import org.tamberlane.node.link.LinkListener;
 import org.tamberlane.node.link.Links;
 import org.tamberlane.node.port.ConnectionLimit;
 import org.tamberlane.node.tls.NodeCertificate;
@@ -168,11 +165,6 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
 
     public Links links() {
         return links;
-    }
-
-    /** Keeps a link open to another node's address, by this node's route to it. */
-    public List<Dialer> dial(Address target, String peer, LinkListener listener) {
-        return links.dialPair(fleet().route(self, target), peer, listener);
     }
 
     /** Serves the status pages, and whatever is mounted on it. */

@@ -1,6 +1,7 @@
 package org.tamberlane.node;
 
 import java.io.IOException;
+import java.util.List;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.Role;
 
@@ -13,4 +14,9 @@ public interface StartCheck {
 
     /** Throws the {@link org.tamberlane.command.UserError} that would stop the node. It opens no port and changes no file. */
     void check(FleetConfig fleet) throws IOException;
+
+    /** What would not stop the node, but may not be meant. */
+    default List<String> warnings(FleetConfig fleet) throws IOException {
+        return List.of();
+    }
 }

@@ -3,7 +3,9 @@ package org.tamberlane.simulator.gate;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.tamberlane.consensus.gate.Candidacy;
 import org.tamberlane.consensus.gate.Floor;
 import org.tamberlane.consensus.gate.Gate;
@@ -18,6 +20,9 @@ import org.tamberlane.consensus.gate.Testimony;
 final class Member {
     static final int MEMBERS = 5;
     static final int MAJORITY = 3;
+
+    private static final List<String> NAMES =
+            IntStream.range(0, MEMBERS).mapToObj(String::valueOf).toList();
 
     record Answer(long term, boolean yes) {}
 
@@ -43,7 +48,7 @@ final class Member {
         this.disk = disk;
         this.history = history;
         this.gate = new Gate(disk);
-        this.poll = new Poll(MEMBERS, nowNanos);
+        this.poll = new Poll(String.valueOf(id), MEMBERS, nowNanos);
     }
 
     boolean leads() {
@@ -52,7 +57,7 @@ final class Member {
 
     Optional<Testimony> onQuestion(Poll.Question question) throws IOException {
         gate.fence(question.fenceTerm());
-        return gate.testify(disk.term, disk.log.last, leads());
+        return gate.testify(disk.term, disk.log.last, leads()).map(testimony -> testimony.withMembers(List.of(NAMES)));
     }
 
     void onTestimony(int peer, Poll.Question question, Testimony testimony) throws IOException {

@@ -39,7 +39,7 @@ public final class Gate {
     private volatile @Nullable Floor floor;
     private long fenceTerm;
     private boolean witness;
-    private boolean open;
+    private volatile boolean open;
 
     public Gate(Disk disk) throws IOException {
         this.disk = disk;
@@ -103,6 +103,11 @@ public final class Gate {
     /** Unlike {@link #stage}, it never waits for the disk. */
     public boolean isPolling() {
         return floor == null;
+    }
+
+    /** Nor does this. */
+    public boolean isOpen() {
+        return open;
     }
 
     public synchronized Stage stage() {

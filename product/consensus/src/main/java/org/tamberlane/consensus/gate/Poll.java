@@ -2,9 +2,11 @@ package org.tamberlane.consensus.gate;
 
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Finds a starting replica's {@link Floor}: the most that any peer has testified to. If it is still asked long after
@@ -13,6 +15,9 @@ import java.util.TreeSet;
  * <p>If every peer answers, whoever holds a forgotten promise has answered too. Otherwise a silent peer might still add
  * a forgotten promise to new ones, and the {@link Round}s shut that out. Each needs enough answers to meet every majority
  * that included this replica: three of the other four.
+ *
+ * <p>Only voters' answers count, and the longest log says who those are. The fleet file may list more nodes, and this
+ * replica's own log may be old. A later change of members needed a majority of those voters, so one who answers would have it.
  */
 public final class Poll {
     public enum Round {
@@ -37,8 +42,9 @@ public final class Poll {
 
     private static final long RETRY_NANOS = Duration.ofSeconds(10).toNanos();
 
-    private final int peers;
-    private final int needed;
+    private final String self;
+    private final int listed;
+    private List<List<String>> memberLists = List.of();
     private final Set<String> heard = new TreeSet<>();
     private final Set<String> heardThisRound = new HashSet<>();
     private int attempt;
@@ -49,9 +55,10 @@ public final class Poll {
     private long answeringLeaderTerm = -1;
     private long fenceTerm;
 
-    public Poll(int members, long startNanos) {
-        this.peers = members - 1;
-        this.needed = peersNeeded(members);
+    /** @param listed how many nodes the fleet file has, which all count as voters until a witness names those */
+    public Poll(String self, int listed, long startNanos) {
+        this.self = self;
+        this.listed = listed;
         this.startNanos = startNanos;
         this.unfinishedNanos = startNanos;
     }
@@ -87,25 +94,41 @@ public final class Poll {
             return;
         }
         heard.add(peer);
+        if (testimony.last().reaches(floor.last())) {
+            memberLists = testimony.memberLists();
+        }
         floor = floor.raisedBy(testimony);
         if (testimony.leads()) {
             answeringLeaderTerm = Math.max(answeringLeaderTerm, testimony.term());
         }
         if (question.round() == round && round != Round.WAIT) {
             heardThisRound.add(peer);
-            if (heardThisRound.size() >= needed) {
+            if (hasVoters(heardThisRound, members -> members - members / 2)) {
                 endRound();
             }
         }
     }
 
     public synchronized Optional<Floor> floor() {
-        return heard.size() == peers || round == Round.DONE ? Optional.of(floor) : Optional.empty();
+        return hasVoters(heard, members -> members) || round == Round.DONE ? Optional.of(floor) : Optional.empty();
     }
 
     /** Says how far the poll has come, for the operator. */
     public synchronized String progress() {
+        int needed = peersNeeded(memberLists.stream().mapToInt(List::size).max().orElse(listed));
         return "needs " + needed + " peers with a log of their own, has heard from " + heard;
+    }
+
+    /** Whether these peers include, of each list of voters, as many as its size calls for, or all but this replica. */
+    private boolean hasVoters(Set<String> peers, IntUnaryOperator wanted) {
+        if (memberLists.isEmpty()) {
+            return peers.size() >= Math.min(listed - 1, wanted.applyAsInt(listed));
+        }
+        return memberLists.stream().allMatch(members -> {
+            int others = members.size() - (members.contains(self) ? 1 : 0);
+            return members.stream().filter(peers::contains).count()
+                    >= Math.min(others, wanted.applyAsInt(members.size()));
+        });
     }
 
     /** It waits again, so that a leader in reach answers before the survey can end without it and fence it off. */
@@ -117,6 +140,7 @@ public final class Poll {
         heardThisRound.clear();
         round = Round.WAIT;
         floor = Floor.NONE;
+        memberLists = List.of();
         answeringLeaderTerm = -1;
         fenceTerm = 0;
     }

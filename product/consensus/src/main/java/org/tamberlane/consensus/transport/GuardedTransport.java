@@ -7,6 +7,7 @@ import java.lang.reflect.Proxy;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
@@ -88,8 +89,14 @@ public final class GuardedTransport implements ServerFactory, AutoCloseable {
     }
 
     /** Starts asking one peer for its testimony. */
-    public Prober probe(String peer) {
+    public Prober probe(String peer, String address) {
+        addPeer(RaftPeerId.valueOf(peer), address);
         return new Prober(settings.name(), peer, guardsByGroup.values(), peer(RaftPeerId.valueOf(peer)));
+    }
+
+    /** For a node that is no member of any shard. */
+    public void forget(String peer) {
+        Optional.ofNullable(peersById.remove(RaftPeerId.valueOf(peer))).ifPresent(Peer::close);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.tamberlane.consensus.transport;
 
+import java.util.List;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
@@ -13,6 +14,8 @@ import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 import org.tamberlane.consensus.gate.Position;
 import org.tamberlane.consensus.gate.Testimony;
 
@@ -24,6 +27,9 @@ import org.tamberlane.consensus.gate.Testimony;
 final class Messages {
     /** Doubles as the version of the probe: another form would take another negative term. */
     private static final long PROBE_TERM = -1;
+
+    /** Of a testimony, far past Ratis's own fields. */
+    private static final int MEMBERS_FIELD = 1_000;
 
     private Messages() {}
 
@@ -45,16 +51,26 @@ final class Messages {
     }
 
     static RequestVoteReplyProto answer(RequestVoteRequestProto probe, Testimony testimony) {
+        UnknownFieldSet.Field.Builder lists = UnknownFieldSet.Field.newBuilder();
+        testimony
+                .memberLists()
+                .forEach(names -> lists.addLengthDelimited(ByteString.copyFromUtf8(String.join(" ", names))));
         return RequestVoteReplyProto.newBuilder()
                 .setServerReply(replyTo(probe.getServerRequest()).setSuccess(true))
                 .setTerm(testimony.term())
                 .setLastEntry(entry(testimony.last()))
                 .setShouldShutdown(testimony.leads())
+                .setUnknownFields(UnknownFieldSet.newBuilder()
+                        .addField(MEMBERS_FIELD, lists.build())
+                        .build())
                 .build();
     }
 
     static Testimony testimony(RequestVoteReplyProto answer) {
-        return new Testimony(answer.getTerm(), position(answer.getLastEntry()), answer.getShouldShutdown());
+        List<List<String>> lists = answer.getUnknownFields().getField(MEMBERS_FIELD).getLengthDelimitedList().stream()
+                .map(names -> List.of(names.toStringUtf8().split(" ")))
+                .toList();
+        return new Testimony(answer.getTerm(), position(answer.getLastEntry()), answer.getShouldShutdown(), lists);
     }
 
     static RequestVoteReplyProto refusal(RequestVoteRequestProto request, long term) {

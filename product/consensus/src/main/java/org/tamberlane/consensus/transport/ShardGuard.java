@@ -3,6 +3,8 @@ package org.tamberlane.consensus.transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -12,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -22,7 +25,9 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -84,7 +89,7 @@ public final class ShardGuard {
         this.folder = folder;
         this.strain = strain;
         this.stateIsWhole = stateIsWhole;
-        this.poll = new Poll(members, System.nanoTime());
+        this.poll = new Poll(division.getId().toString(), members, System.nanoTime());
         this.files = new PromiseFiles(folder, division.getRaftStorage().getMetadataFile(), disk, onFailure);
         files.installIn(division);
         new StretchedTimeouts(
@@ -110,6 +115,10 @@ public final class ShardGuard {
 
     public boolean isPolling() {
         return gate.isPolling();
+    }
+
+    public boolean isGateOpen() {
+        return gate.isOpen();
     }
 
     /** Takes an operator's word that this disk was not rolled back. An empty or cut log can't be vouched for. */
@@ -382,8 +391,20 @@ public final class ShardGuard {
         long term = division.getInfo().getCurrentTerm();
         boolean leads = division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == term;
         return gate.testify(Math.max(term, last.term()), last, leads)
-                .map(testimony -> Messages.answer(probe, testimony))
+                .map(testimony -> Messages.answer(probe, testimony.withMembers(memberLists())))
                 .orElseGet(() -> Messages.refusal(probe, 0));
+    }
+
+    private List<List<String>> memberLists() {
+        RaftConfiguration now = division.getRaftConf();
+        return Stream.of(now.getCurrentPeers(), now.getPreviousPeers())
+                .filter(peers -> !peers.isEmpty())
+                .map(ShardGuard::namesOf)
+                .toList();
+    }
+
+    public static List<String> namesOf(Collection<RaftPeer> peers) {
+        return peers.stream().map(peer -> peer.getId().toString()).sorted().toList();
     }
 
     /** The answer to a heartbeat promises nothing, and a leader whose heartbeats waited for slow disks would step down. */

@@ -16,7 +16,7 @@ class GateTest {
     private static final Position LAST = new Position(7, 100);
     private static final Testimony FOLLOWER = new Testimony(7, LAST, false);
 
-    private final Poll poll = new Poll(5, 0);
+    private final Poll poll = new Poll("a", 5, 0);
 
     @TempDir
     Path disk;
@@ -25,6 +25,33 @@ class GateTest {
         var folder = new ShardFolder(disk, 0);
         folder.markWitness();
         return new Gate(folder);
+    }
+
+    @Test
+    void nodesThatAreListedButHaveNoVoteAreNeitherAwaitedNorCounted() {
+        Testimony ofThree = FOLLOWER.withMembers(List.of(List.of("a", "b", "c")));
+        for (int round = 0; round < 4; round++) {
+            hear(List.of("b", "d", "e"), LATER, ofThree);
+        }
+        assertThat(poll.floor()).isEmpty();
+
+        var withoutThem = new Poll("a", 5, 0);
+        List.of("b", "c").forEach(peer -> withoutThem.hear(peer, withoutThem.question(0), ofThree));
+        assertThat(withoutThem.floor()).contains(new Floor(7, LAST));
+    }
+
+    @Test
+    void theLongestLogNamesTheVotersAndAChangeNeedsEnoughOfBothLists() {
+        List<String> before = List.of("a", "b", "c");
+        var changing = new Testimony(7, new Position(7, 101), false, List.of(List.of("a", "b", "d"), before));
+        for (int round = 0; round < 4; round++) {
+            hear(List.of("b"), LATER, changing);
+            hear(List.of("c"), LATER, FOLLOWER.withMembers(List.of(before)));
+        }
+        assertThat(poll.floor()).isEmpty();
+
+        hear(List.of("d"), LATER, changing);
+        assertThat(poll.floor()).isPresent();
     }
 
     private void hear(List<String> peers, long nowNanos, Testimony testimony) {

@@ -120,7 +120,9 @@ final class EmbargoBoard {
 
     /** Every list of members that this replica has had for as far back as the board goes. */
     List<List<String>> memberLists(ReplicaView view, long nowNanos) {
-        lastNanosByMembers.put(view.members(), nowNanos);
+        if (!view.members().isEmpty()) {
+            lastNanosByMembers.put(view.members(), nowNanos);
+        }
         lastNanosByMembers.values().removeIf(lastNanos -> nowNanos - lastNanos >= MEMORY_NANOS);
         return List.copyOf(lastNanosByMembers.keySet());
     }

@@ -134,6 +134,9 @@ public final class Format {
     /** The books keep the position at which each setting was last named, and a write may carry a fence. */
     public static final int FENCED_EDITS = 7;
 
+    /** Every replica learns the voters from its peers' logs, so their number may change. */
+    public static final int CHANGING_MEMBERS = 7;
+
     // Format 7: restores and old disks
 
     /** A win that a restore leaves unpaid is written off as such, until an operator states that day's budget. */

@@ -20,6 +20,8 @@ import picocli.CommandLine.Option;
         subcommands = {
             InitCommand.class,
             MembersCommand.class,
+            AddCommand.class,
+            RemoveCommand.class,
             ReplaceCommand.class,
             VouchCommand.class,
             ConfirmTimeCommand.class,

@@ -71,11 +71,14 @@ public final class PreferredLeader {
     private boolean shouldLead() {
         var status = shard.log().status();
         String leader = status.leader();
+        List<LedgerConfig> members = node.fleet().ledgers().stream()
+                .filter(each -> status.members().contains(each.name()))
+                .toList();
         return leader != null
+                && !members.isEmpty()
                 && node.self()
                         .name()
-                        .equals(betterLeader(
-                                node.fleet().ledgers(), leader, shard.books().shard()))
+                        .equals(betterLeader(members, leader, shard.books().shard()))
                 && shard.whyNotReady().isEmpty()
                 && status.committedIndex() - status.appliedIndex() <= MOST_ENTRIES_BEHIND
                 && shard.log().lastIndex() - shard.log().durableIndex() <= MOST_ENTRIES_BEHIND;

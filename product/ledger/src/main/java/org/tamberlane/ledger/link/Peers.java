@@ -3,8 +3,12 @@ package org.tamberlane.ledger.link;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -14,12 +18,16 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.tamberlane.consensus.gate.Origin;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.node.Node;
+import org.tamberlane.node.config.Address;
+import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.LedgerConfig;
+import org.tamberlane.node.link.Dialer;
 import org.tamberlane.node.link.Link;
 import org.tamberlane.node.link.LinkListener;
 
@@ -29,6 +37,8 @@ public final class Peers {
     private final Map<Long, Waiting> waitingById = new ConcurrentHashMap<>();
     private final List<Consumer<String>> disconnectListeners = new CopyOnWriteArrayList<>();
     private volatile BiConsumer<String, Message> onMessage = (_, _) -> {};
+    private final Node<LedgerConfig> node;
+    private final Map<String, List<Dialer>> dialersByName = new HashMap<>();
     private final AtomicLong lastId = new AtomicLong();
     private final Supplier<Origin> origin;
 
@@ -36,11 +46,24 @@ public final class Peers {
 
     public Peers(Node<LedgerConfig> node, Supplier<Origin> origin) {
         this.origin = origin;
-        for (LedgerConfig peer : node.fleet().ledgers()) {
+        this.node = node;
+        follow(node.fleet(), _ -> false);
+    }
+
+    /** Takes up a fleet file's ledger nodes, on one thread at a time. A member that it no longer lists keeps its link. */
+    public void follow(FleetConfig fleet, Predicate<String> isMember) {
+        Set<String> gone = new HashSet<>(dialersByName.keySet());
+        gone.removeIf(isMember);
+        for (LedgerConfig peer : fleet.ledgers()) {
+            gone.remove(peer.name());
+            Address address = fleet.route(node.self(), peer.linkAddress());
             if (!peer.name().equals(node.self().name())) {
-                node.dial(peer.linkAddress(), peer.name(), new Answers(peer.name()));
+                dialersByName
+                        .computeIfAbsent(peer.name(), name -> node.links().dialPair(address, name, new Answers(name)))
+                        .forEach(dialer -> dialer.expectAt(address));
             }
         }
+        gone.forEach(name -> Objects.requireNonNull(dialersByName.remove(name)).forEach(Dialer::close));
     }
 
     /** Hears the name of each peer whose link breaks, on the links' thread. */

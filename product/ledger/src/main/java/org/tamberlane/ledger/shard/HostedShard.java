@@ -48,6 +48,8 @@ public final class HostedShard implements Shard {
 
     private static final String NOT_IN_SERVICE = "the ledger is starting, or an older release leads it below format 6";
 
+    private static final String NO_MEMBER = "this node is not a member of the ledger";
+
     private static final String AWAITS_TIME =
             "the whole ledger was down, and can't tell for how long; check its clocks and run `ledger confirm-time`";
 
@@ -151,6 +153,7 @@ public final class HostedShard implements Shard {
 
     /** Another node is quicker than one that is starting. Neither the check nor the embargo waits for the books or the disk. */
     private BlockingEdit begin(EditScope scope) {
+        requireMember();
         // An edit needs no current books, but ones that are far behind would embargo many campaigns for an id that they
         // lack.
         boolean embargoesTooMuch = scope.kind() == EditScope.Kind.UNKNOWN_CAMPAIGN && log.isReplaying();
@@ -176,6 +179,7 @@ public final class HostedShard implements Shard {
     }
 
     private void catchUp(Runnable whileWaiting) {
+        requireMember();
         var patience = new ReadPatience(log.appliedIndex(), System.nanoTime());
         patiently(patience, () -> {
             try {
@@ -219,13 +223,16 @@ public final class HostedShard implements Shard {
         }
     }
 
-    /** Changes the voters. The leader must have been started with just these in its fleet file. */
-    public void setMembers(Set<String> names) throws IOException, InterruptedException {
+    /** Changes the voters, unless they are no longer those {@code before}. */
+    public void changeMembers(Set<String> before, Set<String> after) throws IOException, InterruptedException {
         String leaderName = leaderName();
         if (leaderName.equals(self)) {
-            log.setMembers(names);
+            log.changeMembers(before, after);
         } else {
-            byte[] body = new WireWriter().list(names, WireWriter::text).toBytes();
+            byte[] body = new WireWriter()
+                    .list(after, WireWriter::text)
+                    .list(before, WireWriter::text)
+                    .toBytes();
             peers.call(leaderName, PeerCall.Kind.SET_MEMBERS, books.shard(), body, MEMBER_CHANGE_TIMEOUT);
         }
     }
@@ -244,7 +251,9 @@ public final class HostedShard implements Shard {
             case FETCH_HISTORY -> PeerCopies.serve(books.history().blocks().segments(), call.body());
             case FETCH_WINS -> PeerCopies.serve(books.winLog().segments(), call.body());
             case SET_MEMBERS -> {
-                log.setMembers(Set.copyOf(new WireReader(call.body()).list(WireReader::text)));
+                var in = new WireReader(call.body());
+                Set<String> after = Set.copyOf(in.list(WireReader::text));
+                log.changeMembers(Set.copyOf(in.more() ? in.list(WireReader::text) : log.members()), after);
                 yield new byte[0];
             }
             case HAND_OVER -> {
@@ -260,8 +269,11 @@ public final class HostedShard implements Shard {
         return Optional.ofNullable(
                 switch (status.stage()) {
                     case POLLING -> "this replica is waiting for its peers: it " + log.pollProgress();
-                    case CATCHING_UP -> "this replica is catching up";
+                    case CATCHING_UP -> "this replica is catching up, or is new and waits for `ledger add`";
                     case OPEN -> {
+                        if (!status.members().contains(self)) {
+                            yield NO_MEMBER;
+                        }
                         if (status.leader() == null) {
                             yield "there is no leader";
                         }
@@ -279,6 +291,12 @@ public final class HostedShard implements Shard {
                         yield books.awaitsTime() ? AWAITS_TIME : null;
                     }
                 });
+    }
+
+    private void requireMember() {
+        if (!log.members().contains(self)) {
+            throw new UnavailableException("shard " + books.shard() + ": " + NO_MEMBER);
+        }
     }
 
     private static boolean endsSoon(Future<?> future) throws ExecutionException, InterruptedException {

@@ -160,13 +160,13 @@ public final class ShardEndpoint {
             return new ReplicaView(term, self, members, log.diskHangs());
         }
         if (log.overdueSilence().compareTo(LEADER_SILENCE.dividedBy(2)) > 0) {
-            replica.askPeers();
+            replica.askSoon(members);
         }
         String leader = log.leader();
         boolean reached = leader != null
                 && peers.isConnected(leader)
                 && log.leaderSilence().compareTo(LEADER_SILENCE) < 0;
         boolean gated = log.isPolling() || log.diskHangs() || (!reached && replica.isCutOffFrom(members));
-        return new ReplicaView(term, reached ? leader : null, members, gated);
+        return new ReplicaView(term, reached ? leader : null, log.hasCaughtUp() ? members : List.of(), gated);
     }
 }

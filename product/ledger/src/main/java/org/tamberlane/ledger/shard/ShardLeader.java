@@ -133,7 +133,9 @@ public final class ShardLeader {
 
     /** Logs a wall time with the next entry, which may be this replica's first as leader. */
     void report(TimeCommand.WallTime time) {
-        wallTimeByReplica.put(time.replica(), time);
+        if (log.members().contains(time.replica())) {
+            wallTimeByReplica.put(time.replica(), time);
+        }
     }
 
     private void tick() {

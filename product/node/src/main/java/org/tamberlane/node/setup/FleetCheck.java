@@ -91,6 +91,7 @@ final class FleetCheck {
     private void checkStart(StartCheck start) {
         try {
             start.check(fleet);
+            warnings.addAll(start.warnings(fleet));
         } catch (IOException | UncheckedIOException e) {
             throw new UserError("data_dir: cannot read a " + start.role() + "'s folder: " + e, e);
         }

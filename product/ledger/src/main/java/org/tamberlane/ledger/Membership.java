@@ -1,0 +1,113 @@
+package org.tamberlane.ledger;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.tamberlane.admin.http.Problem;
+import org.tamberlane.admin.shard.UnavailableException;
+import org.tamberlane.consensus.ReplicatedLog;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.ledger.shard.HostedShard;
+
+/** Adds, removes and replaces the ledger's members, shard by shard. Each is safe to repeat, which finishes it. */
+record Membership(String self, List<HostedShard> shards) {
+    /** A change that a new leader cuts short is made again, this often. */
+    private static final int MOST_LEADERS = 5;
+
+    private static final Duration ELECTION = Duration.ofSeconds(2);
+    private static final Duration CHECK = Duration.ofMillis(50);
+
+    private interface Noted {
+        boolean by(ReplicatedLog<?> log) throws IOException;
+    }
+
+    void add(String joining) {
+        requireUpgraded();
+        change(Set.of(), Set.of(joining));
+    }
+
+    void remove(String leaving) throws IOException {
+        requireUpgraded();
+        requireMemberOrRepeat("node", leaving, "it leave", log -> log.hasRemoved(leaving));
+        change(Set.of(leaving), Set.of());
+    }
+
+    void replace(String leaving, String joining) throws IOException {
+        if (leaving.equals(joining)) {
+            throw Problem.invalid("new", "a member can't replace itself");
+        }
+        requireMemberOrRepeat("old", leaving, joining + " replace it", log -> log.hasReplaced(leaving, joining));
+        if (shards.stream().anyMatch(shard -> shard.log().members().containsAll(List.of(leaving, joining)))) {
+            throw Problem.invalid("new", joining + " is a member already");
+        }
+        change(Set.of(leaving), Set.of(joining));
+    }
+
+    /** A node of the last release takes its fleet file for the list of voters. */
+    private void requireUpgraded() {
+        shards.forEach(HostedShard::catchUp);
+        if (shards.stream().anyMatch(shard -> shard.books().format() < Format.CHANGING_MEMBERS)) {
+            throw new Problem(Problem.Status.CONFLICT, "the number of members can change only after `ledger upgrade`");
+        }
+    }
+
+    /** One that has left is no member, as after a slip. Only a note of that change tells its repeat. */
+    private void requireMemberOrRepeat(String field, String leaving, String change, Noted noted) throws IOException {
+        shards.forEach(HostedShard::catchUp);
+        for (HostedShard shard : shards) {
+            if (shard.log().members().contains(leaving) || noted.by(shard.log())) {
+                return;
+            }
+        }
+        throw Problem.invalid(
+                field,
+                "%s is not a member, and this node has not seen %s; the members are %s"
+                        .formatted(leaving, change, shards.getFirst().log().members()));
+    }
+
+    private void change(Set<String> leaving, Set<String> joining) {
+        for (HostedShard shard : shards) {
+            try {
+                change(shard, leaving, joining);
+            } catch (IOException e) {
+                throw new Problem(Problem.Status.STALE, "shard " + shard.books().shard() + ": " + e.getMessage());
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new UnavailableException("this node is stopping", e);
+            }
+            if (!leaving.contains(self)) {
+                shard.catchUp();
+            }
+        }
+    }
+
+    private static void change(HostedShard shard, Set<String> leaving, Set<String> joining)
+            throws IOException, InterruptedException {
+        for (int leaders = 1; ; leaders++) {
+            shard.catchUp();
+            long term = shard.log().term();
+            Set<String> before = Set.copyOf(shard.log().members());
+            Set<String> after = new TreeSet<>(before);
+            after.removeAll(leaving);
+            after.addAll(joining);
+            if (after.isEmpty()) {
+                throw new IOException("the last member can't be removed");
+            }
+            try {
+                shard.changeMembers(before, after);
+                return;
+            } catch (IOException e) {
+                for (long left = ELECTION.dividedBy(CHECK);
+                        left > 0 && shard.log().term() == term;
+                        left--) {
+                    Thread.sleep(CHECK);
+                }
+                if (shard.log().term() == term || leaders == MOST_LEADERS) {
+                    throw e;
+                }
+            }
+        }
+    }
+}
