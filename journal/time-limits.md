@@ -37,25 +37,37 @@ So the 0.5 s run from the arrival or the loss, whichever is later. An edit whose
 | The slowest of a stream of patches | 1.01–1.11 | 0.43–0.44 |
 | A bulk edit | | 0.40–0.47, and about 1.2 before |
 
-Could the scripts' own moments be met, if not the general case? The first could, by taking 0.2 s of silence for a loss. Embargoes are repeated every 0.1 s, so one hiccup of 0.1 s at one of three survivors would then refuse a cut in an election.
-The second could not. A patch at a follower takes three round trips and waits for an entry, so the oldest in doubt is already over 0.5 s old when the majority's last answers arrive. That would need the embargo and the commit side by side, which [broke promise 5](quorum-permits.md#what-went-wrong-on-the-way).
+Could the scripts' own moments be met, if not the general case? The first now is. Taking 0.2 s of a majority's silence for a loss would let one hiccup of 0.1 s at one of three survivors refuse a cut, at any time in an election.
+So that shorter silence counts only for a cut, only in the last 75 ms in which it can still be refused in time, and only if no other replica at all is heard. That is when the node itself is likely cut off, and another would serve the caller.
+Timed from the request, the 503s went from 0.57-0.63 s to 0.45-0.50 s. A majority that is lost any later still can't be reported by 0.5 s.
+The second can't be met by a system that keeps the other rulings. Its patches raise one budget 50 times a second, at a follower 150 ms from the others. The oldest patch in doubt is as old as a patch takes, and a loss shows no sooner than 0.2 s after the last answer, so a patch may take 0.3 s, which is two round trips and no sync.
+But the embargo must come before the commit, or [promise 5 breaks](quorum-permits.md#what-went-wrong-on-the-way), and that is two already. Each raise also overrides those that came after it arrived, which needs [a look at its sender](fences.md#what-no-system-could-do), and so a third.
+Plain Raft with a flat time-out of 0.45 s would pass, and would refuse every edit in every election.
 
 A bulk edit used to ask for a majority only once it had lost the leader, and then twice. It now asks from its first command, by the rule for any edit, and `RollCall` is gone. The price is that 0.35 s of silence from a majority ends an import, which is safe to repeat.
 An import that only creates campaigns stops no bid, so it still goes on while a leader is heard. Silence was counted in whole ticks, which left a refusal as late as 0.49 s, and is now counted in time.
 
 ## What stays, and why
 
-The first two rows still fall short of the ruling, as an independent reader, a model, pointed out: 0.5 s is out of reach, but their present times are not the least possible.
+An independent reader, a model, pointed out that the first two rows took longer than their arguments called for, at 5 s and 2 s.
 
 | Delay | Why it stays |
 |---|---|
-| A hung disk counts as lost only after 5 s | Within 0.5 s it can't be told from a slow one, and disks that sync in 0.5 s do commit edits. The embargo needs no disk, so the cut holds meanwhile. A leader's own log and a candidate's own vote are now watched too, which were the cases of 10 s. |
-| Raft's ports alone are cut, and edits are refused only after about 2 s | The first 1.5 s look like an election, which an edit must outlast. The embargo is at a majority meanwhile. |
+| A disk that was quick counts as lost once it has hung for 1.5 s, and a slow one after four times its recent waits, up to 5 s | Until 1.3 s it can't be told from one that has just become slow, on which the ledger works. The embargo needs no disk, so the cut holds meanwhile, and no other node would do better. |
+| Raft's ports alone are cut, and edits are refused after about 1 s | A follower now asks its peers once its leader is silent for 0.25 s, and gives them 0.5 s. Reaching 0.5 s would take a stream of probes on a connection that entries can't fill, which is not built. The embargo is at a majority meanwhile. |
 | A whole ledger that is silent for 0.35 s refuses edits, and a cut needs notes in 0.34 s | Silence can't be told from loss, and the ruling allows 0.5 s. A later embargo would miss the 2 s. |
 | A broker that lacks a committed bulk edit loses its permit in an election of over 1.5 s | The edit was acknowledged, and may have cut any campaign. Promise 5 demands those no-bids. Naming the campaigns in the embargo would save the others, at up to 500,000 numbers in each vote. |
 | A frozen leader is replaced after 2 s if its followers were starved just before | Without that slack a starved ledger [changed its leader every 10 s](bug-81-starved-ledger-changes-leader.md). Permits and cuts need no leader, and brokers' money lasts about 4 s. |
 | A leader whose thread spins is replaced after up to 10 s | It looks like the work of taking office, which a successor would have to repeat. Cuts hold meanwhile, and bidding may stop. |
 | A crowd at the caller's own address keeps it out of a port | Until the handshake ends, the caller looks like the crowd. That is for a firewall. |
+
+## A node whose disk hung answered no edit
+
+A tester, which was a model, hung a follower's write of the win log, and a pause there got no answer at all. The write was made under the books' lock, which every edit takes to plan.
+
+Refusing whenever the lock is held for long would have been the least code, but would turn each slow write into 503s. So wins and history are now written after the lock is let go, under a second one that only snapshots take. A reader that is ahead of the history waits for its record.
+The node then passes the edit to the leader as usual: in `record_hung_disk_answers_no_edit` the pause gets 200 in 0.3 s. A bulk edit needs current books, so it is refused once the write counts as hung.
+An entry may still read its history, or wait for another replica's copy of it, while it holds the books. Calls get 503 after 0.35 s of that.
 
 ## Elections on slow disks
 

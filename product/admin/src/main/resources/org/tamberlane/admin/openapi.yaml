@@ -570,6 +570,24 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Members"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/ledger/add:
+    post:
+      summary: Give a listed ledger node a vote once it has caught up, in every shard; safe to repeat
+      x-role: operate
+      parameters:
+        - {name: node, in: query, required: true, description: Its name, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Members"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/ledger/remove:
+    post:
+      summary: Take a ledger node's vote, in every shard; safe to repeat
+      x-role: operate
+      parameters:
+        - {name: node, in: query, required: true, description: Its name, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Members"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/ledger/replace:
     post:
       summary: Give one ledger node's vote to another, in every shard; safe to repeat

@@ -327,10 +327,10 @@ class QuorumTest {
     void aCutIsRefusedWithinHalfASecondOfItsArrivalIfByThenItsNodeHearsNobody(boolean hearsOne) {
         PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
         edit.propose(100, true, nowNanos);
-        assertThat(stepsIn(edit, 200)).contains(Step.SEND);
+        assertThat(stepsIn(edit, 230)).contains(Step.SEND);
         carries = hearsOne ? within("a", "b") : within("a");
 
-        assertThat(stepsIn(edit, 290).contains(Step.NO_MAJORITY)).isEqualTo(!hearsOne);
+        assertThat(stepsIn(edit, 260).contains(Step.NO_MAJORITY)).isEqualTo(!hearsOne);
     }
 
     @ParameterizedTest

@@ -146,7 +146,7 @@ class LedgerTest {
     @Test
     void aMemberIsReplacedOnlyOnceTheLeaderKnowsTheNewOne() throws Exception {
         deliver(0, 1_000);
-        assertThatThrownBy(() -> fleet.through("a", "replace", "c", "d")).hasMessageContaining("was started with");
+        assertThatThrownBy(() -> fleet.through("a", "replace", "c", "d")).hasMessageContaining("does not list d");
         assertThatThrownBy(() -> fleet.through("a", "replace", "x", "d")).hasMessageContaining("not a member");
         assertThatThrownBy(() -> fleet.through("a", "replace", "x", "b")).hasMessageContaining("not a member");
         assertThatThrownBy(() -> fleet.through("a", "replace", "b", "b")).hasMessageContaining("itself");
@@ -169,6 +169,22 @@ class LedgerTest {
             assertThat(fleet.through(name, "replace", "c", "d")).contains("has replaced");
         }
         assertThatThrownBy(() -> fleet.through("a", "replace", "c", "b")).hasMessageContaining("not a member");
+    }
+
+    @Test
+    void aMemberIsRemovedOnlyIfAMajorityOfTheRestAnswers() throws Exception {
+        deliver(0, 100);
+        fleet.stop("c");
+        assertThatThrownBy(() -> fleet.through("a", "remove", "b")).hasMessageContaining("without a majority");
+        assertThatThrownBy(() -> fleet.through("a", "remove", "x")).hasMessageContaining("not a member");
+
+        fleet.through("a", "remove", "c");
+        fleet.through("a", "remove", "c");
+        fleet.through("b", "remove", "b");
+
+        assertThat(fleet.through("a", "members")).contains("  a ").doesNotContain("  b ", "  c ");
+        assertWins(100, "a");
+        assertThatThrownBy(() -> fleet.through("a", "remove", "a")).hasMessageContaining("the last member");
     }
 
     private String lastCursor() throws Exception {
