@@ -38,8 +38,9 @@ So the 0.5 s run from the arrival or the loss, whichever is later. An edit whose
 | A bulk edit | | 0.40–0.47, and about 1.2 before |
 
 Could the scripts' own moments be met, if not the general case? The first now is. Taking 0.2 s of a majority's silence for a loss would let one hiccup of 0.1 s at one of three survivors refuse a cut, at any time in an election.
-So that shorter silence counts only for a cut, only in the last 75 ms in which it can still be refused in time, and only if no other replica at all is heard. That is when the node itself is likely cut off, and another would serve the caller.
+So that shorter silence counts only for a cut, only in the last 75 ms in which it can still be refused in time, and only if its node has a leader and yet hears no other replica at all. That is when the node itself is likely cut off, and another would serve the caller.
 Timed from the request, the 503s went from 0.57-0.63 s to 0.45-0.50 s. A majority that is lost any later still can't be reported by 0.5 s.
+The rule first applied in elections too. `ledger_cuts_in_election` then had 1 of 360 cuts refused in six runs, on four processors that also ran a test suite. We don't know whether the rule refused it, and took it out of elections to be safe.
 The second can't be met by a system that keeps the other rulings. Its patches raise one budget 50 times a second, at a follower 150 ms from the others. The oldest patch in doubt is as old as a patch takes, and a loss shows no sooner than 0.2 s after the last answer, so a patch may take 0.3 s, which is two round trips and no sync.
 But the embargo must come before the commit, or [promise 5 breaks](quorum-permits.md#what-went-wrong-on-the-way), and that is two already. Each raise also overrides those that came after it arrived, which needs [a look at its sender](fences.md#what-no-system-could-do), and so a third.
 Plain Raft with a flat time-out of 0.45 s would pass, and would refuse every edit in every election.

@@ -571,6 +571,15 @@ class ConsoleTest {
     }
 
     @Test
+    void anAgencyIsTakenToItsOwnCampaigns() {
+        api.put(campaign("theirs").put("advertiser", "rival")).expect(201);
+        open("agency", "");
+        awaitText("main", "sale");
+
+        assertThat(text("body")).doesNotContain("theirs", "Fleet", "limited");
+    }
+
+    @Test
     void aReaderChangesNothing() {
         open("read", "campaigns/sale");
         assertThat(browser.getCurrentUrl()).doesNotContain("token");
@@ -671,7 +680,7 @@ class ConsoleTest {
 
     private void open(String role, String page) {
         browser.get(api.uri("/#token=" + TestApi.token(role)).toString());
-        awaitText("main h1", "Fleet");
+        awaitText("main h1", role.equals("agency") ? "Campaigns" : "Fleet");
         browser.get(api.uri("/#/") + page);
     }
 

@@ -57,6 +57,7 @@ final class TestApi implements AutoCloseable {
               - {name: finance, role: read, file: read}
               - {name: manager, role: write, file: write}
               - {name: on-call, role: operate, file: operate}
+              - {name: agency, role: operate, file: agency, advertisers: [acme, zenith]}
             """;
 
     final List<MemoryShard> shards;
@@ -121,7 +122,7 @@ final class TestApi implements AutoCloseable {
 
     TestApi(Path dir, Admission admission, String fleetFile, int format) throws IOException {
         shards = List.of(new MemoryShard(format), new MemoryShard(format));
-        for (String role : List.of("read", "write", "operate")) {
+        for (String role : List.of("read", "write", "operate", "agency")) {
             Files.writeString(dir.resolve(role), token(role));
         }
         readFleet(dir, fleetFile);

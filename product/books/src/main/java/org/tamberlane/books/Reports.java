@@ -55,6 +55,10 @@ public final class Reports {
         return Optional.ofNullable(state.groups().get(id)).map(GroupBook::group);
     }
 
+    public Optional<String> advertiserOf(String campaign) {
+        return book(campaign).map(book -> book.terms().advertiser());
+    }
+
     public Optional<String> orderOf(String campaign) {
         return book(campaign).map(book -> book.terms().order());
     }

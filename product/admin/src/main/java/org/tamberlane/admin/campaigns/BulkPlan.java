@@ -143,7 +143,7 @@ record BulkPlan(
             Row row = rows.next();
             bytes += row.bytes();
             try {
-                var edit = new Edit(mode, row.json(), allowsVersion);
+                var edit = editOf(row);
                 parsed.add(new Parsed(row, edit.id(), edit));
             } catch (InvalidFieldException e) {
                 checked.add(new Fault(row, null, Problem.of(e)));
@@ -179,8 +179,11 @@ record BulkPlan(
             return new Planned(row, change, null);
         }
         HeavyWork turns = isHuge(row) || isHuge(before) ? HeavyWork.HUGE_ROWS : HeavyWork.BULK_EDITS;
-        return new Planned(
-                row, change, () -> turns.get(() -> new Edit(mode, row.json(), allowsVersion).against(before)));
+        return new Planned(row, change, () -> turns.get(() -> editOf(row).against(before)));
+    }
+
+    private Edit editOf(Row row) {
+        return new Edit(mode, row.json(), allowsVersion, writer.call().advertisers());
     }
 
     private static Checked refuseRepeat(Checked checked, Map<String, Integer> rowById) {
@@ -200,9 +203,11 @@ record BulkPlan(
         private final NavigableMap<Integer, Fault> firstByRow = new TreeMap<>();
         private int count;
         private boolean allStale = true;
+        private boolean anyForbidden;
 
         void add(Fault fault) {
             count++;
+            anyForbidden |= fault.problem().status() == Status.FORBIDDEN;
             allStale &= fault.problem().status() == Status.STALE;
             firstByRow.put(fault.row().number(), fault);
             if (firstByRow.size() > MAX_LISTED_FAULTS) {
@@ -215,7 +220,7 @@ record BulkPlan(
             firstByRow.values().forEach(fault -> listed.add(fault.json()));
             String detail = "%d %s %s, so %s"
                     .formatted(count, count == 1 ? "row is" : "rows are", allStale ? "stale" : "invalid", consequence);
-            return new Problem(allStale ? Status.STALE : Status.BAD_REQUEST, detail)
+            return new Problem(anyForbidden ? Status.FORBIDDEN : allStale ? Status.STALE : Status.BAD_REQUEST, detail)
                     .with("error_count", count)
                     .with("errors", listed);
         }

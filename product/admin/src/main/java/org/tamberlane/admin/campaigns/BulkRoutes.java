@@ -50,19 +50,21 @@ public final class BulkRoutes {
     public List<Route> routes() {
         return List.of(
                 Route.write(
-                        "POST",
-                        "/v1/campaigns",
-                        call -> admit(call, Edit.Mode.REPLACE),
-                        "dry_run",
-                        "progress",
-                        "refuse_steep_raises"),
+                                "POST",
+                                "/v1/campaigns",
+                                call -> admit(call, Edit.Mode.REPLACE),
+                                "dry_run",
+                                "progress",
+                                "refuse_steep_raises")
+                        .scoped(),
                 Route.write(
-                        "PATCH",
-                        "/v1/campaigns",
-                        call -> admit(call, Edit.Mode.MERGE),
-                        "dry_run",
-                        "progress",
-                        "refuse_steep_raises"));
+                                "PATCH",
+                                "/v1/campaigns",
+                                call -> admit(call, Edit.Mode.MERGE),
+                                "dry_run",
+                                "progress",
+                                "refuse_steep_raises")
+                        .scoped());
     }
 
     /** A file stays in memory until it is committed: as text, and as a plan. */
@@ -77,7 +79,7 @@ public final class BulkRoutes {
                     && EditKeys.given(call).isPresent()
                     && !call.query().flag("dry_run")) {
                 byte[] file = body.readAllBytes();
-                urgent.embargo(shards, fileType(call), file);
+                urgent.embargo(shards, call.advertisers(), fileType(call), file);
                 body = new ByteArrayInputStream(file);
             }
             // Before a larger file is read, so that a refusal is quick.

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.http.Advertisers;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.EditKeys;
 import org.tamberlane.admin.http.Fence;
@@ -31,22 +32,24 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
 
     public List<Route> routes() {
         return List.of(
-                Route.get("/v1/campaigns", this::list, "after", "limit", "advertiser", "status", "flagged", "format"),
-                Route.get("/v1/campaigns/{id}", this::get),
-                Route.write("PUT", "/v1/campaigns/{id}", call -> write(call, Edit.Mode.REPLACE), "dry_run"),
+                Route.get("/v1/campaigns", this::list, "after", "limit", "advertiser", "status", "flagged", "format")
+                        .scoped(),
+                Route.get("/v1/campaigns/{id}", this::get).scoped(),
+                Route.write("PUT", "/v1/campaigns/{id}", call -> write(call, Edit.Mode.REPLACE), "dry_run")
+                        .scoped(),
                 Route.write(
-                        "PATCH",
-                        "/v1/campaigns/{id}",
-                        call -> write(call, Edit.Mode.MERGE),
-                        "dry_run",
-                        "if_status",
-                        "if_daily_budget"));
+                                "PATCH",
+                                "/v1/campaigns/{id}",
+                                call -> write(call, Edit.Mode.MERGE),
+                                "dry_run",
+                                "if_status",
+                                "if_daily_budget")
+                        .scoped());
     }
 
     private void get(Call call) throws IOException {
-        PackedCampaign campaign = shards.readLatest(
-                        call.seen(), call.id(), reports -> reports.packedCampaign(call.id()))
-                .orElseThrow(() -> Problem.noCampaign(call.id()));
+        PackedCampaign campaign =
+                call.readCampaign(shards, call.id(), books -> books.reports().packedCampaign(call.id()));
         send(call, 200, call.unpack(campaign));
     }
 
@@ -56,12 +59,16 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
         if (call.query().flag("dry_run")) {
             var plan = planner(call, mode, call.json());
             PackedCampaign stored = shards.readLatest(
-                            call.seen(), call.id(), reports -> reports.packedCampaign(call.id()))
+                            call.seen(), call.id(), books -> books.reports().packedCampaign(call.id()))
                     .orElse(null);
             Tally.sendDryRun(
                     List.of(writer.requireUnfenced(shard, Joinings.requireAllowed(shard, plan.apply(stored)))),
                     call.reply());
             return;
+        }
+        if (call.advertisers().isLimited()) {
+            // Before its embargo can cost another's campaign any bids.
+            shard.read(books -> books.reports().advertiserOf(call.id())).ifPresent(call.advertisers()::require);
         }
         Editor.Written written;
         try (var editor = new Editor(shard, call.id(), writer)) {
@@ -69,6 +76,8 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
             var plan = planner(call, mode, json);
             written = editor.write(EditKeys.of(call, json), EditKeys.given(call).isPresent(), plan);
         }
+        // The repeat of another token's key has made no change, but would show the campaign.
+        call.advertisers().require(written.campaign().outline().advertiser());
         call.ticket().whileWaiting(() -> {});
         Joinings.await(shards, written.joined());
         if (call.ticket().lane() == Lane.LARGE_EDIT) {
@@ -86,7 +95,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
         if (json.hasNonNull("id") && !call.id().equals(json.get("id").textValue())) {
             throw Problem.invalid("id", "must be the id in the path, '" + call.id() + "'");
         }
-        var edit = new Edit(mode, json.put("id", call.id()), call.versionCondition());
+        var edit = new Edit(mode, json.put("id", call.id()), call.versionCondition(), call.advertisers());
         var expected = Expected.of(call);
         return stored -> {
             if (stored == null && mode == Edit.Mode.MERGE) {
@@ -116,7 +125,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
 
     private void list(Call call) throws IOException {
         Optional<Table.Format> format = call.format();
-        Optional<String> advertiser = call.query().line("advertiser");
+        Advertisers asked = call.askedAdvertisers();
         Optional<Campaign.Status> status = call.query().choice("status", Campaign.Status.values());
         int limit = format.isPresent()
                 ? call.query().integer("limit", Integer.MAX_VALUE, Integer.MAX_VALUE)
@@ -126,8 +135,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
         Stream<PackedCampaign> campaigns = shards.scan(
                         call.query().text("after").orElse(""),
                         (reports, id) -> reports.packedCampaign(id).orElseThrow())
-                .filter(campaign ->
-                        advertiser.map(campaign.outline().advertiser()::equals).orElse(true))
+                .filter(campaign -> asked.includes(campaign.outline().advertiser()))
                 .filter(campaign ->
                         status.map(campaign.outline().status()::equals).orElse(true))
                 .filter(campaign -> !flagged

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Download;
-import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.admin.shard.Shards;
@@ -23,7 +22,8 @@ public record CreativeRoutes(Shards shards) {
     private static final int BATCH_BYTES = 256 << 10;
 
     public List<Route> routes() {
-        return List.of(Route.get("/v1/creatives", this::list, "campaign", "after", "format"));
+        return List.of(Route.get("/v1/creatives", this::list, "campaign", "after", "format")
+                .scoped());
     }
 
     private void list(Call call) throws IOException {
@@ -44,13 +44,15 @@ public record CreativeRoutes(Shards shards) {
         Optional<String> named = call.query().text("campaign");
         if (named.isPresent()) {
             String id = named.get();
-            return Stream.of(shards.readLatest(call.seen(), id, reports -> reports.packedCampaign(id))
-                    .orElseThrow(() -> Problem.noCampaign(id)));
+            PackedCampaign one = call.readCampaign(shards, id, books -> books.reports().packedCampaign(id));
+return Stream.of(one);
         }
         shards.catchUp(call.seen());
         return shards.scan(
-                call.query().text("after").orElse(""),
-                (reports, id) -> reports.packedCampaign(id).orElseThrow());
+                        call.query().text("after").orElse(""),
+                        (reports, id) -> reports.packedCampaign(id).orElseThrow())
+                .filter(campaign ->
+                        call.advertisers().includes(campaign.outline().advertiser()));
     }
 
     private static void print(List<PackedCampaign> campaigns, Table table) throws IOException {

@@ -6,6 +6,7 @@ import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.http.Advertisers;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Problem.Status;
 import org.tamberlane.books.command.CampaignWrite;
@@ -22,7 +23,7 @@ import org.tamberlane.campaign.json.Value;
  *
  * @param allowsVersion the request's conditional headers, as a test of the stored version, or null if it has none
  */
-record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion) {
+record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion, Advertisers advertisers) {
     private static final int MAX_CAMPAIGN_MIB = 8;
     private static final Set<String> NOT_SETTINGS = Set.of("id", "version", "warnings");
 
@@ -40,8 +41,12 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion) {
 
     /** Works out what this would do to the campaign as it is stored, or throws the reason why it may not. */
     Change against(@Nullable PackedCampaign stored) {
+        if (stored != null) {
+            advertisers.require(stored.outline().advertiser());
+        }
         PackedCampaign wanted =
                 stored == null ? wanted(null) : Approvals.after(json, names(stored.version()), stored, wanted(stored));
+        advertisers.require(wanted.outline().advertiser());
         if (stored != null && wanted.sameSettings(stored)) {
             return Change.none(stored, named());
         }

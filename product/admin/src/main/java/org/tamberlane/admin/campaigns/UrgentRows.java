@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.tamberlane.admin.http.Advertisers;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.campaign.file.CampaignFile;
@@ -24,9 +25,15 @@ public final class UrgentRows implements AutoCloseable {
 
     private final List<Shard.EmbargoedEdit> embargoes = new ArrayList<>();
 
-    void embargo(Shards shards, CampaignFile type, byte[] file) throws IOException {
+    void embargo(Shards shards, Advertisers advertisers, CampaignFile type, byte[] file) throws IOException {
         for (String id : idsOfPossibleCuts(shards, type, file)) {
-            embargoes.add(shards.of(id).embargo(id));
+            Shard shard = shards.of(id);
+            if (!advertisers.isLimited()
+                    || shard.read(books -> books.reports().advertiserOf(id))
+                            .map(advertisers::includes)
+                            .orElse(true)) {
+                embargoes.add(shard.embargo(id));
+            }
         }
     }
 
@@ -44,7 +51,7 @@ public final class UrgentRows implements AutoCloseable {
                     .map(Row::json)
                     .filter(json ->
                             Stream.of("status", "daily_budget", "total_budget").anyMatch(json::has))
-                    .map(json -> new Edit(Edit.Mode.MERGE, json, null).id())
+                    .map(json -> new Edit(Edit.Mode.MERGE, json, null, Advertisers.ALL).id())
                     .distinct()
                     .toList();
             return ids.size() <= MOST_ROWS ? ids : List.of();

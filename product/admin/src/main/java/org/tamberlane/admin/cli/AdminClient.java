@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.EditKeys;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.OtherNodes;
+import org.tamberlane.admin.http.Router;
 import org.tamberlane.admin.shard.Position;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.command.AdminOptions;
@@ -70,6 +71,7 @@ public final class AdminClient implements AutoCloseable {
 
     private final String token;
     private final HttpClient http;
+    private boolean isLimited;
 
     private record Attempt(URI url, boolean hasLargeBody, CompletableFuture<HttpResponse<InputStream>> answer) {}
 
@@ -338,7 +340,12 @@ public final class AdminClient implements AutoCloseable {
     private @Nullable Answer answerOf(Attempt attempt, Map<URI, String> failures) throws InterruptedException {
         try {
             HttpResponse<InputStream> response = attempt.answer.get();
-            if (response.statusCode() / 100 == 2) {
+            isLimited |= response.headers().firstValue(Router.SCOPE_HEADER).isPresent();
+            // Such a token may not see the nodes, but the refusal too shows that this one is awake, and its position.
+            if (response.statusCode() / 100 == 2
+                    || (isLimited
+                            && response.statusCode() == 403
+                            && response.uri().getPath().endsWith("/v1/nodes"))) {
                 prefer(attempt.url);
                 failures.remove(attempt.url);
                 return new Answer(response.headers(), watch(attempt.url).guard(response.body(), longestWait));
@@ -368,6 +375,11 @@ public final class AdminClient implements AutoCloseable {
             failures.put(attempt.url, e.toString());
         }
         return null;
+    }
+
+    /** Whether an answer has said that the token is limited to some advertisers. */
+    boolean isLimited() {
+        return isLimited;
     }
 
     private static boolean isFailureToConnect(@Nullable Throwable cause) {

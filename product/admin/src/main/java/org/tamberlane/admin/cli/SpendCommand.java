@@ -95,6 +95,9 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
         List<JsonNode> rows = client.getRows(path("jsonl"));
         PrintWriter out = out();
         out.print(rows.isEmpty() ? "No spend to show.\n" : table(rows));
+        if (client.isLimited()) {
+            return;
+        }
         for (JsonNode refused : client.getRows(AdminClient.path("/v1/refused-notices", "from", from, "to", to))) {
             out.printf(
                     "Refused past the horizon: %s notices from %s on %s%n",

@@ -15,7 +15,6 @@ import org.tamberlane.admin.fleet.FleetBoard;
 import org.tamberlane.admin.fleet.FleetView;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.HeavyWork;
-import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.pacing.BiddingHours;
@@ -36,8 +35,8 @@ public record DeliveryRoutes(
 
     public List<Route> routes() {
         return List.of(
-                Route.get("/v1/campaigns/{id}/funnel", this::funnel),
-                Route.get("/v1/campaigns/{id}/money", this::money));
+                Route.get("/v1/campaigns/{id}/funnel", this::funnel).scoped(),
+                Route.get("/v1/campaigns/{id}/money", this::money).scoped());
     }
 
     private void funnel(Call call) throws IOException {
@@ -127,9 +126,7 @@ public record DeliveryRoutes(
     }
 
     private Situation situation(Call call) {
-        return Shards.catchUp(shards.of(call.id()), call.seen())
-                .read(books -> Situation.read(books, call.id()))
-                .orElseThrow(() -> Problem.noCampaign(call.id()));
+        return call.readCampaign(shards, call.id(), books -> Situation.read(books, call.id()));
     }
 
     private static BiddingHours hours(Situation situation) {

@@ -70,6 +70,7 @@ public record SearchRoutes(Shards shards) {
 
     public List<Route> routes() {
         return List.of(Route.get("/v1/campaign-search", this::search, "q", "match", "status", "sort", "page", "limit")
+                .scoped()
                 .in(Lane.SEARCH));
     }
 
@@ -83,6 +84,7 @@ public record SearchRoutes(Shards shards) {
         String lowerCase = text.toLowerCase(Locale.ROOT);
         Map<Fit, List<Row>> byFit = shards.onEach(shard -> rows(Shards.catchUp(shard, call.seen()))).stream()
                 .flatMap(List::stream)
+                .filter(row -> call.advertisers().includes(row.terms().advertiser()))
                 .collect(Collectors.groupingBy(row -> row.fit(text, lowerCase)));
         byFit.remove(Fit.NONE);
         // Before the status is looked at, or an advertiser with no paused campaigns would be shown another's.

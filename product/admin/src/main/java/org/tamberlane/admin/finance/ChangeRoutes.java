@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Call;
-import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.admin.shard.Shards;
@@ -28,8 +27,10 @@ public record ChangeRoutes(Shards shards) {
 
     public List<Route> routes() {
         return List.of(
-                Route.get("/v1/changes", this::fields, "campaign", "from", "to", "field", "actor", "format"),
-                Route.get("/v1/budget-changes", this::budgets, "campaign", "from", "to", "format"));
+                Route.get("/v1/changes", this::fields, "campaign", "from", "to", "field", "actor", "format")
+                        .scoped(),
+                Route.get("/v1/budget-changes", this::budgets, "campaign", "from", "to", "format")
+                        .scoped());
     }
 
     private void fields(Call call) throws IOException {
@@ -82,11 +83,14 @@ public record ChangeRoutes(Shards shards) {
     private Stream<CampaignHistory> histories(Call call, Optional<String> campaign) {
         if (campaign.isEmpty()) {
             shards.catchUp(call.seen());
-            return shards.scan("", Reports::history).map(Optional::orElseThrow);
+            return shards.scan("", Reports::history)
+                    .map(Optional::orElseThrow)
+                    .filter(history ->
+                            call.advertisers().includes(history.today().advertiser()));
         }
         String id = campaign.get();
-        return Stream.of(shards.readLatest(call.seen(), id, reports -> reports.history(id))
-                .orElseThrow(() -> Problem.noCampaign(id).about("campaign")));
+        CampaignHistory one = call.readCampaign(shards, id, books -> books.reports().history(id));
+return Stream.of(one);
     }
 
     private static Table begin(String campaign, CampaignChange change, Table table) throws IOException {

@@ -39,7 +39,8 @@ public record GroupSpend(GroupId.Kind kind, Shards shards, Function<GroupId, Opt
     private record Member(CampaignHistory history, BigInteger charged, long held) {}
 
     public List<Route> routes() {
-        return List.of(Route.get("/v1/" + Json.name(kind) + "s/{id}/spend", this::send, "day"));
+        return List.of(Route.get("/v1/" + Json.name(kind) + "s/{id}/spend", this::send, "day")
+                .scoped());
     }
 
     /** The daily budget that a group had on a date, if any. */
@@ -59,7 +60,11 @@ public record GroupSpend(GroupId.Kind kind, Shards shards, Function<GroupId, Opt
         List<Member> members = shards.onEach(shard -> members(shard, id)).stream()
                 .flatMap(List::stream)
                 .toList();
-        if (group.isEmpty() && members.isEmpty()) {
+        if ((group.isEmpty() && members.isEmpty())
+                || !call.advertisers()
+                        .includes(group.map(Group::advertiser)
+                                .orElseGet(
+                                        () -> members.getFirst().history.today().advertiser()))) {
             throw Problem.noGroup(id);
         }
         LocalDate today = members.stream()

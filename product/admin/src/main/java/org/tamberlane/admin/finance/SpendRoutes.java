@@ -33,15 +33,16 @@ public record SpendRoutes(Shards shards) {
 
     public List<Route> routes() {
         return List.of(
-                Route.get("/v1/campaigns/{id}/spend", this::one, "day"),
-                Route.get("/v1/spend", this::all, "from", "to", "advertiser", "group_by", "time_zone", "format"),
+                Route.get("/v1/campaigns/{id}/spend", this::one, "day").scoped(),
+                Route.get("/v1/spend", this::all, "from", "to", "advertiser", "group_by", "time_zone", "format")
+                        .scoped(),
                 Route.get("/v1/refused-notices", this::refusedNotices, "from", "to", "format"));
     }
 
     private void one(Call call) throws IOException {
         LocalDate day = call.query().day("day").orElse(null);
-        CampaignHistory history = shards.readLatest(call.seen(), call.id(), reports -> reports.history(call.id()))
-                .orElseThrow(() -> Problem.noCampaign(call.id()));
+        CampaignHistory history =
+                call.readCampaign(shards, call.id(), books -> books.reports().history(call.id()));
         DaySpend spend = day == null ? history.today() : history.spend(day).orElseThrow(() -> noRecord(day));
         var line = new ByteArrayOutputStream();
         var table = new Table(Table.Format.JSONL, COLUMNS, line);
@@ -56,8 +57,7 @@ public record SpendRoutes(Shards shards) {
 
     private void all(Call call) throws IOException {
         Optional<DayRange> asked = DayRange.of(call.query());
-        Optional<String> advertiser = call.query().line("advertiser");
-        Predicate<String> isAsked = name -> advertiser.map(name::equals).orElse(true);
+        Predicate<String> isAsked = call.askedAdvertisers()::includes;
         Grouping grouping = Grouping.of(call.query());
         Optional<Zone> zone = call.query()
                 .parsed(

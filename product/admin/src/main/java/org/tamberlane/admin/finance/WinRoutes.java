@@ -2,7 +2,9 @@ package org.tamberlane.admin.finance;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -24,7 +26,8 @@ public record WinRoutes(Shards shards) {
 
     public List<Route> routes() {
         return List.of(
-                Route.get("/v1/wins", this::download, "campaign", "day", "exchange", "from", "to", "after", "format"));
+                Route.get("/v1/wins", this::download, "campaign", "day", "exchange", "from", "to", "after", "format")
+                        .scoped());
     }
 
     private void download(Call call) throws IOException {
@@ -37,6 +40,12 @@ public record WinRoutes(Shards shards) {
         List<Shard> asked =
                 call.query().text("campaign").map(id -> List.of(shards.of(id))).orElse(shards.all());
         shards.catchUp(call.seen());
+        if (call.advertisers().isLimited()) {
+            call.query()
+                    .text("campaign")
+                    .ifPresent(id -> call.readCampaign(
+                            shards, id, books -> books.reports().advertiserOf(id)));
+        }
         WinCursor cursor = after.isPresent()
                 ? WinCursor.resuming(after.get(), shards.all(), asked)
                 : WinCursor.first(shards.all());
@@ -46,12 +55,16 @@ public record WinRoutes(Shards shards) {
         new Table(format, WinPrinter.COLUMNS, out).headings().finish();
         var download = new Download<>(out, BATCH_ROWS, new WinPrinter(format));
         var last = new Last();
+        Map<String, Boolean> isOwn = new HashMap<>();
         for (Shard shard : asked) {
             int index = shards.all().indexOf(shard);
             LongFunction<String> cursorAt = cursor.textFor(index);
             shard.scanWins(cursor.nextRow(index), (row, win) -> {
                 cursor.moveTo(index, row + 1);
-                if (wanted.test(win)) {
+                if (wanted.test(win)
+                        && (!call.advertisers().isLimited()
+                                || isOwn.computeIfAbsent(
+                                        win.campaign(), id -> call.advertisers().own(shard, id)))) {
                     if (last.line != null) {
                         download.add(last.line);
                     }

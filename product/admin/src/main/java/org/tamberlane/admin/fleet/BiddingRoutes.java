@@ -35,7 +35,8 @@ public record BiddingRoutes(Shards shards, StopSwitches switches, Stalls stalls,
 
     public List<Route> routes() {
         return List.of(
-                Route.get("/v1/bidding", call -> send(call, switches.read(call.seen()))),
+                Route.get("/v1/bidding", call -> send(call, switches.read(call.seen())))
+                        .scoped(),
                 new Route("PUT", "/v1/bidding", Role.OPERATE, List.of(), this::turn));
     }
 

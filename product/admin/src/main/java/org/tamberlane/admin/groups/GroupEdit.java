@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.http.Advertisers;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.GroupCommand;
@@ -26,14 +27,19 @@ record GroupEdit(
         GroupId id,
         boolean isPatch,
         ObjectNode json,
-        @Nullable LongPredicate allowsVersion) {
+        @Nullable LongPredicate allowsVersion,
+        Advertisers advertisers) {
 
     /** The command that does it to the group as it is stored. Throws the reason if it may not be done. */
     GroupCommand.Write against(@Nullable Group stored, boolean shared) {
         if (isPatch && stored == null) {
             throw Problem.noGroup(id);
         }
+        if (stored != null) {
+            advertisers.require(stored.advertiser());
+        }
         Group wanted = isPatch && stored != null ? GroupJson.patch(stored, json) : GroupJson.read(id.kind(), json);
+        advertisers.require(wanted.advertiser());
         long version = stored == null ? CampaignWrite.ABSENT : stored.version();
         boolean isStale = (stored != null && json.hasNonNull("version") && wanted.version() != version)
                 || (allowsVersion != null && !allowsVersion.test(version));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.tamberlane.admin.http.Advertisers;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.EditKeys;
 import org.tamberlane.admin.http.Fence;
@@ -30,21 +31,37 @@ public record GroupRoutes(GroupId.Kind kind, Shards shards, Stalls stalls, Share
     public List<Route> routes() {
         String all = "/v1/" + plural();
         return List.of(
-                Route.get(all, this::list, "after", "limit", "advertiser", "status", "label"),
-                Route.get(all + "/{id}", this::get),
-                Route.write("PUT", all + "/{id}", call -> write(call, false)),
-                Route.write("PATCH", all + "/{id}", call -> write(call, true)));
+                Route.get(all, this::list, "after", "limit", "advertiser", "status", "label")
+                        .scoped(),
+                Route.get(all + "/{id}", this::get).scoped(),
+                Route.write("PUT", all + "/{id}", call -> write(call, false)).scoped(),
+                Route.write("PATCH", all + "/{id}", call -> write(call, true)).scoped());
     }
 
     private void get(Call call) throws IOException {
         GroupId id = call.groupId(kind);
         shards.catchUp(call.seen());
-        send(call, 200, keeper.level(id).orElseThrow(() -> Problem.noGroup(id)));
+        send(
+                call,
+                200,
+                keeper.level(id)
+                        .filter(group -> call.advertisers().includes(group.advertiser()))
+                        .orElseThrow(() -> Problem.noGroup(id)));
     }
 
     private void write(Call call, boolean isPatch) throws IOException {
         GroupId id = call.groupId(kind);
         var fence = new Fence(call, stalls);
+        // Before its embargo can cost another's campaigns any bids.
+        if (kind == GroupId.Kind.ADVERTISER) {
+            call.advertisers().require(id.name());
+        } else if (call.advertisers().isLimited()) {
+            shards.all()
+                    .getFirst()
+                    .read(books -> books.reports().group(id))
+                    .map(Group::advertiser)
+                    .ifPresent(call.advertisers()::require);
+        }
         Result.GroupWritten written;
         try (var editor = new GroupEditor(shards, id, call, fence)) {
             ObjectNode json = call.json(editor);
@@ -54,19 +71,20 @@ public record GroupRoutes(GroupId.Kind kind, Shards shards, Stalls stalls, Share
             json.put("id", id.name());
             // A campaign, an order and an advertiser may share an id, and then a body.
             long key = EditKeys.of(call, Json.MAPPER.createObjectNode().set(plural(), json));
-            written = editor.write(new GroupEdit(id, isPatch, json, call.versionCondition()), key);
+            written = editor.write(new GroupEdit(id, isPatch, json, call.versionCondition(), call.advertisers()), key);
         }
         call.ticket().whileWaiting(() -> {});
         send(call, written.kind() == WriteOutcome.Kind.CREATED ? 201 : 200, Objects.requireNonNull(written.group()));
     }
 
     private static void send(Call call, int status, Group group) throws IOException {
+        call.advertisers().require(group.advertiser());
         call.reply().header("ETag", "\"" + group.version() + "\"");
         call.reply().json(status, GroupJson.write(group));
     }
 
     private void list(Call call) throws IOException {
-        Optional<String> advertiser = call.query().line("advertiser");
+        Advertisers asked = call.askedAdvertisers();
         Optional<Campaign.Status> status = call.query().choice("status", Campaign.Status.values());
         Optional<String> label = call.query().line("label");
         int limit = call.query().integer("limit", DEFAULT_PAGE, MAX_PAGE);
@@ -77,7 +95,7 @@ public record GroupRoutes(GroupId.Kind kind, Shards shards, Stalls stalls, Share
                         some -> !some.isEmpty(),
                         some -> after(some.getLast().id().name()))
                 .flatMap(List::stream)
-                .filter(group -> advertiser.map(group.advertiser()::equals).orElse(true))
+                .filter(group -> asked.includes(group.advertiser()))
                 .filter(group -> status.map(group.status()::equals).orElse(true))
                 .filter(group -> label.map(group.naming().labels()::contains).orElse(true))
                 .limit(limit + 1L)

@@ -14,13 +14,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Problem.Status;
 import org.tamberlane.admin.shard.Seen;
+import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.books.Books;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.GroupId;
@@ -34,9 +38,17 @@ import org.tamberlane.node.web.WebRequest;
  * One request, past its token check.
  *
  * @param actor the token's name
+ * @param advertisers those that the token is limited to
  * @param id the path's {@code {id}} segment
  */
-public record Call(WebRequest request, String actor, String id, Query query, Reply reply, Admission.Ticket ticket) {
+public record Call(
+        WebRequest request,
+        String actor,
+        Advertisers advertisers,
+        String id,
+        Query query,
+        Reply reply,
+        Admission.Ticket ticket) {
     private static final int MAX_JSON_MIB = 16;
 
     /** A body that takes longer than this to read is waiting for its sender. */
@@ -59,6 +71,20 @@ public record Call(WebRequest request, String actor, String id, Query query, Rep
     /** What the answer's {@link Position} will be. */
     public Seen seen() {
         return reply.seen();
+    }
+
+    /** The one that the {@code advertiser} parameter names, or else all that the token may see. */
+    public Advertisers askedAdvertisers() {
+        Optional<String> named = query.line("advertiser");
+        named.ifPresent(advertisers::require);
+        return named.map(name -> new Advertisers(Set.of(name))).orElse(advertisers);
+    }
+
+    /** Asks about one campaign as of now. One that the token may not see is answered as if there were none. */
+    public <T> T readCampaign(Shards shards, String campaign, Function<Books, Optional<T>> question) {
+        return shards.readLatest(seen(), campaign, question)
+                .filter(_ -> advertisers.own(shards.of(campaign), campaign))
+                .orElseThrow(() -> Problem.noCampaign(campaign).about(id.isEmpty() ? "campaign" : "id"));
     }
 
     public Optional<String> header(String name) {

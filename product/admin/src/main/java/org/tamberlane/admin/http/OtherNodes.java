@@ -35,7 +35,8 @@ public record OtherNodes(FleetConfig atStart, Supplier<FleetConfig> fleet) {
         request.setAnswerHeader("Access-Control-Allow-Origin", origin);
         if (!preflight) {
             request.setAnswerHeader(
-                    "Access-Control-Expose-Headers", String.join(", ", HEADER, Router.ROLE_HEADER, Position.HEADER));
+                    "Access-Control-Expose-Headers",
+                    String.join(", ", HEADER, Router.ROLE_HEADER, Router.SCOPE_HEADER, Position.HEADER));
             return false;
         }
         request.setAnswerHeader("Access-Control-Allow-Methods", "GET, PUT, PATCH");

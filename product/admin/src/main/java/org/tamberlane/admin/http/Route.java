@@ -15,9 +15,16 @@ import org.tamberlane.node.config.AdminToken.Role;
  * @param role the least role that may call it, or null if it needs no token
  * @param parameters the query parameters that it takes; any other is refused
  * @param lane where its calls start
+ * @param isScoped see {@link #scoped}
  */
 public record Route(
-        String method, String path, @Nullable Role role, List<String> parameters, Lane lane, Handler handler) {
+        String method,
+        String path,
+        @Nullable Role role,
+        List<String> parameters,
+        Lane lane,
+        boolean isScoped,
+        Handler handler) {
     /** Answers a call, or throws a {@link Problem}. */
     @FunctionalInterface
     public interface Handler {
@@ -25,11 +32,23 @@ public record Route(
     }
 
     public Route(String method, String path, @Nullable Role role, List<String> parameters, Handler handler) {
-        this(method, path, role, parameters, role != null && method.equals("GET") ? Lane.READ : Lane.NONE, handler);
+        this(
+                method,
+                path,
+                role,
+                parameters,
+                role != null && method.equals("GET") ? Lane.READ : Lane.NONE,
+                false,
+                handler);
     }
 
     public Route in(Lane other) {
-        return new Route(method, path, role, parameters, other, handler);
+        return new Route(method, path, role, parameters, other, isScoped, handler);
+    }
+
+    /** Says that the handler keeps to {@link Call#advertisers}. Any other route is refused to a token that is limited to some. */
+    public Route scoped() {
+        return new Route(method, path, role, parameters, lane, true, handler);
     }
 
     public static Route get(String path, Handler handler, String... parameters) {

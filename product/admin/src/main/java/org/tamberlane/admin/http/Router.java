@@ -20,6 +20,7 @@ import org.tamberlane.node.web.WebRequest;
 public final class Router {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
     static final String ROLE_HEADER = "Admin-Role";
+    public static final String SCOPE_HEADER = "Admin-Scope";
 
     private static final String BEARER = "Bearer ";
 
@@ -66,11 +67,22 @@ public final class Router {
                 .filter(candidate -> candidate.method().equals(request.method()))
                 .findFirst()
                 .orElseThrow(() -> noRoute(atPath, reply));
-        String actor = route.role() == null ? "" : authorize(request, route.role(), ticket, reply);
+        AdminToken token = route.role() == null ? null : authorize(request, route.role(), ticket, reply);
+        String actor = token == null ? "" : token.name();
+        Advertisers advertisers = token == null ? Advertisers.ALL : new Advertisers(token.advertisers());
+        if (advertisers.isLimited()) {
+            reply.header(SCOPE_HEADER, "advertisers");
+            if (!route.isScoped()) {
+                throw new Problem(
+                        Status.FORBIDDEN,
+                        "the token '" + actor + "' is limited to some advertisers, and this call concerns them all");
+            }
+        }
         var query = Query.parse(request.uri().getRawQuery(), route.parameters());
         ticket.moveTo(route.lane(), 0);
         route.handler()
-                .handle(new Call(request, actor, Objects.requireNonNull(route.match(path)), query, reply, ticket));
+                .handle(new Call(
+                        request, actor, advertisers, Objects.requireNonNull(route.match(path)), query, reply, ticket));
     }
 
     private static Problem noRoute(List<Route> atPath, Reply reply) {
@@ -82,7 +94,7 @@ public final class Router {
         return new Problem(Status.METHOD_NOT_ALLOWED, "this path takes " + methods);
     }
 
-    private String authorize(WebRequest request, AdminToken.Role needed, Admission.Ticket ticket, Reply reply) {
+    private AdminToken authorize(WebRequest request, AdminToken.Role needed, Admission.Ticket ticket, Reply reply) {
         AdminToken token = tokenOf(request, tokens.get()).orElse(null);
         if (token == null) {
             reply.header("WWW-Authenticate", "Bearer");
@@ -108,7 +120,7 @@ public final class Router {
         } else if (!request.keepConnectionFor(readOnly ? Reading.BY_READER : Reading.BY_EDITOR)) {
             throw new UnavailableException("this node is busy with other reads");
         }
-        return token.name();
+        return token;
     }
 
     /** The one of these tokens that the request shows. */

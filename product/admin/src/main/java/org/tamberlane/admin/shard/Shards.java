@@ -72,10 +72,10 @@ public record Shards(List<Shard> all) {
     }
 
     /** Asks about one campaign, as of now. The position that it notes is exactly that of the answer. */
-    public <T> T readLatest(Seen seen, String id, Function<Reports, T> query) {
+    public <T> T readLatest(Seen seen, String id, Function<Books, T> query) {
         return catchUp(of(id), seen).read(books -> {
             seen.note(of(id), books.state().editPosition());
-            return query.apply(books.reports());
+            return query.apply(books);
         });
     }
 

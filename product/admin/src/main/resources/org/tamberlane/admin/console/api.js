@@ -116,6 +116,10 @@ const positions = new WeakMap();
 export const positionOf = (/** @type {object} */ answer) => positions.get(answer);
 
 let role = "";
+let limited = false;
+
+/** Whether the last answer said that the token is limited to some advertisers, and so can't see the fleet. */
+export const isLimited = () => limited;
 
 /** Whether the last answer said that the token may change nothing. */
 export const isReader = () => role === "read";
@@ -131,6 +135,7 @@ export async function call(path, request = {}) {
     throw new Error(`a proxy answered ${response.status}`);
   }
   const body = await response.json();
+  limited = response.headers.has("Admin-Scope");
   if (!response.ok) {
     throw new Refusal(body);
   }

@@ -1,5 +1,5 @@
 /** Signs in, picks the page that the address names, and keeps it fresh. */
-import { isSignedIn, signIn, signOut } from "./api.js";
+import { isLimited, isSignedIn, signIn, signOut } from "./api.js";
 import { campaignPage } from "./campaign.js";
 import { campaignsPage } from "./campaigns.js";
 import { fleetPage } from "./fleet.js";
@@ -101,6 +101,11 @@ async function report(work, source = "user") {
     if (error?.status === 401) {
       signOut();
       show();
+    }
+    const fleetLink = document.getElementById("nav-fleet");
+    fleetLink.hidden = isLimited();
+    if (isLimited() && fleetLink.ariaCurrent) {
+      location.replace("#/campaigns");
     }
     troubles.delete("user");
     showTrouble(source, error?.message);

@@ -1,5 +1,6 @@
 package org.tamberlane.node.config;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -7,6 +8,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.tamberlane.campaign.json.InvalidFieldException;
+import org.tamberlane.campaign.json.Value;
 
 /** Turns the fleet file into a {@link FleetConfig}: its settings, their defaults and the rules between them. */
 final class FleetReader {
@@ -213,12 +216,26 @@ final class FleetReader {
     }
 
     private AdminToken adminToken(Setting token) {
-        token.allowing("name", "role", "file");
+        token.allowing("name", "role", "file", "advertisers");
+        // One that is there but blank must not give the token everything.
+        List<String> advertisers = token.keys().contains("advertisers")
+                ? token.get("advertisers").list(FleetReader::advertiser)
+                : List.of();
         claim("token file " + token.get("file").file(), token.get("file"));
         return new AdminToken(
                 uniqueName("token", token),
                 token.get("role").choice(AdminToken.Role.class),
-                token.get("file").secret(LEAST_TOKEN_LENGTH));
+                token.get("file").secret(LEAST_TOKEN_LENGTH),
+                Set.copyOf(advertisers));
+    }
+
+    /** As a campaign stores the name. */
+    private static String advertiser(Setting name) {
+        try {
+            return new Value(TextNode.valueOf(name.text()), name.path()).line();
+        } catch (InvalidFieldException e) {
+            throw name.error(e.reason());
+        }
     }
 
     private String regionOf(Setting node) {

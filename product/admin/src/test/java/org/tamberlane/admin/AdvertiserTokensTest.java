@@ -1,0 +1,131 @@
+package org.tamberlane.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.admin.TestApi.campaign;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.admin.http.Route;
+import org.tamberlane.admin.shard.Shard;
+
+/** A token that is limited to acme and zenith, beside a rival whose every name has "secret" in it. */
+class AdvertiserTokensTest extends ApiTest {
+    private static final String RIVAL = "secret-rival";
+    private static final String PAUSE = "{\"status\": \"paused\"}";
+
+    @BeforeEach
+    void create() {
+        var wins = new TestWins(api);
+        for (String name : List.of("acme", RIVAL)) {
+            api.call("PUT", "/v1/advertisers/" + name, "{}").expect(201);
+            api.call("PUT", "/v1/orders/" + name, "{\"advertiser\": \"" + name + "\"}")
+                    .expect(201);
+            api.put(campaign(name).put("advertiser", name).put("order", name)).expect(201);
+            wins.add(name, "one", 1_000_000);
+        }
+        api.shards.forEach(Shard::catchUp);
+    }
+
+    @Test
+    void everyRouteIsRefusedOrShowsNothingOfAnothersAndChangesNothing() {
+        api.shards.forEach(shard -> shard.submitted.clear());
+        for (Route route :
+                api.api.routes().stream().filter(each -> each.role() != null).toList()) {
+            String body = route.method().equals("GET") ? "" : PAUSE;
+            TestApi.Answer answer = call(route.method(), route.path().replace("{id}", RIVAL), body);
+            if (!route.isScoped()) {
+                answer.expect(403);
+            } else if (route.path().contains("{id}")) {
+                assertThat(answer.status()).as("%s", route).isIn(403, 404);
+            } else if (body.isEmpty()) {
+                assertThat(answer.expect(200).body()).as("%s", route).doesNotContain("secret");
+            }
+            if (route.isScoped() && body.isEmpty()) {
+                call("GET", route.path().replace("{id}", "acme"), "").expect(200);
+            }
+            for (String filter : List.of("campaign", "advertiser")) {
+                if (route.parameters().contains(filter)) {
+                    assertThat(call("GET", route.path() + "?" + filter + "=" + RIVAL, "")
+                                    .status())
+                            .as("%s", route)
+                            .isIn(403, 404);
+                }
+            }
+        }
+        assertThat(api.shards).allMatch(shard -> shard.submitted.isEmpty());
+    }
+
+    @Test
+    void whatConcernsTheFleetIsRefused() {
+        call("PUT", "/v1/bidding", "{\"enabled\": false}").expect(403);
+        Stream.of("nodes", "traffic", "refused-notices")
+                .forEach(path -> call("GET", "/v1/" + path, "").expect(403));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"exchange", "month", "order", "exchange,month&time_zone=UTC"})
+    void totalsLeaveOthersOut(String grouping) {
+        assertThat(call("GET", "/v1/spend?group_by=" + grouping, "").lines())
+                .extracting(line -> line.get("wins").asInt())
+                .containsExactly(1);
+    }
+
+    @Test
+    void aSearchCountsNoOthers() {
+        assertThat(call("GET", "/v1/campaign-search?q=secret", "").text("found"))
+                .isEqualTo("0");
+        assertThat(call("GET", "/v1/campaign-search", "").text("budget")).isEqualTo("100.00");
+    }
+
+    @Test
+    void itWritesOnlyForItsOwn() {
+        call("PATCH", "/v1/campaigns/acme", PAUSE).expect(200);
+        call("PATCH", "/v1/orders/acme", PAUSE).expect(200);
+        call("PUT", "/v1/advertisers/zenith", "{}").expect(201);
+        call("PUT", "/v1/campaigns/z", campaign("z").put("advertiser", "zenith").toString())
+                .expect(201);
+
+        call("PUT", "/v1/campaigns/n", campaign("n").put("advertiser", "new").toString())
+                .expect(403);
+        call("PUT", "/v1/orders/n", "{\"advertiser\": \"new\"}").expect(403);
+        call("PATCH", "/v1/campaigns/" + RIVAL + "?dry_run=true", PAUSE).expect(403);
+    }
+
+    @Test
+    void oneRowOfAnothersRefusesTheWholeFile() {
+        String rows = "id,daily_budget\nacme,5\n" + RIVAL + ",5";
+        api.call("PATCH", "/v1/campaigns", rows, "Authorization", bearer(), "Content-Type", "text/csv")
+                .expect(403);
+
+        assertThat(api.get("/v1/campaigns?format=jsonl").lines())
+                .allMatch(line -> line.get("version").asInt() == 1);
+    }
+
+    @Test
+    void whatThisNodeHasYetToHearOfIsNotTakenOverOrShown() {
+        api.put(campaign("fresh").put("advertiser", RIVAL)).expect(201);
+        api.patch("fresh", PAUSE, "Idempotency-Key", "k").expect(200);
+        api.call("PUT", "/v1/orders/fresh", "{\"advertiser\": \"" + RIVAL + "\"}")
+                .expect(201);
+
+        assertThat(List.of(
+                        call("PUT", "/v1/campaigns/fresh", campaign("fresh").toString()),
+                        api.patch("fresh", PAUSE, "Idempotency-Key", "k", "Authorization", bearer()),
+                        call("PUT", "/v1/orders/fresh", "{\"advertiser\": \"acme\"}"),
+                        call("PATCH", "/v1/orders/fresh", "{}")))
+                .allSatisfy(answer -> assertThat(answer.expect(403).body()).doesNotContain("secret"));
+        assertThat(api.get("/v1/orders/fresh").text("advertiser")).isEqualTo(RIVAL);
+    }
+
+    private TestApi.Answer call(String method, String path, String body) {
+        return api.call(method, path, body, "Authorization", bearer());
+    }
+
+    private static String bearer() {
+        return "Bearer " + TestApi.token("agency");
+    }
+}
