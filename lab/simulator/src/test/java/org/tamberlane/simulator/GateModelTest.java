@@ -54,7 +54,7 @@ class GateModelTest {
                         new Edit(GATE, "disk.saveFenceTerm(term);", ""),
                         new Edit(GATE, "Math.max(raftTerm, fenceTerm)", "raftTerm")),
                 without("three of four must answer", POLL, "members - members / 2", "members / 2"),
-                without("only all four may skip the rounds", POLL, "heard.size() == peers", "heard.size() >= needed"),
+                without("only all four may skip the rounds", POLL, "members -> members)", "Poll::peersNeeded)"),
                 without("a poll outwaits old votes", POLL, "nowNanos - startNanos >= WAIT_NANOS", "true"),
                 without(
                         "votes lapse",

@@ -325,7 +325,7 @@ class QuorumTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aCutIsRefusedWithinHalfASecondOfItsArrivalIfByThenItsNodeHearsNobody(boolean hearsOne) {
-leader = "c";
+        leader = "c";
         PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
         edit.propose(100, true, nowNanos);
         assertThat(stepsIn(edit, 230)).contains(Step.SEND);

@@ -44,8 +44,9 @@ public record CreativeRoutes(Shards shards) {
         Optional<String> named = call.query().text("campaign");
         if (named.isPresent()) {
             String id = named.get();
-            PackedCampaign one = call.readCampaign(shards, id, books -> books.reports().packedCampaign(id));
-return Stream.of(one);
+            PackedCampaign one =
+                    call.readCampaign(shards, id, books -> books.reports().packedCampaign(id));
+            return Stream.of(one);
         }
         shards.catchUp(call.seen());
         return shards.scan(

@@ -89,8 +89,9 @@ public record ChangeRoutes(Shards shards) {
                             call.advertisers().includes(history.today().advertiser()));
         }
         String id = campaign.get();
-        CampaignHistory one = call.readCampaign(shards, id, books -> books.reports().history(id));
-return Stream.of(one);
+        CampaignHistory one =
+                call.readCampaign(shards, id, books -> books.reports().history(id));
+        return Stream.of(one);
     }
 
     private static Table begin(String campaign, CampaignChange change, Table table) throws IOException {

@@ -64,7 +64,11 @@ public final class Poll {
     }
 
     static int peersNeeded(int members) {
-        return Math.min(members - 1, members - members / 2);
+        return Math.min(members - 1, meetingEveryMajority(members));
+    }
+
+    private static int meetingEveryMajority(int members) {
+        return members - members / 2;
     }
 
     /** What to ask a peer now. */
@@ -103,7 +107,7 @@ public final class Poll {
         }
         if (question.round() == round && round != Round.WAIT) {
             heardThisRound.add(peer);
-            if (hasVoters(heardThisRound, members -> members - members / 2)) {
+            if (hasVoters(heardThisRound, Poll::meetingEveryMajority)) {
                 endRound();
             }
         }
@@ -139,8 +143,8 @@ public final class Poll {
         heard.clear();
         heardThisRound.clear();
         round = Round.WAIT;
-        floor = Floor.NONE;
         memberLists = List.of();
+        floor = Floor.NONE;
         answeringLeaderTerm = -1;
         fenceTerm = 0;
     }

@@ -121,7 +121,8 @@ public final class ReplicaEndpoint {
 
     boolean mustRefuse(PendingEmbargo pending, long nowNanos) {
         // In an election the survivors are few and busy, and an edit must outlast it.
-return pending.lacksMajority(nowNanos) || (pending.isAloneAtDeadline(self, nowNanos) && view.get().leader() != null);
+        return pending.lacksMajority(nowNanos)
+                || (pending.isAloneAtDeadline(self, nowNanos) && view.get().leader() != null);
     }
 
     boolean isSelf(@Nullable String replica) {
