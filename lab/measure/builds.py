@@ -61,10 +61,17 @@ class Build:
             url = urlsplit(text)
             self.paths[exchange], self.port = f"{url.path}?{url.query}", url.port or 0
         end = time.monotonic() + INDEXING_SECONDS
-        while self.metric("tamberlane_bidder_campaigns") < self.campaigns:
+        while not self.is_ready() or self.metric("tamberlane_bidder_campaigns") < self.campaigns:
             if time.monotonic() > end:
                 raise SystemExit(f"{self.name}: the bidder did not get all campaigns")
             time.sleep(0.3)
+
+    def is_ready(self) -> bool:
+        try:
+            get_lines(self.nodes()["bidder"]["url"] + "/readyz", {})
+        except OSError:
+            return False
+        return True
 
     def metric(self, name: str, label: str = "") -> float:
         """The sum of the bidder's series."""

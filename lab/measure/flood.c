@@ -199,6 +199,7 @@ static void receive(struct connection *c) {
         if (ended) hang_up(c);
         return;
     }
+    require(c->state != IDLE && head_end + 4 + length == c->in + c->length, "take an answer that has no request");
     int bid = atoi(c->in + strlen("HTTP/1.1 ")) == 200;
     if (c->state == ASKING && c->sent >= counted_from) count_answer(c, bid);
     if (bid && drand48() < WIN_SHARE) send_wins(head_end + 4, length);

@@ -11,6 +11,7 @@ import org.tamberlane.http.framing.Refusal;
 import org.tamberlane.http.framing.RefusedException;
 import org.tamberlane.http.framing.RefusedLine;
 import org.tamberlane.http.framing.Request;
+import org.tamberlane.http.load.Shedding.Verdict;
 import org.tamberlane.http.socket.ClientSocket;
 
 /** Hands one connection's requests to the handler, and sends their answers in the same order, as HTTP/1.1 requires. */
@@ -47,6 +48,8 @@ final class AnswerQueue implements Responder {
     private int postponedBytes;
 
     private State state = State.OPEN;
+    /** The newest request is owed a no-bid. */
+    private boolean withholds;
 
     // Of the request being handled.
     private @Nullable Request request;
@@ -61,6 +64,7 @@ final class AnswerQueue implements Responder {
 
     /** Makes ready for the next request's answer, and returns whether the client will hear it. */
     boolean next(boolean isLast) {
+        sendWithheld();
         if (state == State.RETIRING) {
             if (lastWaiting != null) {
                 lastWaiting.last = false;
@@ -160,7 +164,7 @@ final class AnswerQueue implements Responder {
     }
 
     boolean isEmpty() {
-        return waiting == 0;
+        return waiting == 0 && !withholds;
     }
 
     boolean hasRoom() {
@@ -187,11 +191,40 @@ final class AnswerQueue implements Responder {
     }
 
     @Override
-    public long backlogNanos(long nowNanos) {
+    public boolean shedIfOverloaded(long longestWaitNanos) {
+        if (!worker().rations.hasQueue()) {
+            return false;
+        }
+        long nowNanos = System.nanoTime();
+        // A pipeline's requests are cheap to refuse, and no dearer for a long queue.
+        Verdict verdict = connection.traffic.pipelines()
+                ? Verdict.SERVE
+                : worker().shedding.judge(nowNanos);
         // The wait to be accepted is over by now, so shedding would not shorten it.
-        return worker().rations.hasQueue()
-                ? Math.min(nowNanos - socket.arrivalNanos(), nowNanos - connection.openedNanos)
-                : 0;
+        long waitedNanos = Math.min(nowNanos - socket.arrivalNanos(), nowNanos - connection.openedNanos);
+        if (verdict == Verdict.SERVE && waitedNanos <= longestWaitNanos) {
+            return false;
+        }
+        if (verdict == Verdict.WITHHOLD && route == Route.OUTBOX && !last) {
+            withholds = true;
+            worker().answerLater(connection);
+        } else {
+            send(Answer.NO_CONTENT);
+        }
+        return true;
+    }
+
+    boolean withholds() {
+        return withholds;
+    }
+
+    /** Its request came alone, so nothing in the outbox is ahead of it. */
+    void sendWithheld() {
+        if (withholds) {
+            withholds = false;
+            byte[] noBid = Answer.NO_CONTENT.bytes(false);
+            socket.send(noBid, 0, noBid.length);
+        }
     }
 
     @Override

@@ -206,6 +206,9 @@ final class Connection {
         if (life == Life.CLOSED) {
             return;
         }
+        if (socket.hasInputEnded() || answers.hasEnded()) {
+            answers.sendWithheld();
+        }
         boolean answered = socket.hasOutputEnded() || (answers.isEmpty() && socket.unsentBytes() == 0);
         if (answered && socket.hasInputEnded() && lastRead != LastRead.PUT_OFF) {
             close();

@@ -24,16 +24,11 @@ final class Rations {
     /** So many in two turns are a queue, and not only a pause. */
     private static final int QUEUE_REQUESTS = 64;
 
-    private static final int LEAST_OVERDUE = 32;
-    private static final int URGENT_PER_OVERDUE = 10;
-
-    private final ArrayDeque<Connection> overdue = new ArrayDeque<>();
     private final ArrayDeque<Connection> patient = new ArrayDeque<>();
     private final ArrayDeque<Connection> awaitingRoom = new ArrayDeque<>();
 
     private boolean room;
     private int patientLeft;
-    private int overdueLeft;
     private int urgentLastTurn;
     private int urgent;
     private int requests;
@@ -44,7 +39,6 @@ final class Rations {
         urgentLastTurn = urgent;
         urgent = requests = 0;
         patientLeft = patientRation();
-        overdueLeft = Math.max(LEAST_OVERDUE, urgentLastTurn / URGENT_PER_OVERDUE);
         while (room && !awaitingRoom.isEmpty()) {
             patient.add(awaitingRoom.remove());
         }
@@ -58,25 +52,6 @@ final class Rations {
     void setAside(Connection connection) {
         connection.setAside(true);
         (patientLeft > 0 && !room ? awaitingRoom : patient).add(connection);
-    }
-
-    /**
-     * Whether a turn's requests must give way to later ones. A queue that is longer than any client waits would make every answer
-     * late, for as long as the load lasts, if it were served in order.
-     */
-    static boolean isOverdue(int ready, long waitedNanos, long longestWaitNanos) {
-        return ready >= QUEUE_REQUESTS && waitedNanos > longestWaitNanos;
-    }
-
-    void setAsideOverdue(Connection connection) {
-        connection.setAside(true);
-        connection.socket.putOff();
-        overdue.add(connection);
-    }
-
-    @Nullable
-    Connection nextOverdue() {
-        return overdueLeft-- > 0 ? overdue.poll() : null;
     }
 
     /** The connection that has been set aside longest, while the ration lasts. */
@@ -109,7 +84,7 @@ final class Rations {
 
     /** Whether a connection waits only for the next turn. */
     boolean hasWaiting() {
-        return !patient.isEmpty() || !overdue.isEmpty();
+        return !patient.isEmpty();
     }
 
     int requests() {

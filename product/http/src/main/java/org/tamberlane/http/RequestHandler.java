@@ -29,9 +29,6 @@ public interface RequestHandler {
     /** What a request is, by its head alone. */
     Kind kindOf(Request head);
 
-    /** After so long, no client still waits for the answer to a usual urgent request. */
-    long longestWaitNanos();
-
     /** False to leave patient requests in their sockets for now. A few may still come. */
     boolean hasRoom();
 

@@ -15,8 +15,11 @@ public interface Responder {
     /** Says how long after its arrival this request had to be answered, which bounds the worker's naps. */
     void allow(long nanos);
 
-    /** How long the whole request may have waited in a queue of others; zero if the worker has no queue. */
-    long backlogNanos(long nowNanos);
+    /**
+     * Answers 204, now or later, and returns true if the worker has no time for this request. So it does if the request may have
+     * waited longer than this in a queue of others.
+     */
+    boolean shedIfOverloaded(long longestWaitNanos);
 
     void send(Answer answer);
 

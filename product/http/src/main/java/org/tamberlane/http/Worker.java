@@ -26,6 +26,7 @@ import org.tamberlane.http.linux.DeadlineGuard;
 import org.tamberlane.http.load.Balance;
 import org.tamberlane.http.load.BusyMeter;
 import org.tamberlane.http.load.Gathering;
+import org.tamberlane.http.load.Shedding;
 import org.tamberlane.http.socket.Acceptor;
 import org.tamberlane.http.socket.ClientSocket;
 import org.tamberlane.http.socket.SocketThread;
@@ -50,6 +51,7 @@ final class Worker implements Postponed {
     final Pulse pulse = new Pulse();
     final Rations rations = new Rations();
     final Gathering gathering = new Gathering(System.nanoTime());
+    final Shedding shedding = new Shedding(System.nanoTime());
     final RequestHandler handler;
     final Outbox outbox;
     final Retirement retirement;
@@ -66,6 +68,7 @@ final class Worker implements Postponed {
     private final Gunzip gunzip = new Gunzip();
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final ArrayDeque<Connection> closing = new ArrayDeque<>();
+    private final ArrayDeque<Connection> withheld = new ArrayDeque<>();
     private final Thread thread;
 
     private final byte[] input = new byte[3 * ClientSocket.MOST_RECEIVED_BYTES + RequestReader.PADDING_BYTES];
@@ -131,6 +134,7 @@ final class Worker implements Postponed {
         nextReady = 0;
         long startNanos = System.nanoTime();
         rations.startTurn(handler.hasRoom() || stopping);
+        shedding.startTurn(startNanos);
         unread = false;
 
         for (Connection setAside; (setAside = rations.next()) != null; ) {
@@ -138,8 +142,6 @@ final class Worker implements Postponed {
             receive(setAside);
             finishRound();
         }
-        boolean overdue =
-                Rations.isOverdue(ready, startNanos - sockets.clock.emptyAtNanos(), handler.longestWaitNanos());
         while (nextReady < ready) {
             int i = nextReady++;
             Connection connection = readyConnection(i);
@@ -147,22 +149,28 @@ final class Worker implements Postponed {
                 if (sockets.poller.hasEnded(i)) {
                     connection.socket.expectEnd();
                 }
-                if (overdue && !connection.traffic.isPatient() && !connection.isSetAside()) {
-                    rations.setAsideOverdue(connection);
-                } else {
-                    receive(connection);
-                }
+                receive(connection);
             }
-        }
-        for (Connection setAside; (setAside = rations.nextOverdue()) != null; ) {
-            setAside.setAside(false);
-            receive(setAside);
         }
         finishRound();
         sendDeferred(rations.answers());
         doChores(startNanos);
         tendPostponed();
+        sendWithheld();
         rest(startNanos);
+    }
+
+    private void sendWithheld() {
+        long untilNanos = shedding.releaseUntilNanos(System.nanoTime());
+        for (Connection oldest; (oldest = withheld.peek()) != null; withheld.remove()) {
+            if (oldest.answers.withholds()) {
+                if (System.nanoTime() - untilNanos >= 0) {
+                    return;
+                }
+                oldest.answers.sendWithheld();
+                oldest.settle();
+            }
+        }
     }
 
     private @Nullable Connection readyConnection(int index) {
@@ -196,14 +204,20 @@ final class Worker implements Postponed {
     }
 
     private boolean hasWorkLeft() {
-        return rations.hasWaiting() || places.hasTakenAnswers() || !closing.isEmpty() || !tasks.isEmpty();
+        return rations.hasWaiting()
+                || !withheld.isEmpty()
+                || places.hasTakenAnswers()
+                || !closing.isEmpty()
+                || !tasks.isEmpty();
     }
 
     private void doChores(long nowNanos) {
-        for (Runnable task; (task = tasks.poll()) != null; ) {
+        int closes = rations.closes();
+        // Most tasks bring a connection, and the closes must keep up with clients that redial.
+        for (Runnable task; (task = tasks.poll()) != null; closes += 2) {
             task.run();
         }
-        for (int i = rations.closes(); i > 0 && !closing.isEmpty(); i--) {
+        for (; closes > 0 && !closing.isEmpty(); closes--) {
             closing.remove().socket.close();
             connectionCount.decrementAndGet();
         }
@@ -215,6 +229,7 @@ final class Worker implements Postponed {
 
     private void rest(long startNanos) {
         long nowNanos = System.nanoTime();
+        shedding.endTurn(nowNanos, rations.hasQueue());
         Balance.Move move = busy.endTurn(startNanos, nowNanos, rations.requests());
         if (move != null && !draining && connectionCount.get() > 0) {
             handOver(all.get(move.to()), move.share());
@@ -390,6 +405,10 @@ final class Worker implements Postponed {
             heldBytes += moreBytes;
             heldByAll.addAndGet(moreBytes);
         }
+    }
+
+    void answerLater(Connection withholding) {
+        withheld.add(withholding);
     }
 
     /** Thousands of clients may leave at once, so each turn closes only some. */

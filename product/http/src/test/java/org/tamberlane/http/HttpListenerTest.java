@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import javax.net.ssl.SSLSocket;
@@ -208,44 +207,15 @@ class HttpListenerTest extends ListenerRig {
         RawClient client = connect();
         assertThat(client.send(echo("a")).read().body()).isEqualTo("a");
         freeze();
-        client.send(post("/work", "", "").repeat(80));
+        client.send(post("/shed", "", "").repeat(80));
         Thread.sleep(SHORT_DEADLINE_MILLIS);
         thaw.release();
 
-        await(() -> backlogs.size() == 80);
-        assertThat(List.copyOf(backlogs).getFirst()).isZero();
-        assertThat(List.copyOf(backlogs).getLast()).isGreaterThan(TimeUnit.MILLISECONDS.toNanos(SHORT_DEADLINE_MILLIS));
-    }
-
-    @Test
-    void aQueueThatNobodyWaitsForGivesWayToNewRequestsAndKeepsItsAge() throws Exception {
-        for (int i = 0; i < 150; i++) {
-            assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
+        assertThat(client.read().status()).isEqualTo(410);
+        for (int i = 2; i < 80; i++) {
+            assertThat(client.read().status()).isIn(204, 410);
         }
-        List<RawClient> queue = List.copyOf(clients);
-        RawClient fresh = connect();
-        assertThat(fresh.send(echo("a")).read().body()).isEqualTo("a");
-        outcomes.clear();
-        freeze();
-        RawClient first = queue.getFirst().send(post("/freeze", "", ""));
-        for (RawClient client : queue) {
-            client.send(post("/echo/" + SHORT_DEADLINE_MILLIS, "", "late"));
-        }
-        Thread.sleep(2 * SHORT_DEADLINE_MILLIS);
-        thaw.release();
-        frozen.acquire();
-        fresh.send(post("/freeze", "", ""));
-        thaw.release();
-        frozen.acquire();
-        int answeredFirst = outcomes.size();
-        thaw.release();
-
-        assertThat(answeredFirst).isLessThan(queue.size() / 2);
-        assertThat(first.read().status()).isEqualTo(204);
-        for (RawClient client : queue) {
-            assertThat(client.read().status()).isEqualTo(204);
-            assertThat(client.send(echo("b")).read().body()).isEqualTo("b");
-        }
+        assertThat(client.read().status()).isEqualTo(204);
     }
 
     @Test

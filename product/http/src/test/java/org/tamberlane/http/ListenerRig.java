@@ -42,6 +42,7 @@ import org.tamberlane.http.tls.TlsServer;
 abstract class ListenerRig {
     static final int MAX_BODY_BYTES = 8 << 20;
     static final int SHORT_DEADLINE_MILLIS = 200;
+    static final int SHED_MILLIS = 3;
     static final byte[] MEGABYTE = new byte[1 << 20];
     static final Answer GONE = Answer.error(410, "gone");
     static final Answer LARGE = Answer.error(410, "x".repeat(MAX_BODY_BYTES));
@@ -59,7 +60,8 @@ abstract class ListenerRig {
     final List<RawClient> clients = new ArrayList<>();
     final List<Socket> tcpSockets = new ArrayList<>();
     final Set<Thread> workers = ConcurrentHashMap.newKeySet();
-    final BlockingQueue<Long> backlogs = new LinkedBlockingQueue<>();
+    final AtomicInteger served = new AtomicInteger();
+    final AtomicInteger shed = new AtomicInteger();
     final BlockingQueue<Integer> bodyLengths = new LinkedBlockingQueue<>();
     final BlockingQueue<RefusedLine> refusedLines = new LinkedBlockingQueue<>();
     final AtomicInteger wins = new AtomicInteger();
@@ -135,8 +137,16 @@ abstract class ListenerRig {
                 case "/work" -> {
                     workers.add(Thread.currentThread());
                     sleep(Duration.ofNanos(500_000));
-                    backlogs.add(responder.backlogNanos(System.nanoTime()));
                     responder.send(Answer.NO_CONTENT);
+                }
+                case "/shed" -> {
+                    sleep(Duration.ofMillis(SHED_MILLIS));
+                    if (responder.shedIfOverloaded(TimeUnit.MILLISECONDS.toNanos(SHORT_DEADLINE_MILLIS))) {
+                        shed.incrementAndGet();
+                    } else {
+                        served.incrementAndGet();
+                        responder.send(GONE);
+                    }
                 }
                 case "/large" -> {
                     responder.send(LARGE);
@@ -198,11 +208,6 @@ abstract class ListenerRig {
                 case "/win", "/defer", "/patient" -> Kind.PATIENT;
                 default -> Kind.URGENT;
             };
-        }
-
-        @Override
-        public long longestWaitNanos() {
-            return TimeUnit.MILLISECONDS.toNanos(SHORT_DEADLINE_MILLIS);
         }
 
         @Override

@@ -59,8 +59,8 @@ public final class BidEndpoint {
             Request request, Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters)
             throws RefusedException {
         Feedback feedback = null;
-        if (exchange.sheds(responder.backlogNanos(System.nanoTime()))) {
-            decline(Decline.OVERLOAD, responder, meters);
+        if (responder.shedIfOverloaded(exchange.longestWaitNanos())) {
+            meters.countNoBid(Decline.OVERLOAD);
         } else if (read(request, meters)) {
             if (optsOut(request)) {
                 auctioneer.forbidPersonalData();

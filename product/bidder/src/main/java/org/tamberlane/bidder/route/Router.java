@@ -53,7 +53,6 @@ public final class Router implements RequestHandler {
     private final Target target = new Target();
     private Settings settings;
     private NoticeUrls urls;
-    private long longestWaitNanos;
 
     public Router(
             Supplier<Settings> latestSettings,
@@ -68,7 +67,6 @@ public final class Router implements RequestHandler {
         this.meters = meters;
         settings = latestSettings.get();
         urls = new NoticeUrls(settings);
-        longestWaitNanos = settings.longestDefaultTmaxNanos();
         settings.exchangesByName().keySet().forEach(this::metersFor);
     }
 
@@ -77,7 +75,6 @@ public final class Router implements RequestHandler {
         if (latestSettings.get() != settings) {
             settings = latestSettings.get();
             urls = new NoticeUrls(settings);
-            longestWaitNanos = settings.longestDefaultTmaxNanos();
             knownRoutes.clear();
         }
     }
@@ -122,11 +119,6 @@ public final class Router implements RequestHandler {
             case NoticeUrls.WIN, NoticeUrls.LOSS -> notices.isOurs(target, urls) ? Kind.PATIENT : Kind.KEYLESS;
             default -> Kind.KEYLESS;
         };
-    }
-
-    @Override
-    public long longestWaitNanos() {
-        return longestWaitNanos;
     }
 
     @Override

@@ -121,12 +121,9 @@ public final class Exchange {
         return roundTripNanos > allowanceNanos ? roundTripNanos : 0;
     }
 
-    /**
-     * The one rule for overload: a queued request gets a no-bid unread once it is nearly too old for a usual bid. The thread is
-     * never idle meanwhile, so it sheds no more than it must.
-     */
-    public boolean sheds(long backlogNanos) {
-        return backlogNanos > 0 && backlogNanos > biddingTimeNanos(auction.defaultTmaxMillis()) / 10 * 9;
+    /** After so long in a queue, a request is nearly too old for a usual bid, and is not worth reading. */
+    public long longestWaitNanos() {
+        return biddingTimeNanos(auction.defaultTmaxMillis()) / 10 * 9;
     }
 
     /** Whether this, from a URL, is one of the exchange's keys. */

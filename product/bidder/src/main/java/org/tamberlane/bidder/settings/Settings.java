@@ -63,11 +63,4 @@ public record Settings(
     public Tokens newTokens() {
         return new Tokens(signingSecretsById, signingKeyId);
     }
-
-    public long longestDefaultTmaxNanos() {
-        return exchangesByName.values().stream()
-                .mapToLong(each -> each.auction().defaultTmaxMillis() * 1_000_000L)
-                .max()
-                .orElse(Long.MAX_VALUE);
-    }
 }

@@ -253,6 +253,7 @@ class RouterTest {
         var queued = new Client();
         queued.backlogNanos = 46 * MILLIS;
         assertThat(post(URL, "", "not JSON", queued).status).isEqualTo(204);
+        queued = new Client();
         queued.backlogNanos = 44 * MILLIS;
         assertThat(post(URL, "", "not JSON", queued).status).isEqualTo(400);
     }
@@ -320,6 +321,7 @@ class RouterTest {
     private final class Client implements Responder {
         long arrivalNanos = System.nanoTime();
         long backlogNanos;
+        boolean sent;
         long roundTripNanos;
         boolean takesBids = true;
         long deadlineNanos;
@@ -345,12 +347,17 @@ class RouterTest {
         public void allow(long nanos) {}
 
         @Override
-        public long backlogNanos(long nowNanos) {
-            return backlogNanos;
+        public boolean shedIfOverloaded(long longestWaitNanos) {
+            if (backlogNanos > longestWaitNanos) {
+                send(Answer.NO_CONTENT);
+            }
+            return backlogNanos > longestWaitNanos;
         }
 
         @Override
         public void send(Answer answer) {
+            assertThat(sent).as("an earlier answer").isFalse();
+            sent = true;
             status = Integer.parseInt(new String(answer.bytes(false), 9, 3, UTF_8));
         }
 

@@ -109,11 +109,6 @@ public final class ClientSocket {
         watch(Poller.HANG_UP);
     }
 
-    /** Says that what the last poll reported is left unread until the socket is next watched. It costs no system call. */
-    public void putOff() {
-        setReading(false);
-    }
-
     /** Has its input reported during naps too, until the next {@link #unwatch}. */
     public void watchInNaps(boolean read) {
         int wanted = read ? Poller.READ | Poller.EDGE_TRIGGERED : 0;
