@@ -13,6 +13,7 @@ from sampling import INTERVAL_SECONDS
 
 ROLES = ("bidder", "broker", "ledger")
 SHED = ("no_bids_total{reason=overload}", "no_bids_total{reason=deadline}")
+ANSWERS = "request_seconds_bucket{le=+Inf}"
 COLUMNS = (
     "second  requests/s  missed%  shed%  bid%  p99 ms: median worst  inside p99 max  over 15 ms%"
     "  wins/s  acked/s  failed/s  win p99  spool MB  cores: bidder broker ledger  steal"
@@ -28,6 +29,9 @@ class Run:
         self.samples: dict[tuple[int, str], Sums] = defaultdict(lambda: defaultdict(float))
         self.inside: dict[int, Counter[int]] = defaultdict(Counter)
         self.slowest_bid_steps = 0
+        # By second, over all bidders: the requests, and the no-bids by their reason.
+        self.answers: dict[int, Sums] = defaultdict(lambda: defaultdict(float))
+        self.cut_seconds: list[float] = []
         for folder in folders:
             self.read(folder)
 
@@ -41,12 +45,27 @@ class Run:
                 for role, sums in sample.items():
                     for name, value in sums.items():
                         self.samples[second, role][name] += value
+        for file in folder.glob("metrics.jsonl.gz"):
+            self.read_answers(file)
+        for file in folder.glob("events.json.gz"):
+            edits = (
+                event for event in json.loads(gzip.decompress(file.read_bytes()))["all"] if event["event"] == "Edit"
+            )
+            self.cut_seconds = [(edit["acknowledged"] - edit["firstSent"]) / 1e9 for edit in edits]
         for file in folder.glob("packets.json.gz"):
             start = int((folder / "start").read_text())
             for key, count in json.loads(gzip.decompress(file.read_bytes())).items():
                 second, step, is_bid = map(int, key.split())
                 self.slowest_bid_steps = max(self.slowest_bid_steps, step * is_bid)
                 self.inside[second - start][step] += count
+
+    def read_answers(self, file: Path) -> None:
+        totals: dict[tuple[str, str], float] = defaultdict(float)
+        for line in map(json.loads, gzip.decompress(file.read_bytes()).splitlines()):
+            for name, total in line["changed"].items():
+                if name == ANSWERS or name.startswith("no_bids_total"):
+                    self.answers[line["second"] - 1][name] += total - totals[line["node"], name]
+                    totals[line["node"], name] = total
 
     def rate(self, role: str, name: str, span: range) -> float:
         return (self.samples[span.stop, role][name] - self.samples[span.start, role][name]) / len(span)
@@ -85,6 +104,15 @@ class Run:
         for second in range(0, max(second for second, _ in self.samples), INTERVAL_SECONDS):
             print(self.line(range(second, second + INTERVAL_SECONDS)))
         print(f"The slowest bid inside a bidder's machine took {self.slowest_bid_steps / STEPS_PER_MILLISECOND} ms.")
+
+    def print_worst(self) -> None:
+        seconds = {second: counts for second, counts in self.answers.items() if second >= 0 and counts[ANSWERS]}
+        for name in sorted({name for counts in seconds.values() for name in counts} - {ANSWERS}):
+            share, second = max((counts[name] / counts[ANSWERS], second) for second, counts in seconds.items())
+            total = sum(counts[name] for counts in seconds.values())
+            print(f"{name}: {total:,.0f}, and at most {share:.3%} of requests, in second {second}.")
+        if cuts := self.cut_seconds:
+            print(f"The slowest of {len(cuts)} cuts was acknowledged {max(cuts):.2f} s after its first attempt.")
 
     def print_span(self, span: range) -> None:
         print(f"\nFrom second {span.start} to {span.stop}:\n{self.line(span)}")

@@ -1,4 +1,4 @@
-"""Reads a machine's nodes every few seconds: their processor time by thread, their memory and their metrics."""
+"""Reads a machine's nodes: their metrics every second, and their memory and processor time by thread every ten."""
 
 import gzip
 import json
@@ -6,7 +6,9 @@ import os
 import re
 import time
 import urllib.request
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from machine import Machine
@@ -24,20 +26,27 @@ class Sampler:
         self.machine = machine
 
     def run(self, start: int, seconds: int) -> None:
-        """Writes a line for each reading, with the sums over this machine's nodes of each role."""
-        with gzip.open(self.machine.out / "samples.jsonl.gz", "wt") as samples:
-            for second in range(0, seconds + 1, INTERVAL_SECONDS):
+        """Writes each node's changed metrics to one file, and the sums over the nodes of each role to another."""
+        out = self.machine.out
+        with gzip.open(out / "samples.jsonl.gz", "wt") as samples, gzip.open(out / "metrics.jsonl.gz", "wt") as changes:
+            last: dict[Node, dict[str, float]] = defaultdict(dict)
+            for second in range(seconds + 1):
                 time.sleep(max(0, start + second - time.time()))
-                sums: dict[str, dict[str, float]] = defaultdict(lambda: defaultdict(float), machine=machine_times())
+                is_summed = second % INTERVAL_SECONDS == 0
+                sums: dict[str, Counter[str]] = defaultdict(Counter, machine=Counter(machine_times()))
                 # Times come first, since reading the metrics can take long.
-                for read in self.usage, self.metrics:
-                    for node in self.machine.nodes():
-                        try:
-                            for name, value in read(node).items():
-                                sums[node.role][name] += value
-                        except OSError:
-                            sums[node.role]["unread"] += 1
-                print(json.dumps({"second": second, **sums}), file=samples, flush=True)
+                for node in self.machine.nodes() if is_summed else []:
+                    sums[node.role].update(or_unread(self.usage, node))
+                for node in self.machine.nodes():
+                    metrics = or_unread(self.metrics, node)
+                    sums[node.role].update(metrics)
+                    metrics |= {f"machine {name}": value for name, value in sums["machine"].items()}
+                    changed = dict(metrics.items() - last[node].items())
+                    last[node] = metrics
+                    line = {"second": second, "read_at": time.time() - start, "node": node.name, "changed": changed}
+                    print(json.dumps(line, sort_keys=True), file=changes)
+                if is_summed:
+                    print(json.dumps({"second": second, **sums}), file=samples, flush=True)
 
     def usage(self, node: Node) -> dict[str, float]:
         process = Path(f"/proc/{self.machine.pid(node.name)}")
@@ -45,7 +54,7 @@ class Sampler:
         resident_pages = int((process / "statm").read_text().split()[1])
         usage = {"nodes": 1, "cpu": user + kernel, "kernel": kernel, "megabytes": resident_pages * 4096 / 1e6}
         for thread in (process / "task").iterdir():
-            if thread.exists():
+            with suppress(FileNotFoundError, ProcessLookupError):
                 name, user, kernel = times(thread)
                 key = "thread " + re.sub(r"[-#\d]+$|@.*", "", name)
                 usage[key] = usage.get(key, 0) + user + kernel
@@ -60,6 +69,13 @@ class Sampler:
             key = EXCHANGE_LABEL.sub("", name).replace('"', "")
             metrics[key] = metrics.get(key, 0) + float(value)
         return metrics
+
+
+def or_unread(read: Callable[[Node], dict[str, float]], node: Node) -> dict[str, float]:
+    try:
+        return read(node)
+    except OSError:
+        return {"unread": 1}
 
 
 def times(folder: Path) -> tuple[str, float, float]:

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import time
 import urllib.request
 from itertools import count
 from pathlib import Path
@@ -81,12 +82,23 @@ def up(machine: Machine) -> None:
     if machine.host == plan.auditor:
         load_campaigns(machine)
         (machine.served / "loaded").touch()
+    for node in machine.nodes("ledger") + machine.nodes("broker"):
+        get_when_ready(f"http://127.0.0.1:{node.status_port}/readyz")
+    if machine.nodes("bidder"):
+        start_bidders(machine)
+
+
+def start_bidders(machine: Machine) -> None:
+    """All machines start theirs together, once the campaigns are loaded."""
+    plan = machine.plan
+    get_when_ready(f"http://{plan.auditor}:{FILES_PORT}/loaded")
+    started = time.monotonic()
     for node in machine.nodes("bidder"):
-        get_when_ready(f"http://{plan.auditor}:{FILES_PORT}/loaded")
         ports = ["--bid-port", str(node.port), "--http-port", str(node.status_port)]
         machine.start_tamberlane(node.name, "bidder", "--config", str(plan.fleet_file), "--name", node.name, *ports)
-    for node in machine.nodes():
+    for node in machine.nodes("bidder"):
         get_when_ready(f"http://127.0.0.1:{node.status_port}/readyz")
+    print(f"The bidders on {machine.host} were ready after {time.monotonic() - started:.1f} s.")
 
 
 def start_floors(machine: Machine) -> None:
