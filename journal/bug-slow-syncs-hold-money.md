@@ -35,4 +35,10 @@ Without the fix its first seed holds money too long, and a mutant that makes up 
 **On real processes** the script first still failed, at 174 and 172 s of 160. Equally slow disks sync out of phase, so the leader took its own for the slow one and handed over about three times, for 8 s each.
 With that mended too, three runs took 137, 139 and 137 s, with no election.
 
-**Left.** Time is still lost when nothing commits for over 2 s, which steady commits of about 4 s bring about, since only 24 entries are in flight. So is a lone slow commit's, beyond its first second.
+## Commits of over 4 s
+
+Steady commits of 4.5 s still lost time. The 24 entries that may be in flight left in 2.4 s and committed in 2.4 s, and the silence until the next burst passed for an outage.
+More entries in flight would have lengthened the queue of an overloaded log. So the leader now spreads its 24 over the time of its last commit, which changes nothing under 0.5 s.
+With commits of 4 to 4.8 s, under 15 s of 300 are lost, most of them before two commits have shown that they are slow.
+
+A lone stall still loses its length, less a second. No majority stored anything in it, so no win could be saved either, and the wins' grace must not run. That is the ruling's time without a majority.

@@ -24,6 +24,8 @@ final class EntryFlow {
     /** Half a second's worth, or more. Past it, messages wait in the backlog, where renewals go first. */
     private static final int MOST_ENTRIES_IN_FLIGHT = 24;
 
+    private static final long SLOWEST_COMMIT_NANOS = LedgerClock.SLOWEST_MILLIS * Terms.NANOS_PER_MILLI;
+
     /** Several entries share the window, so that the replicas work on one while the next is on its way. */
     private static final int ENTRIES_PER_WINDOW = 8;
 
@@ -47,6 +49,9 @@ final class EntryFlow {
     private long lastEntryNanos;
     private long tickedNanos;
 
+    /** The gap that spreads the entries in flight over a slow commit. The silence after a burst would pass for an outage. */
+    private long spreadNanos;
+
     EntryFlow(long nowNanos) {
         electedNanos = nowNanos;
         tickedNanos = nowNanos;
@@ -69,7 +74,8 @@ final class EntryFlow {
     /** When the next entry is due, unless more arrives first. It may have passed. */
     long dueNanos() {
         long usualGapNanos = winsWaiting >= WINS_WORTH_AN_ENTRY ? BUSY_GAP_NANOS : LONGEST_GAP_NANOS;
-        return lastEntryNanos + (leftWork || isNew(tickedNanos) ? SHORTEST_GAP_NANOS : usualGapNanos);
+        long gapNanos = leftWork || isNew(tickedNanos) ? SHORTEST_GAP_NANOS : usualGapNanos;
+        return lastEntryNanos + Math.max(gapNanos, spreadNanos);
     }
 
     /** How long an entry takes to commit when the log has no queue. */
@@ -105,7 +111,9 @@ final class EntryFlow {
         Entry entry = inFlight.poll();
         if (entry != null) {
             noticesInFlight -= entry.notices;
-            window.committed(entry.notices, entry.noticesInFlight, nowNanos - entry.proposedNanos);
+            long tookNanos = nowNanos - entry.proposedNanos;
+            window.committed(entry.notices, entry.noticesInFlight, tookNanos);
+            spreadNanos = Math.min(tookNanos, SLOWEST_COMMIT_NANOS) / MOST_ENTRIES_IN_FLIGHT;
         }
     }
 

@@ -24,7 +24,7 @@ final class LedgerClock {
     private static final long SLOW_MILLIS = Step.LONGEST_MILLIS / 2;
 
     /** No permit outlasts a slower commit, so that is an outage. */
-    private static final long SLOWEST_MILLIS = Terms.BROKER_PERMIT_MILLIS;
+    static final long SLOWEST_MILLIS = Terms.BROKER_PERMIT_MILLIS;
 
     private static final long SILENCE_MILLIS = 2 * Step.LONGEST_MILLIS;
     private static final long SLOW_SPELL_MILLIS = 60_000;

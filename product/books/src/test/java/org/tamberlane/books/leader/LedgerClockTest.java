@@ -1,7 +1,6 @@
 package org.tamberlane.books.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,11 +14,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.TimeCommand.Step;
 import org.tamberlane.escrow.Terms;
 
-/** A log that takes an entry every 100 ms, has 24 in flight at most, and commits them in order. */
+/** A log that takes entries as a leader spaces them, and commits them in order. */
 class LedgerClockTest {
     private record Entry(List<Step> steps, long proposedMillis, long dueMillis) {}
 
     private final LedgerClock clock = new LedgerClock(0);
+    private final EntryFlow flow = new EntryFlow(0);
     private final Deque<Entry> inFlight = new ArrayDeque<>();
     private long nowMillis;
     private long ledgerMillis;
@@ -39,11 +39,23 @@ class LedgerClockTest {
         assertThat(lagMillis - lagBefore).isLessThanOrEqualTo(Step.LONGEST_MILLIS);
     }
 
-    @Test
-    void knownIssueItFallsBehindCommitsOfOverFourSeconds() {
-        run(300_000, () -> 4_500);
+    @ParameterizedTest
+    @ValueSource(longs = {4_000, 4_500, 4_800})
+    void itLosesOnlyItsFirstSecondsToCommitsOfOverFourSeconds(long commitMillis) {
+        run(300_000, () -> commitMillis);
 
-        expectToFail(() -> assertThat(lagMillis).isLessThan(15_000));
+        assertThat(lagMillis).isLessThan(15_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1_200, 2_500, 4_000, 9_000})
+    void aTimeInWhichNoMajorityCommitsAnythingAddsNoMoreThanItsLength(long stallMillis) {
+        run(15_000, () -> 100);
+        long lagBefore = lagMillis;
+        long endMillis = nowMillis + stallMillis;
+        run(30_000, () -> Math.max(100, endMillis - nowMillis));
+
+        assertThat(lagMillis - lagBefore).isLessThanOrEqualTo(stallMillis);
     }
 
     @Test
@@ -77,12 +89,16 @@ class LedgerClockTest {
     }
 
     private void run(long millis, LongSupplier commitMillis) {
-        for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis += 100) {
+        for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis += 20) {
+            long nowNanos = nowMillis * Terms.NANOS_PER_MILLI;
+            flow.tick(nowNanos);
             while (!inFlight.isEmpty() && inFlight.element().dueMillis <= nowMillis) {
                 apply(inFlight.remove());
+                flow.completed(nowNanos);
             }
-            if (inFlight.size() < 24) {
-                List<Step> steps = clock.steps(ledgerMillis, 1, nowMillis * Terms.NANOS_PER_MILLI);
+            if (flow.isDue(nowNanos)) {
+                flow.proposed(0, false, nowNanos);
+                List<Step> steps = clock.steps(ledgerMillis, 1, nowNanos);
                 inFlight.add(new Entry(steps, nowMillis, nowMillis + commitMillis.getAsLong()));
             }
         }
