@@ -126,6 +126,29 @@ class LeasingTest {
         assertThat(IntStream.range(0, 300).filter(_ -> rig.bid())).hasSize(256);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBidderInANewCrowdWaitsAWhileForTheCountBeforeItGetsStandingMoney(boolean isCounted) {
+        rig.fleetBidders = 1;
+        rig.listStanding(0, new Standing(1, 0, 64 * 32));
+        rig.run(1_000);
+        for (int nonce = 0; nonce < 63; nonce++) {
+            rig.brokers.get("b").fromBidder("crowd", new LeaseMessage.Open(0, nonce, "crowd", "here"), rig.nowNanos);
+        }
+        var mostGranted = new AtomicLong();
+        rig.lost = hop -> {
+            if (hop.broker().equals("b") && !hop.withLedger() && hop.message() instanceof LeaseMessage.Reply reply) {
+                reply.grants().forEach(grant -> mostGranted.accumulateAndGet(grant.grantedNanoUsd(), Math::max));
+            }
+            return hop.broker().equals("a");
+        };
+        rig.run(2_000);
+        rig.fleetBidders = isCounted ? 64 : 1;
+        rig.run(isCounted ? 1_000 : 2_500);
+
+        assertThat(mostGranted).hasValue(64 * 32 * BID / rig.fleetBidders);
+    }
+
     @Test
     void aGrantInAGenerationThatTheBidderNeverSawGoesBack() {
         rig.lost = hop -> !hop.withLedger() && hop.message() instanceof LeaseMessage.Reply;
@@ -472,6 +495,47 @@ class LeasingTest {
         }
         assertThat(withoutPermit).isLessThan(250);
         assertThat(rig.wallet.permit().fundingState(39_999)).isEqualTo(FundingState.FUNDED);
+    }
+
+    @Test
+    void aBidderThatChangesBrokersGetsItsListingsAtOnceWhileNewOnesWait() {
+        rig.listMore(9_000);
+        rig.run(3_000);
+        var answers = new ArrayList<Message>();
+        rig.lost = hop -> hop.broker().equals("b") && !hop.withLedger() && answers.add(hop.message());
+        Broker broker = rig.brokers.get("b");
+        for (int nonce = 0; nonce <= 100; nonce++) {
+            broker.fromBidder("crowd", new LeaseMessage.Open(0, nonce, "crowd", "here"), rig.nowNanos);
+            long lease = ((LeaseMessage.Opened) answers.getLast()).lease();
+            long seen = nonce == 100 ? 8_000 : 0;
+            var first = new LeaseMessage.Renewal(
+                    0, lease, 1, 0, seen, false, LeaseMessage.Renewal.NO_WATERMARK, List.of(), nonce, 0, false, 0);
+            broker.fromBidder("crowd", first, rig.nowNanos);
+        }
+
+        assertThat(((LeaseMessage.Reply) answers.get(answers.size() - 3)).listings())
+                .hasSizeLessThan(100);
+        assertThat(((LeaseMessage.Reply) answers.getLast()).moreListings()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {110, 130, 170, 190, 230})
+    void aBusyBidderLeavesADeadBrokerBeforeItsPermitEnds(int busyMillis) {
+        rig.listMore(40_000);
+        rig.run(3_000);
+        rig.lost = hop -> hop.broker().equals("a");
+        rig.delayMillis = hop -> hop.withLedger() && hop.message() instanceof LeaseMessage.Renewal ? 1_000 : 0;
+        rig.wallet.disconnected("a");
+        for (int millis = 0; millis < 3_000; millis += 10) {
+            if (millis % busyMillis == 0) {
+                rig.run(10);
+            } else {
+                rig.stallWallet(10);
+            }
+            assertThat(rig.wallet.permit().isValid(rig.nowNanos))
+                    .as("after %d ms", millis)
+                    .isTrue();
+        }
     }
 
     /** The other broker is slow, but not silent for so long that it is given up. */

@@ -89,7 +89,7 @@ public final class FleetRun {
         LocalDate firstDay = LocalDate.now(ZoneOffset.UTC).minusDays(1);
         nodes("bidder").forEach(node -> rig.cluster().stop(node.name()));
         console.step("Starting %,d played bidders at once", size);
-        double leasesBefore = leasesOpened();
+        double leasesBefore = leasesOpened(nodes("broker"));
         Reading idle = read();
         Set<Uplink> funded = new HashSet<>();
         long startNanos = System.nanoTime();
@@ -103,7 +103,7 @@ public final class FleetRun {
                 "%.1f s for the %,d campaigns that can afford it, with %.2f leases a bidder; brokers took %.1f CPU-s, and the ledger %.1f",
                 (started.nanos - startNanos) / 1e9,
                 affordable.size(),
-                (leasesOpened() - leasesBefore) / size,
+                (leasesOpened(nodes("broker")) - leasesBefore) / size,
                 cpuSeconds("broker", idle, started),
                 cpuSeconds("ledger", idle, started));
 
@@ -161,9 +161,9 @@ public final class FleetRun {
                 && affordable.stream().allMatch(campaign -> permit.fundingState(campaign) == FundingState.FUNDED);
     }
 
-    private double leasesOpened() throws IOException {
+    private static double leasesOpened(List<ClusterFile.Node> brokers) throws IOException {
         double sum = 0;
-        for (ClusterFile.Node broker : nodes("broker")) {
+        for (ClusterFile.Node broker : brokers) {
             sum += Metrics.sum(broker, "tamberlane_broker_opened_leases_total");
         }
         return sum;
@@ -180,18 +180,21 @@ public final class FleetRun {
         }
     }
 
-    private void loseABroker(Reading before) throws InterruptedException {
+    private void loseABroker(Reading before) throws IOException, InterruptedException {
         String name = nodes("broker").getFirst().name();
         console.step("Killing %s", name);
+        List<ClusterFile.Node> others = nodes("broker").stream().skip(1).toList();
+        double leasesBefore = leasesOpened(others);
         rig.cluster().kill(name);
         Thread.sleep(AFTER_KILL);
         long withoutPermit = counts.withoutPermit().sum() - before.withoutPermit;
         long due = counts.due().sum() - before.due;
         console.figure(
                 "In the next " + AFTER_KILL.toSeconds() + " s",
-                "%.2f%% of bids had no permit, and %.1f%% were made",
+                "%.2f%% of bids had no permit, and %.1f%% were made; %.0f leases were opened",
                 100.0 * withoutPermit / due,
-                100.0 * (counts.bids().sum() - before.bids) / due);
+                100.0 * (counts.bids().sum() - before.bids) / due,
+                leasesOpened(others) - leasesBefore);
     }
 
     private void awaitAll(String state, Predicate<Uplink> isSo) throws InterruptedException {

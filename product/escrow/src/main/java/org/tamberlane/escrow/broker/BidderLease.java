@@ -31,13 +31,16 @@ final class BidderLease {
     /** So many waiting wants are met even when there is no time for bulk work. */
     private static final int FEW_GRANTS = 100;
 
+    /** Time for the ledger to count a crowd of new bidders. Standing money for another count would be sent twice. */
+    private static final long COUNT_NANOS = 3_000 * Terms.NANOS_PER_MILLI;
+
     private static final int ALL_ROWS = Integer.MAX_VALUE;
     private static final long NOT_ASKED = Long.MAX_VALUE;
 
     final long id;
     final long key;
 
-    /** Kept by the broker: whether a reply has brought it the last page of listings. */
+    /** Kept by the broker: whether its bidder has had a last page of listings, here or from another broker. */
     boolean isListed;
 
     /** By the bidder's clock, at its last renewal. */
@@ -55,6 +58,7 @@ final class BidderLease {
     private final Int2LongOpenHashMap lentWhole = new Int2LongOpenHashMap();
 
     private final Unacknowledged grants = new Unacknowledged();
+    private final long openedNanos;
     private long sequence;
     private long renewedNanos;
 
@@ -74,6 +78,7 @@ final class BidderLease {
         this.id = id;
         this.key = key;
         this.pools = pools;
+        this.openedNanos = nowNanos;
         this.renewedNanos = nowNanos;
     }
 
@@ -118,11 +123,14 @@ final class BidderLease {
             end(false, nowNanos);
             return false;
         }
-        if (renewal.wantsStanding() && filledByRenewal == NOT_ASKED) {
+        boolean awaitsCount = nowNanos - openedNanos < COUNT_NANOS && pools.hasUncountedCrowd();
+        if (renewal.wantsStanding() && filledByRenewal == NOT_ASKED && !awaitsCount) {
             filledByRenewal = pools.fetchStanding();
         }
         boolean hasTime = bulk.hasRoom();
-        if (renewal.wantsStanding() && standingRows != ALL_ROWS && (hasTime || pools.accounts.size() <= FEW_GRANTS)) {
+        if (filledByRenewal != NOT_ASKED
+                && standingRows != ALL_ROWS
+                && (hasTime || pools.accounts.size() <= FEW_GRANTS)) {
             wantMoreStanding();
         }
         serve(urgentWants, true, Reply.MOST_GRANTS);
