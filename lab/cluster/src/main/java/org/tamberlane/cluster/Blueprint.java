@@ -18,6 +18,7 @@ import org.tamberlane.cluster.relay.Route;
 import org.tamberlane.command.ClusterFile;
 import org.tamberlane.command.Durations;
 import org.tamberlane.command.Ports;
+import org.tamberlane.node.config.AuctionLogConfig;
 import org.tamberlane.node.config.ExchangeConfig;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.Role;
@@ -96,6 +97,7 @@ final class Blueprint {
                 entry(OtherBuild.OPTION, absolute(spec.servers())),
                 entry("--profiles", spec.profiles() ? "true" : ""),
                 entry("--profile-store", String.join(",", spec.profileStores())),
+                entry("--auction-log", spec.auctionLog() ? "true" : ""),
                 entry("--https", spec.https() ? "true" : ""),
                 entry("--states-gdpr", spec.statesGdpr() ? "true" : ""));
     }
@@ -160,6 +162,9 @@ final class Blueprint {
                 .put("name", "admin")
                 .put("role", "operate")
                 .put("file", "secrets/admin-token");
+        if (spec.auctionLog()) {
+            fleet.putObject("auction_log").put("dir", "auction-log").put("no_bid_sample", 1);
+        }
         fleet.putArray("exchanges").addAll(LocalExchanges.settings(spec.exchanges(), spec.statesGdpr()));
         if (spec.profiles()) {
             fleet.put("user_key_file", "secrets/user-key");
@@ -215,6 +220,7 @@ final class Blueprint {
     }
 
     private ClusterFile clusterFile(FleetConfig fleet) {
+        AuctionLogConfig log = fleet.auctionLog();
         List<ClusterFile.Node> nodes = places.stream()
                 .map(place -> new ClusterFile.Node(
                         place.name(),
@@ -224,7 +230,10 @@ final class Blueprint {
                         fleet.dataDir().resolve(place.name()).toString(),
                         url(place.httpPort()),
                         place.role() == Role.LEDGER ? url(place.httpPort()) : null,
-                        place.role() == Role.BIDDER ? bidUrls(fleet, place.servicePort()) : null))
+                        place.role() == Role.BIDDER ? bidUrls(fleet, place.servicePort()) : null,
+                        place.role() == Role.BIDDER && log != null
+                                ? log.folderOf(place.name()).toString()
+                                : null))
                 .toList();
         String token = fleet.adminTokens().getFirst().secret().text();
         return new ClusterFile(token, LEASE_SECONDS, spec.winWindow().toSeconds(), null, nodes);

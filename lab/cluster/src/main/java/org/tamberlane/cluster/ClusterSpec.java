@@ -35,6 +35,7 @@ public record ClusterSpec(
         @Nullable Path exchanges,
         boolean statesGdpr,
         boolean https,
+        boolean auctionLog,
         @Nullable Path servers,
         boolean profiles,
         List<String> profileStores,
@@ -127,6 +128,9 @@ public record ClusterSpec(
                 description = "Bidders speak HTTPS, with a certificate from the cluster's own authority.")
         private boolean https;
 
+        @Option(names = "--auction-log", description = "Bidders log every bid, no-bid, notice and click.")
+        private boolean auctionLog;
+
         @Option(
                 names = "--servers",
                 paramLabel = "DIR",
@@ -202,6 +206,11 @@ public record ClusterSpec(
             return this;
         }
 
+        public Builder auctionLog() {
+            auctionLog = true;
+            return this;
+        }
+
         public Builder https(boolean https) {
             this.https = https;
             return this;
@@ -237,6 +246,7 @@ public record ClusterSpec(
                     exchanges,
                     statesGdpr,
                     https,
+                    auctionLog,
                     servers,
                     profiles || !profileStores.isEmpty(),
                     List.copyOf(profileStores),

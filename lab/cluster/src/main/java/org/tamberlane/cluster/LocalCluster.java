@@ -372,6 +372,7 @@ public final class LocalCluster implements AutoCloseable {
                     ledger.dataDir().toString(),
                     url,
                     url,
+                    null,
                     null));
         }
         return file.withNodes(nodes);

@@ -41,7 +41,15 @@ public final class LocalHttps {
         var urls = new LinkedHashMap<>(node.bidUrls());
         urls.replaceAll((_, url) -> secure(url));
         return new ClusterFile.Node(
-                node.name(), node.role(), node.region(), node.pid(), node.dataDir(), node.url(), node.adminUrl(), urls);
+                node.name(),
+                node.role(),
+                node.region(),
+                node.pid(),
+                node.dataDir(),
+                node.url(),
+                node.adminUrl(),
+                urls,
+                node.auctionLogDir());
     }
 
     private static String secure(String url) {

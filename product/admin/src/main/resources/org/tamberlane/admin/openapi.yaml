@@ -922,6 +922,7 @@ components:
         app_bundle: {type: string}
         markup: {type: string, maxLength: 65536, description: "Required for banner, and for video and audio without vast_url"}
         vast_url: {type: string, description: In place of a video's or audio spot's markup}
+        click_url: {type: string, description: Where the click macro leads}
         preview_url: {type: string, description: Sent as iurl}
         weight: {type: integer, minimum: 1, maximum: 1000000, default: 1}
         exchanges: {$ref: "#/components/schemas/Registrations"}

@@ -153,6 +153,16 @@ public final class Auctioneer {
         return response;
     }
 
+    /** One of those that {@link #bid} made, until the response is written. */
+    public Bid madeBid(int place) {
+        return bids[place];
+    }
+
+    /** The one last read. */
+    public BidRequest request() {
+        return request;
+    }
+
     /** After {@link #bid} has made none. */
     public NoBidReason noBidReason() {
         return noBidReason;

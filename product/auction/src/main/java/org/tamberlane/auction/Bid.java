@@ -9,6 +9,7 @@ import org.tamberlane.auction.index.Candidates;
 import org.tamberlane.auction.privacy.DsaTerms;
 import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.BillingIds;
+import org.tamberlane.auction.request.Context;
 import org.tamberlane.auction.request.Deal;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Limits;
@@ -161,6 +162,10 @@ public final class Bid {
     /** The one to name, or {@link BillingIds#NOT_NEEDED}. */
     public long billingId() {
         return opportunity.billingId(imp(), deal());
+    }
+
+    public Context context() {
+        return request.context;
     }
 
     public DsaTerms dsa() {

@@ -10,8 +10,13 @@ public interface Reservation {
     /** Appends the whole billing URL, price macro included. */
     void writeWinUrl(Bid bid, Output<?> out);
 
-    /** Called just after {@link #writeWinUrl}, and only for exchanges whose losses are final. */
+    /** Called just after {@link #writeWinUrl}, and only for exchanges whose losses are final or reported. */
     void writeLossUrl(Bid bid, Output<?> out);
+
+    /** Appends all that replaces the click macro, which leads to this page. Called after {@link #writeWinUrl}. */
+    default void writeClickUrl(Output<?> page, Output<?> out) {
+        out.raw(page.bytes(), 0, page.length());
+    }
 
     /**
      * For {@code ext.event_notification_token.payload}, or null if the bid has none. Called after {@link #writeWinUrl}, and

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.auction.Auctioneer;
@@ -13,8 +15,10 @@ import org.tamberlane.bidder.bid.BidEndpoint;
 import org.tamberlane.bidder.bid.BidderParts;
 import org.tamberlane.bidder.bid.CampaignIndexer;
 import org.tamberlane.bidder.fleet.Uplink;
+import org.tamberlane.bidder.log.AuctionLog;
 import org.tamberlane.bidder.metrics.Meters;
 import org.tamberlane.bidder.rehearsal.WarmUp;
+import org.tamberlane.bidder.route.Pages;
 import org.tamberlane.bidder.route.Router;
 import org.tamberlane.bidder.settings.CurrentSettings;
 import org.tamberlane.bidder.settings.KeyNotes;
@@ -27,6 +31,7 @@ import org.tamberlane.http.linux.DeadlineGuard.Kind;
 import org.tamberlane.http.tls.TlsServer;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.Service;
+import org.tamberlane.node.config.AuctionLogConfig;
 import org.tamberlane.node.config.BidderConfig;
 import org.tamberlane.node.config.BidderTemplate;
 import org.tamberlane.node.config.HttpsFiles;
@@ -45,6 +50,7 @@ final class Bidder implements Service {
     private final Uplink uplink;
     private final HttpListener listener;
     private final CurrentSettings settings;
+    private final @Nullable AuctionLog auctionLog;
     private volatile boolean loaded;
 
     Bidder(Node<BidderConfig> node, WarmUp warmUp) throws IOException {
@@ -64,24 +70,23 @@ final class Bidder implements Service {
         Thread.Builder indexer =
                 Thread.ofPlatform().daemon().name("indexer").uncaughtExceptionHandler((_, cause) -> Node.crash(cause));
         campaigns = new CampaignIndexer(node.fleet().shards(), indexer::start);
+        var meters = new Meters(node.metrics());
+        auctionLog = startAuctionLog(node, campaigns, meters);
         uplink = new Uplink(node.self(), node.fleet(), node.links(), campaigns::listenerFor, keys::hear);
         var matches = new MatchCounts(node.fleet().shards());
         var parts = new BidderParts(region, campaigns, uplink.wallets(), uplink.sources(), matches);
-        var meters = new Meters(node.metrics());
+        var isReady = new AtomicBoolean();
         var threads = new AtomicInteger();
         try {
-            listener = HttpListener.start(
-                    listenerSettings(node),
-                    answers -> new Router(
-                            settings,
-                            new BidEndpoint(parts, threads.getAndIncrement()),
-                            uplink.committers(),
-                            answers,
-                            meters));
+            listener = HttpListener.start(listenerSettings(node), answers -> {
+                var bids = new BidEndpoint(parts, threads.getAndIncrement());
+                var pages = new Pages(auctionLog == null ? null : auctionLog.newLines(bids::rates), isReady::get);
+                return new Router(settings, bids, uplink.committers(), answers, meters).with(pages);
+            });
         } catch (IOException e) {
             throw new UserError("bidders.bid_port: " + e.getMessage(), e);
         }
-        new BidderReadiness(node.fleet(), uplink, this::isLoaded, warmUp, listener).addTo(node);
+        new BidderReadiness(node.fleet(), uplink, this::isLoaded, warmUp, listener).addTo(node, isReady);
         addGauges(meters);
         meters.watchFingerprints(() -> node.fleet().signing().keys());
         Reporter.startForBidder(node, matches, uplink::sendStatus);
@@ -92,6 +97,25 @@ final class Bidder implements Service {
                 listener.guard()
                         .map(kind -> kind == Kind.IO_URING ? "the kernel (io_uring)" : "the kernel (AIO)")
                         .orElse("nothing, since neither io_uring nor AIO is allowed, so it will not bid"));
+    }
+
+    private static @Nullable AuctionLog startAuctionLog(
+            Node<BidderConfig> node, CampaignIndexer campaigns, Meters meters) {
+        AuctionLogConfig config = node.fleet().auctionLog();
+        if (config == null) {
+            return null;
+        }
+        var log = new AuctionLog(config, node.self().name(), node.self().region());
+        log.follow(node.fleet());
+        node.onReload(log::follow);
+        campaigns.showDefinitionsTo(log::name);
+        meters.count("auction_log_dropped_lines_total", "Lines that the disk was too slow or too full for.", () ->
+                (double) log.droppedLines());
+        meters.count(
+                "auction_log_deleted_files_total", "Finished files that were deleted to stay within max_bytes.", () ->
+                        (double) log.deletedFiles());
+        log.start();
+        return log;
     }
 
     private static ListenerSettings listenerSettings(Node<BidderConfig> node) throws IOException {
@@ -160,6 +184,9 @@ final class Bidder implements Service {
         }
         if (uplink.spoolBytes() > 0) {
             LOG.warn("Uncommitted wins remain in the data folder; start a bidder on it to forward them");
+        }
+        if (auctionLog != null) {
+            auctionLog.close();
         }
         uplink.close();
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.tamberlane.bidder.fleet.Uplink;
@@ -24,12 +25,14 @@ record BidderReadiness(
 
     private static final long LOOK_MILLIS = 200;
 
-    void addTo(Node<?> node) {
+    void addTo(Node<?> node, AtomicBoolean isReady) {
         node.readiness().add("bids", () -> whyNoAnswers().or(this::whyNoBids));
         node.readiness().add("ledger", () -> whyNoAnswers().or(this::whyNoCommits));
         node.readiness().add("notices", () -> whyNoAnswers().or(this::whyNoNotices));
-        Runnable tellListener = () -> listener.setReady(
-                node.readiness().passes("bids") && node.readiness().passes("notices"));
+        Runnable tellListener = () -> {
+            isReady.set(node.readiness().passes("bids") && node.readiness().passes("notices"));
+            listener.setReady(isReady.get());
+        };
         // Not on the thread of the links, since the checks fail when that is stuck.
         var _ = Executors.newSingleThreadScheduledExecutor(
                         Thread.ofPlatform().daemon().name("readiness").factory())

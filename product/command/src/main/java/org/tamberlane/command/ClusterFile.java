@@ -47,10 +47,11 @@ public record ClusterFile(
             String dataDir,
             String url,
             @Nullable String adminUrl,
-            @Nullable Map<String, String> bidUrls) {
+            @Nullable Map<String, String> bidUrls,
+            @Nullable String auctionLogDir) {
 
         public Node withPid(long newPid) {
-            return new Node(name, role, region, newPid, dataDir, url, adminUrl, bidUrls);
+            return new Node(name, role, region, newPid, dataDir, url, adminUrl, bidUrls, auctionLogDir);
         }
 
         /** Leaves out the bid URLs, which hold keys. */

@@ -54,7 +54,8 @@ class ReleasedDataTest {
     private static final List<String> PASSING_FIGURES = List.of("held", "limit");
 
     /** Releases before format 6 did not report these, so they must be zero. */
-    private static final List<String> LATER_FIGURES = List.of("written_off_restore", "refused", "refused_earlier");
+    private static final List<String> LATER_FIGURES =
+            List.of("held_long", "written_off_restore", "refused", "refused_earlier");
 
     @Parameter(0)
     private String release;
@@ -131,6 +132,7 @@ class ReleasedDataTest {
         String rest = "/v1/wins?format=jsonl" + days + "&after="
                 + wins.get(middle).path("cursor").asText();
         assertThat(fleet.json(ALL[0], "GET", rest, ""))
+                .map(ReleasedDataTest::lasting)
                 .containsExactlyElementsOf(wins.subList(middle + 1, wins.size()));
     }
 
@@ -141,6 +143,10 @@ class ReleasedDataTest {
     }
 
     private static JsonNode lasting(JsonNode row) {
+        if (row.path("exchange_currency").asText().equals("USD")
+                && row.path("exchange_cost").equals(row.path("cost"))) {
+            ((ObjectNode) row).remove(List.of("exchange_cost", "exchange_currency"));
+        }
         return ((ObjectNode) row)
                 .remove(PASSING_FIGURES)
                 .remove(LATER_FIGURES.stream()

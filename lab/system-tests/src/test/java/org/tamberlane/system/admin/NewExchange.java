@@ -25,7 +25,7 @@ import org.tamberlane.system.Http;
 import org.tamberlane.system.TestCluster;
 
 /** What an engineer tries on an exchange that was connected by settings alone, and that encrypts its prices. */
-record NewExchange(String bidUrl) {
+public record NewExchange(String bidUrl) {
     static final String NAME = "ssp";
 
     private static final byte[] ENCRYPTION_KEY = "an encryption key for this test.".getBytes(US_ASCII);
@@ -33,7 +33,7 @@ record NewExchange(String bidUrl) {
     private static final String AUDIO = "\"audio\": {\"mimes\": [\"audio/mp4\"]}";
 
     /** Writes the file for {@code --exchanges}, and the keys that it names. */
-    static Path settings(Path dir) throws IOException {
+    public static Path settings(Path dir) throws IOException {
         Files.write(dir.resolve("encryption"), Base64.getUrlEncoder().encode(ENCRYPTION_KEY));
         Files.write(dir.resolve("integrity"), Base64.getUrlEncoder().encode(INTEGRITY_KEY));
         return Files.writeString(dir.resolve("exchanges.yaml"), """
@@ -137,7 +137,7 @@ record NewExchange(String bidUrl) {
                 """.formatted(id, targeting, creativeFields);
     }
 
-    private static String encrypted(long micros) throws GeneralSecurityException {
+    public static String encrypted(long micros) throws GeneralSecurityException {
         byte[] nonce = "sixteen bytes...".getBytes(US_ASCII);
         byte[] signed = ByteBuffer.allocate(24).putLong(micros).put(nonce).array();
         ByteBuffer price = ByteBuffer.allocate(28)

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.security.SecureRandom;
 import java.util.List;
 import org.tamberlane.auction.text.Effort;
+import org.tamberlane.auction.text.Output;
 import org.tamberlane.auction.text.Text;
 import org.tamberlane.auction.text.Utf8;
 import org.tamberlane.auction.text.Words;
@@ -101,6 +102,17 @@ public enum Kind {
         boolean plain = isPlain(entry, from, to);
         if (plain) {
             keys.add(hash(entry, from, to));
+        }
+        return plain;
+    }
+
+    /** Appends the spelling that a plain entry's key is made of. False, with nothing appended, for any other. */
+    public boolean writePlain(Text entry, Output<?> out) {
+        int from = start(entry);
+        int to = plainEnd(entry, from);
+        boolean plain = isPlain(entry, from, to);
+        for (int at = from; plain && at < to; at++) {
+            out.raw(Character.toLowerCase((char) entry.at(at)));
         }
         return plain;
     }

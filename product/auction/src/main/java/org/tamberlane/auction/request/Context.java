@@ -5,6 +5,7 @@ import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.privacy.PrivacyPolicy;
 import org.tamberlane.auction.privacy.PrivacySignals;
 import org.tamberlane.auction.privacy.PrivacyTerms;
+import org.tamberlane.auction.text.Text;
 
 /** Where the ad would be shown, and to whom: what campaigns target. A value that makes no sense matches no target, and passes no block. */
 public final class Context {
@@ -31,6 +32,10 @@ public final class Context {
     public final Place homePlace = new Place();
     public long siteDomain;
     public long appBundle;
+
+    /** The site's domain, or else the app's bundle, as it was sent. */
+    public final Text propertyName = new Text();
+
     private PrivacyTerms terms = PrivacyTerms.DEFAULT;
     private boolean privacyDecided;
     private boolean personalDataAllowed;
@@ -40,6 +45,12 @@ public final class Context {
         boolean useHome =
                 devicePlace.country == Kind.NO_KEY && (homePlace.country != Kind.NO_KEY || devicePlace.isUnknown());
         return useHome ? homePlace : devicePlace;
+    }
+
+    public void nameProperty(Text name) {
+        if (!name.isEmpty() && name.length() <= Kind.MAX_UNTIDY_BYTES) {
+            propertyName.copy(name);
+        }
     }
 
     /** Drops the segments if they may not be used. */
@@ -67,6 +78,7 @@ public final class Context {
 
     void clear() {
         properties.clear();
+        propertyName.clear();
         siteDomain = Kind.NO_KEY;
         appBundle = Kind.NO_KEY;
         page.clear();

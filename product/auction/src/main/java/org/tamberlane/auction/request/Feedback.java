@@ -1,5 +1,6 @@
 package org.tamberlane.auction.request;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.tamberlane.auction.text.Text;
 
@@ -11,6 +12,7 @@ public final class Feedback {
     private static final int MOST_LOSSES = 4_096;
 
     private byte[] tokens = new byte[4 * TOKEN_BYTES];
+    private final IntArrayList codes = new IntArrayList();
     private int losses;
 
     /** Takes one entry, with 0 for a missing code. */
@@ -19,12 +21,17 @@ public final class Feedback {
             if (losses * TOKEN_BYTES == tokens.length) {
                 tokens = Arrays.copyOf(tokens, 2 * tokens.length);
             }
+            codes.add(creativeStatusCode);
             System.arraycopy(payload.bytes(), payload.offset(), tokens, losses++ * TOKEN_BYTES, TOKEN_BYTES);
         }
     }
 
     public int losses() {
         return losses;
+    }
+
+    public int code(int loss) {
+        return codes.getInt(loss);
     }
 
     /** One after the other. */
@@ -34,6 +41,7 @@ public final class Feedback {
 
     void clear() {
         losses = 0;
+        codes.clear();
     }
 
     /**

@@ -9,13 +9,16 @@ import org.tamberlane.auction.Auctioneer;
 import org.tamberlane.auction.codec.json.JsonDecoder;
 import org.tamberlane.auction.codec.json.JsonEncoder;
 import org.tamberlane.auction.codec.json.ProtobufEncoder;
+import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.protobuf.ProtobufValues;
 import org.tamberlane.auction.request.Feedback;
 import org.tamberlane.auction.text.Output;
+import org.tamberlane.bidder.log.AuctionLines;
 import org.tamberlane.bidder.metrics.Decline;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.url.NoticeUrls;
+import org.tamberlane.campaign.Rates;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wallet.Permit;
 import org.tamberlane.http.Responder;
@@ -32,6 +35,7 @@ public final class BidEndpoint {
         Reservations.@Nullable Held money;
         ExchangeMeters meters;
         int bids;
+        final JsonOutput lines = new JsonOutput();
     }
 
     private final BidderParts parts;
@@ -43,7 +47,12 @@ public final class BidEndpoint {
     private final JsonDecoder protobufDecoder = new JsonDecoder(protobuf);
     private final ProtobufEncoder protobufEncoder = new ProtobufEncoder(protobuf);
     private final List<Unsettled> unsettled = new ArrayList<>();
+
+    /** The auction log's, which wait until their response has been sent. */
+    private final JsonOutput lines = new JsonOutput();
+
     private boolean isJson;
+    private @Nullable AuctionLines log;
     private int tags;
     private int settled;
 
@@ -102,15 +111,15 @@ public final class BidEndpoint {
         responder.allow(allowedNanos);
         long deadlineNanos = responder.arrivalNanos() + allowedNanos - exchange.detourNanos(responder.roundTripNanos());
         if (nowNanos - deadlineNanos >= 0) {
-            decline(Decline.DEADLINE, responder, meters);
+            decline(Decline.DEADLINE, exchange, responder, meters);
             return;
         }
         long wallMillis = System.currentTimeMillis();
         switch (reservations.open(exchange, urls, deadlineNanos, nowNanos)) {
-            case NO_PERMIT -> decline(Decline.NO_PERMIT, responder, meters);
-            case WINS_BEHIND -> decline(Decline.WINS_BEHIND, responder, meters);
-            case NO_NOTICES -> decline(Decline.NO_NOTICES, responder, meters);
-            case STOPPED -> decline(Decline.STOPPED, responder, meters);
+            case NO_PERMIT -> decline(Decline.NO_PERMIT, exchange, responder, meters);
+            case WINS_BEHIND -> decline(Decline.WINS_BEHIND, exchange, responder, meters);
+            case NO_NOTICES -> decline(Decline.NO_NOTICES, exchange, responder, meters);
+            case STOPPED -> decline(Decline.STOPPED, exchange, responder, meters);
             case PERMITTED -> bid(responder, exchange, meters, wallMillis);
         }
     }
@@ -120,8 +129,13 @@ public final class BidEndpoint {
             int bids = auctioneer.bid(parts.campaigns().index(), exchange.auction(), wallMillis);
             if (bids == 0) {
                 meters.countNoBid(auctioneer.noBidReason());
+                logNoBid(auctioneer.noBidReason(), exchange);
                 responder.send(Answer.NO_CONTENT);
                 return;
+            }
+            lines.clear();
+            for (int i = 0; log != null && i < bids; i++) {
+                log.writeBid(auctioneer.madeBid(i), exchange.name(), lines);
             }
             Output<?> body = auctioneer.writeResponse(isJson ? encoder : protobufEncoder, exchange.auction());
             responder.sendBefore(reservations.sendByNanos(), body.bytes(), body.length(), tagResponse(bids, meters));
@@ -138,6 +152,8 @@ public final class BidEndpoint {
         response.money = reservations.take();
         response.meters = meters;
         response.bids = bids;
+        response.lines.clear();
+        response.lines.raw(lines.bytes(), 0, lines.length());
         return tags++;
     }
 
@@ -150,9 +166,24 @@ public final class BidEndpoint {
         reservations.settle(response.money, maybeSent);
         if (maybeSent) {
             response.meters.countBids(response.bids);
+            if (log != null) {
+                log.add(response.lines);
+            }
         } else {
             response.meters.countNoBid(Decline.UNSENT);
         }
+    }
+
+    private void logNoBid(Enum<?> reason, Exchange exchange) {
+        if (log != null) {
+            log.noBid(auctioneer.request(), exchange.name(), reason);
+        }
+    }
+
+    /** For a request that has been read. */
+    private void decline(Decline reason, Exchange exchange, Responder responder, ExchangeMeters meters) {
+        logNoBid(reason, exchange);
+        decline(reason, responder, meters);
     }
 
     private static void decline(Decline reason, Responder responder, ExchangeMeters meters) {
@@ -169,5 +200,13 @@ public final class BidEndpoint {
     /** The tag of a shard's books, as far as this bidder has heard. */
     public long epochOf(int shard) {
         return shard < parts.wallets().size() ? parts.wallets().get(shard).epoch() : 0;
+    }
+
+    public void logTo(@Nullable AuctionLines lines) {
+        log = lines;
+    }
+
+    public Rates rates() {
+        return reservations.rates();
     }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +63,7 @@ public final class CampaignIndexer {
     private final ModelLoader models;
     private final Executor afterGathering;
     private final IndexWriter writer = new IndexWriter();
+    private ObjIntConsumer<Definition> watcher = (_, _) -> {};
     private final Digests digests = new Digests();
     private final AtomicLong finishedRuns = new AtomicLong();
     private final FundedWindows funded = new FundedWindows();
@@ -164,7 +166,13 @@ public final class CampaignIndexer {
         return prices;
     }
 
+    /** Has each definition shown to this too, with its slot, before it is indexed. Call it before any arrives. */
+    public void showDefinitionsTo(ObjIntConsumer<Definition> newWatcher) {
+        watcher = newWatcher;
+    }
+
     private void define(int shard, List<Definition> definitions) {
+        definitions.forEach(each -> watcher.accept(each, slot(shard, each.campaign())));
         synchronized (queue) {
             for (Definition each : definitions) {
                 int slot = slot(shard, each.campaign());

@@ -61,7 +61,14 @@ final class Reservations implements Buyer {
 
         @Override
         public void writeLossUrl(Bid bid, Output<?> out) {
-            Objects.requireNonNull(urls).writeLoss(tokens.last(), out);
+            Objects.requireNonNull(urls)
+                    .writeLoss(tokens.last(), Objects.requireNonNull(exchange).auction(), out);
+        }
+
+        @Override
+        public void writeClickUrl(Output<?> page, Output<?> out) {
+            String macro = Objects.requireNonNull(exchange).auction().rules().clickMacro();
+            Objects.requireNonNull(urls).events().writeClick(tokens.last(), page, macro, out);
         }
 
         @Override

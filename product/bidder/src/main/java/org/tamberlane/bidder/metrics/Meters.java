@@ -2,6 +2,7 @@ package org.tamberlane.bidder.metrics;
 
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
@@ -79,6 +80,14 @@ public final class Meters {
 
     public void countMalformedNotice(String kind) {
         notices.labelValues(kind, MALFORMED).inc();
+    }
+
+    public void count(String name, String help, DoubleSupplier total) {
+        CounterWithCallback.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .callback(call -> call.call(total.getAsDouble()))
+                .register(registry);
     }
 
     public void gauge(String name, String help, DoubleSupplier value) {

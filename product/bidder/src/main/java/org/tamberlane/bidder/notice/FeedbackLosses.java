@@ -3,7 +3,9 @@ package org.tamberlane.bidder.notice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.request.Feedback;
+import org.tamberlane.bidder.log.AuctionLines;
 import org.tamberlane.bidder.metrics.Meters;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.notice.NoticeCommitter;
@@ -15,6 +17,7 @@ public final class FeedbackLosses {
     private final List<NoticeCommitter> committersByShard;
     private final IntToLongFunction epochOfShard;
     private final NoticeCommitter.Sender counter;
+    private @Nullable AuctionLines log;
 
     public FeedbackLosses(List<NoticeCommitter> committersByShard, IntToLongFunction epochOfShard, Meters meters) {
         this.committersByShard = new ArrayList<>(committersByShard);
@@ -30,8 +33,15 @@ public final class FeedbackLosses {
             if (loss == null || loss.shard() >= committersByShard.size()) {
                 counter.answer(0, NoticeOutcome.NOT_OURS);
             } else {
+                if (log != null) {
+                    log.feedback(loss, feedback.code(i));
+                }
                 committersByShard.get(loss.shard()).submit(loss, counter, 0);
             }
         }
+    }
+
+    public void logTo(@Nullable AuctionLines lines) {
+        log = lines;
     }
 }

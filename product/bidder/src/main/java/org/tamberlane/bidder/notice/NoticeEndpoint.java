@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.bidder.log.AuctionLines;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
 import org.tamberlane.bidder.metrics.Meters;
 import org.tamberlane.bidder.url.NoticeUrls;
@@ -32,6 +34,7 @@ public final class NoticeEndpoint {
     private final Meters meters;
     private final Function<String, ExchangeMeters> newMeters;
     private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
+    private @Nullable AuctionLines log;
 
     public NoticeEndpoint(
             List<NoticeCommitter> committersByShard,
@@ -60,6 +63,7 @@ public final class NoticeEndpoint {
             responder.send(count(target.kind(), atOnce == null ? NoticeOutcome.UNSAVED : atOnce));
             return atOnce != NoticeOutcome.NOT_OURS;
         }
+
         if (!notice.isLoss()) {
             metersByExchange
                     .computeIfAbsent(notice.exchange(), newMeters)
@@ -68,6 +72,9 @@ public final class NoticeEndpoint {
         committersByShard
                 .get(notice.shard())
                 .submit(notice, notice.isLoss() ? lossSender : winSender, responder.defer());
+        if (log != null) {
+            log.notice(notice, target);
+        }
         return true;
     }
 
@@ -94,5 +101,9 @@ public final class NoticeEndpoint {
             case SPOOLED -> SPOOLED;
             case UNSAVED -> UNSAVED;
         };
+    }
+
+    public void logTo(@Nullable AuctionLines lines) {
+        log = lines;
     }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.tamberlane.auction.request.Feedback;
 import org.tamberlane.bidder.bid.BidEndpoint;
@@ -15,6 +16,7 @@ import org.tamberlane.bidder.notice.FeedbackLosses;
 import org.tamberlane.bidder.notice.NoticeEndpoint;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.settings.Settings;
+import org.tamberlane.bidder.url.EventUrls;
 import org.tamberlane.bidder.url.NoticeUrls;
 import org.tamberlane.bidder.url.Target;
 import org.tamberlane.escrow.notice.NoticeCommitter;
@@ -51,6 +53,7 @@ public final class Router implements RequestHandler {
     private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
     private final List<BidRoute> knownRoutes = new ArrayList<>();
     private final Target target = new Target();
+    private Pages pages = Pages.IDLE;
     private Settings settings;
     private NoticeUrls urls;
 
@@ -68,6 +71,15 @@ public final class Router implements RequestHandler {
         settings = latestSettings.get();
         urls = new NoticeUrls(settings);
         settings.exchangesByName().keySet().forEach(this::metersFor);
+    }
+
+    /** Before its first request. */
+    public Router with(Pages served) {
+        pages = served;
+        bids.logTo(pages.log());
+        notices.logTo(pages.log());
+        losses.logTo(pages.log());
+        return this;
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -92,7 +104,8 @@ public final class Router implements RequestHandler {
             case "bid" -> bidOnNewRoute(request, responder);
             case NoticeUrls.WIN, NoticeUrls.LOSS ->
                 notice(request.method() != Request.Method.OTHER, ONLY_GET_OR_POST, responder);
-            default -> refuse(NOT_FOUND, responder);
+            case EventUrls.CLICK, EventUrls.REPORT -> pages.event(target, urls.events(), request, responder);
+            default -> refuse(Objects.requireNonNullElse(pages.readiness(request, settings), NOT_FOUND), responder);
         };
     }
 
@@ -117,6 +130,7 @@ public final class Router implements RequestHandler {
                         ? Kind.URGENT
                         : Kind.KEYLESS;
             case NoticeUrls.WIN, NoticeUrls.LOSS -> notices.isOurs(target, urls) ? Kind.PATIENT : Kind.KEYLESS;
+            case EventUrls.REPORT -> urls.events().read(target) != null ? Kind.PATIENT : Kind.KEYLESS;
             default -> Kind.KEYLESS;
         };
     }

@@ -4,7 +4,10 @@ import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.tamberlane.command.UserError;
 import org.tamberlane.escrow.bidder.Source;
 import org.tamberlane.escrow.token.Tokens;
@@ -19,6 +22,7 @@ public record Settings(
         String noticeUrl,
         Map<String, byte[]> signingSecretsById,
         String signingKeyId,
+        Set<String> readyPaths,
         BooleanSupplier keysAreSure) {
 
     public Settings(
@@ -26,11 +30,11 @@ public record Settings(
             String noticeUrl,
             Map<String, byte[]> signingSecretsById,
             String signingKeyId) {
-        this(exchangesByName, noticeUrl, signingSecretsById, signingKeyId, () -> true);
+        this(exchangesByName, noticeUrl, signingSecretsById, signingKeyId, Set.of(), () -> true);
     }
 
     public Settings checkedBy(KeyNotes notes) {
-        return new Settings(exchangesByName, noticeUrl, signingSecretsById, signingKeyId, notes::areSure);
+        return new Settings(exchangesByName, noticeUrl, signingSecretsById, signingKeyId, readyPaths, notes::areSure);
     }
 
     public static Settings of(FleetConfig fleet, String region) {
@@ -42,7 +46,12 @@ public record Settings(
                 fleet.region(region).noticeUrl(),
                 fleet.signing().keys().stream()
                         .collect(toUnmodifiableMap(key -> String.valueOf(key.id()), SigningKey::material)),
-                String.valueOf(fleet.signing().signWith()));
+                String.valueOf(fleet.signing().signWith()),
+                fleet.exchanges().stream()
+                        .map(ExchangeConfig::readyPath)
+                        .filter(Objects::nonNull)
+                        .collect(Collectors.toUnmodifiableSet()),
+                () -> true);
     }
 
     private static void requireDistinctSources(FleetConfig fleet) {

@@ -11,6 +11,7 @@ import org.tamberlane.auction.notice.LossReason;
 import org.tamberlane.auction.notice.NoticeMultiplier;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.request.Imp;
+import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.settings.Settings;
@@ -41,6 +42,7 @@ public final class NoticeUrls {
     private final Settings settings;
     private final Tokens tokens;
     private final FeedbackTokens feedback;
+    private final EventUrls events;
     private final byte[] winStart;
     private final byte[] lossStart;
 
@@ -48,6 +50,7 @@ public final class NoticeUrls {
         this.settings = settings;
         tokens = settings.newTokens();
         feedback = new FeedbackTokens(settings.signingSecretsById(), settings.signingKeyId());
+        events = new EventUrls(settings);
         winStart = (settings.noticeUrl() + "/" + WIN + "/").getBytes(ISO_8859_1);
         lossStart = (settings.noticeUrl() + "/" + LOSS + "/").getBytes(ISO_8859_1);
     }
@@ -60,6 +63,23 @@ public final class NoticeUrls {
         if (price.verificationMacro() != null) {
             out.raw(";scan=").raw(price.verificationMacro());
         }
+    }
+
+    /** For an exchange whose losses are final, reported or both. Trims the token. */
+    public void writeLoss(Token token, ExchangeSettings exchange, Output<?> out) {
+        if (exchange.finalLosses()) {
+            writeLoss(token, out);
+        } else {
+            events.writeReport(token, out);
+            out.raw(REASON);
+        }
+        if (exchange.rules().reportsLosses()) {
+            out.raw(";min=${AUCTION_MIN_TO_WIN}");
+        }
+    }
+
+    public EventUrls events() {
+        return events;
     }
 
     /** Trims the token. */

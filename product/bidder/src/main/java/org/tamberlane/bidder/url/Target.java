@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * before it is split, and empty segments, a segment's parameters and any path after a token are passed over. Reused by one thread.
  */
 public final class Target {
-    private static final String[] KINDS = {"bid", "win", "loss"};
+    private static final String[] KINDS = {"bid", "win", "loss", "report", "click"};
 
     private byte[] sent = {};
     private int sentFrom;
@@ -47,7 +47,7 @@ public final class Target {
         return this;
     }
 
-    /** {@code bid}, {@code win} or {@code loss}, and otherwise empty. */
+    /** One of {@link #KINDS}, and otherwise empty. */
     public String kind() {
         return kind;
     }

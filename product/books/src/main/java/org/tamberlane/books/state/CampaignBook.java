@@ -120,7 +120,7 @@ public final class CampaignBook extends Page {
         for (GroupBook each : groups()) {
             offer = each.group().concernsBidders() ? CampaignCodec.within(offer, each.group()) : offer;
         }
-        return new Definition(definition.sequence(), number(), offer);
+        return new Definition(definition.sequence(), number(), offer, terms.advertiser());
     }
 
     /** Whether it and its groups are active, and within their flights. */

@@ -36,7 +36,7 @@ public final class ServingJson {
                 fields.optional("dsa", Disclosure.NONE, value -> value.object(ServingJson::disclosure)),
                 fields.optional("weight", 1, value -> value.integer(1, MAX_WEIGHT)),
                 vastUrl,
-                "",
+                fields.optional("click_url", "", ServingJson::address),
                 fields.optional("preview_url", "", ServingJson::address));
     }
 

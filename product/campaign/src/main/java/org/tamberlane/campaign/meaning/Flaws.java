@@ -242,13 +242,18 @@ public final class Flaws {
     }
 
     private void checkMarkup(String field, String markup) {
+        if (serving.clickUrl().isEmpty() && markup.contains(Creative.CLICK_MACRO)) {
+            add(field, markup, "has " + Creative.CLICK_MACRO + ", so the creative needs a click_url");
+        }
         add(
                 field,
                 markup,
                 MISSPELT_MACRO
-                                .matcher(markup.replace(Creative.BILLING_MACRO, ""))
+                                .matcher(markup.replace(Creative.BILLING_MACRO, "")
+                                        .replace(Creative.CLICK_MACRO, ""))
                                 .find()
                         ? "has a misspelt or encoded " + Creative.BILLING_MACRO
+                                + (serving.clickUrl().isEmpty() ? "" : " or " + Creative.CLICK_MACRO)
                         : Damage.ofText(markup));
     }
 

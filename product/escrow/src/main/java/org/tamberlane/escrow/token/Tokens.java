@@ -17,7 +17,10 @@ import org.tamberlane.escrow.wire.TextRange;
 public final class Tokens {
     public enum Purpose {
         WIN,
-        LOSS
+        LOSS,
+        /** A loss that frees no money. */
+        REPORT,
+        CLICK
     }
 
     private record Key(TextRange id, Hmac hmac) {}

@@ -42,6 +42,11 @@ public final class Answer {
                         + UNPRINTABLE.matcher(cause).replaceAll("?") + "\r\n" + extra);
     }
 
+    /** To a URL of printable ASCII. */
+    public static Answer redirect(String url) {
+        return new Answer(302, "Found", "Content-Length: 0\r\nCache-Control: no-store\r\nLocation: " + url + "\r\n");
+    }
+
     /** A 204 of over so many bytes. */
     public static Answer paddedNoContent(int bytes) {
         return new Answer(204, "No Content", "Tamberlane-Padding: " + "0".repeat(bytes) + "\r\n");

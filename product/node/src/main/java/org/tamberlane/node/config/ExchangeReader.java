@@ -16,7 +16,7 @@ final class ExchangeReader {
 
     private ExchangeReader() {}
 
-    static ExchangeConfig read(Setting exchange, Setting maxBillingWindow) {
+    static ExchangeConfig read(Setting exchange, Setting maxBillingWindow, boolean logsAuctions) {
         exchange.allowing(
                 "name",
                 "key_files",
@@ -38,7 +38,11 @@ final class ExchangeReader {
                 "requires_approval",
                 "billing_window",
                 "bid_feedback",
-                "billing_notice");
+                "billing_notice",
+                "profile",
+                "ready_path",
+                "click_macro",
+                "report_losses");
         Duration allowance = exchange.get("network_allowance").or(Duration.ofMillis(10), s -> s.duration("0ms", "10s"));
         Duration defaultTmax = exchange.get("default_tmax").or(Duration.ofMillis(80), s -> s.duration("1ms", "60s"));
         exchange.get("network_allowance")
@@ -64,12 +68,12 @@ final class ExchangeReader {
                 encryption,
                 exchange.get("verification_macro").optional(s -> macro(s, "%%?VERIFICATION:1:0%%")),
                 exchange.get("category_map").or(Map.of(), ExchangeReader::categoryMap),
-                rules(exchange),
+                rules(exchange, logsAuctions && exchange.get("final_losses").or(false, Setting::flag)),
                 BillingConfig.read(exchange, maxBillingWindow),
                 exchange.get("ready_path").optional(ExchangeReader::readyPath));
     }
 
-    private static ExchangeRules rules(Setting exchange) {
+    private static ExchangeRules rules(Setting exchange, boolean usuallyReportsLosses) {
         return new ExchangeRules(
                 Currencies.of(exchange.get("currency")
                         .or("USD", s -> s.matching("[A-Z]{3}", "a code of three capitals, such as EUR"))),
@@ -80,15 +84,15 @@ final class ExchangeReader {
                                         Long.parseLong(id.matching("[1-9][0-9]{0,17}", "a whole number above 0")))),
                 exchange.get("requires_approval").or(false, Setting::flag),
                 exchange.get("billing_notice").or(BillingNotice.BURL, s -> s.choice(BillingNotice.class)),
-                "",
-                false);
+                exchange.get("click_macro").or("", s -> macro(s, "%%CLICK_URL_UNESC%%")),
+                exchange.get("report_losses").or(usuallyReportsLosses, Setting::flag));
     }
 
     private static String readyPath(Setting path) {
         path.matching("(/[A-Za-z0-9._~-]{1,64}){1,8}", "a path such as /ready");
         path.require(
-                !path.text().matches("(?i).*/(bid|win|loss|click)/.*"),
-                "must not lie under /bid, /win, /loss or /click");
+                !path.text().matches("(?i).*/(bid|win|loss|report|click)/.*"),
+                "must not lie under /bid, /win, /loss, /report or /click");
         return path.text();
     }
 

@@ -38,6 +38,7 @@ public record FleetConfig(
         @Nullable Secret userKey,
         BidderTemplate bidders,
         List<ExchangeConfig> exchanges,
+        @Nullable AuctionLogConfig auctionLog,
         int tcfVendorId,
         Signing signing,
         List<AdminToken> adminTokens) {

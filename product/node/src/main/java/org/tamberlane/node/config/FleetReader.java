@@ -50,6 +50,7 @@ final class FleetReader {
                 "user_key_file",
                 "bidders",
                 "exchanges",
+                "auction_log",
                 "tcf_vendor_id",
                 "signing",
                 "admin_tokens");
@@ -79,6 +80,7 @@ final class FleetReader {
                 root.get("user_key_file").optional(file -> file.secret(LEAST_SIGNING_KEY_LENGTH)),
                 bidders(root.get("bidders")),
                 root.get("exchanges").list(this::exchange),
+                root.get("auction_log").optional(AuctionLogConfig::read),
                 root.get("tcf_vendor_id").or(0, s -> s.number(1, 65_535)),
                 signing(root.get("signing")),
                 root.get("admin_tokens").list(this::adminToken));
@@ -194,7 +196,10 @@ final class FleetReader {
     }
 
     private ExchangeConfig exchange(Setting exchange) {
-        ExchangeConfig config = ExchangeReader.read(exchange, root.get("max_billing_window"));
+        ExchangeConfig config = ExchangeReader.read(
+                ExchangeProfiles.fill(exchange),
+                root.get("max_billing_window"),
+                !root.get("auction_log").isAbsent());
         uniqueName("exchange", exchange);
         return config;
     }

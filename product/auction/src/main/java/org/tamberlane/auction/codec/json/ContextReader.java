@@ -7,6 +7,7 @@ import org.tamberlane.auction.request.Context;
 import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.request.Place;
 import org.tamberlane.auction.request.Segments;
+import org.tamberlane.auction.text.Text;
 import org.tamberlane.auction.text.Values;
 
 /** Reads the device and the user, and the names of the site or app. */
@@ -30,9 +31,15 @@ final class ContextReader {
                 in.effort.spend(Limits.PAGE_EFFORT);
             }
             if (field == Field.DOMAIN && !isApp) {
-                context.siteDomain = CommonValues.readKey(in, Kind.PROPERTY);
+                Text domain = CommonValues.readName(in, Kind.PROPERTY);
+                context.nameProperty(domain);
+                context.siteDomain = Kind.PROPERTY.key(domain);
             } else if (field == Field.BUNDLE && isApp) {
-                context.appBundle = Apps.key(CommonValues.readApp(in));
+                Text bundle = CommonValues.readApp(in);
+                if (context.siteDomain == Kind.NO_KEY) {
+                    context.nameProperty(bundle);
+                }
+                context.appBundle = Apps.key(bundle);
             } else {
                 QuantityReader.read(field, in, context.quantity);
             }

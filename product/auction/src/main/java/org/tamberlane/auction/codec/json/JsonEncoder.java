@@ -33,6 +33,7 @@ public final class JsonEncoder implements ResponseEncoder {
 
     private final JsonOutput out = new JsonOutput();
     private final BidExt ext = new BidExt(out);
+    private final Output.Plain page = new Output.Plain();
     private final long[] seats = new long[Limits.IMPS];
 
     @Override
@@ -100,7 +101,12 @@ public final class JsonEncoder implements ResponseEncoder {
         if (notice == BillingNotice.NURL) {
             ad.gaps.repeatBillingUrl(out.raw("\",\"nurl\":\""));
         }
-        if (exchange.finalLosses()) {
+        if (ad.clickUrl() != AdView.NONE) {
+            page.clear();
+            ad.write(ad.clickUrl(), page);
+            reservation.writeClickUrl(page, ad.gaps.click);
+        }
+        if (exchange.finalLosses() || exchange.rules().reportsLosses()) {
             reservation.writeLossUrl(bid, out.raw(LOSS_URL));
         }
         ad.writeAd(bid.imp().nativeSlot, out);

@@ -1,0 +1,271 @@
+package org.tamberlane.bidder.log;
+
+import static org.tamberlane.escrow.message.Bid.idPrefix;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.tamberlane.auction.Bid;
+import org.tamberlane.auction.json.JsonOutput;
+import org.tamberlane.auction.key.Countries;
+import org.tamberlane.auction.key.Kind;
+import org.tamberlane.auction.notice.NoticeMultiplier;
+import org.tamberlane.auction.request.BidRequest;
+import org.tamberlane.auction.request.Context;
+import org.tamberlane.auction.request.Deal;
+import org.tamberlane.auction.request.Imp;
+import org.tamberlane.auction.rules.Clauses;
+import org.tamberlane.auction.text.Decimals;
+import org.tamberlane.auction.text.Output;
+import org.tamberlane.auction.text.Text;
+import org.tamberlane.bidder.url.Target;
+import org.tamberlane.campaign.Rates;
+import org.tamberlane.campaign.Targeting;
+import org.tamberlane.campaign.json.Json;
+import org.tamberlane.campaign.meaning.PropertyNames;
+import org.tamberlane.escrow.message.NoticeFields;
+
+/** Writes one thread's lines of the {@link AuctionLog}. What is not known is left out, and so are test requests. */
+public final class AuctionLines {
+    private static final List<String> FORMATS = List.of("banner", "video", "audio", "native");
+    private static final Targeting.DeviceType[] DEVICE_TYPES = Targeting.DeviceType.values();
+    private static final DateTimeFormatter SECOND =
+            DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.", Locale.ROOT).withZone(ZoneOffset.UTC);
+
+    private final AuctionLog log;
+    private final LineBuffer buffer;
+    private final Supplier<Rates> rates;
+    private final double bidShare;
+    private final double noBidShare;
+    private final String bidEnd;
+    private final String noBidEnd;
+
+    private final JsonOutput line = new JsonOutput();
+    private final Output.Plain bidId = new Output.Plain();
+    private final Text term = new Text();
+    private final CRC32C hash = new CRC32C();
+    private final Map<Enum<?>, String> names = new HashMap<>();
+    private long second = -1;
+    private String secondText = "";
+
+    AuctionLines(AuctionLog log, LineBuffer buffer, Supplier<Rates> rates) {
+        this.log = log;
+        this.buffer = buffer;
+        this.rates = rates;
+        bidShare = log.config.bidSample().doubleValue();
+        noBidShare = log.config.noBidSample().doubleValue();
+        bidEnd = ",\"sample\":" + log.config.bidSample().toPlainString() + "}\n";
+        noBidEnd = ",\"sample\":" + log.config.noBidSample().toPlainString() + "}\n";
+    }
+
+    /** Appends a bid's line if it is in the sample. {@link #add} it once the bid has been sent. */
+    public void writeBid(Bid bid, String exchange, JsonOutput out) {
+        bidId.clear();
+        bid.reservation().writeBidId(bidId);
+        if (bid.test() || !isSampled()) {
+            return;
+        }
+        writeBidId(start("bid", exchange, bid.wallMillis(), out));
+        field("request_id", out).quoted(bid.requestId());
+        writeImp(bid.context(), bid.imp(), out);
+        Output<?> creative = bid.creativeId();
+        field("creative", out.raw(log.namesBySlot[bid.slot()]))
+                .quoted(term.view(creative.bytes(), 0, creative.length()));
+        word("format", FORMATS.get(Clauses.code(bid.page()[bid.fit.ad])), out);
+        writeSize(bid.fit.width, bid.fit.height, out);
+        Deal deal = bid.deal();
+        if (deal != null) {
+            field("deal", out).quoted(deal.id);
+        }
+        price("floor_cpm", Math.max(0, bid.fit.floorCpmNanoUsd), out);
+        price("price_cpm", bid.cpmNanoUsd(), out);
+        out.raw(bidEnd);
+    }
+
+    public void add(Output<?> lines) {
+        if (lines.length() > 0) {
+            buffer.add(lines);
+        }
+    }
+
+    public void noBid(BidRequest request, String exchange, Enum<?> reason) {
+        if (request.test || ThreadLocalRandom.current().nextDouble() >= noBidShare) {
+            return;
+        }
+        line.clear();
+        field("request_id", start("no_bid", exchange, System.currentTimeMillis(), line))
+                .quoted(request.id);
+        word("reason", names.computeIfAbsent(reason, Json::name), line);
+        if (request.imps.size() > 0) {
+            Imp imp = request.imps.get(0);
+            writeImp(request.context, imp, line);
+            if (imp.offersAnyFormat()) {
+                word(
+                        "format",
+                        FORMATS.get(imp.banner.offered ? 0 : imp.video.offered ? 1 : imp.audio.offered ? 2 : 3),
+                        line);
+            }
+            if (imp.banner.offered) {
+                writeSize(imp.banner.formats.get(0).width, imp.banner.formats.get(0).height, line);
+            }
+            price("floor_cpm", imp.floor.inDollars() ? Math.max(0, imp.floor.flatCpmNanoUsd) : -1, line);
+        }
+        add(line.raw(noBidEnd));
+    }
+
+    /** A win or a final loss, with the URL that brought it. */
+    public void notice(NoticeFields notice, Target target) {
+        if (notice.isLoss()) {
+            loss(notice, target);
+            return;
+        }
+        identify(notice);
+        startOutcome("win", notice);
+        price(
+                "price_cpm",
+                Rates.scaleDown(notice.costNanoUsd(), 1000 * Imp.ONE_IN_MILLIONTHS, billedMillionths(notice, target)),
+                line);
+        add(line.raw("}\n"));
+    }
+
+    public void loss(NoticeFields bid, Target target) {
+        int from = target.valueFrom("reason");
+        int to = target.valueTo(from);
+        long reason = number(target, from, 0);
+        if (reason != 0 && startLoss(bid)) {
+            if (reason > 0) {
+                field("reason", line).number(reason);
+            }
+            long least = number(target, target.attachedValueFrom("min", to), 9);
+            long rate = rates.get().of(log.exchangeOf(bid).currency());
+            price(
+                    "min_to_win_cpm",
+                    least < 0 || rate == Rates.MISSING ? -1 : Rates.scaleUp(least, rate, Rates.OF_DOLLAR),
+                    line);
+            add(line.raw("}\n"));
+        }
+    }
+
+    /** A loss that came in a later request, with Google's code for it. */
+    public void feedback(NoticeFields bid, int creativeStatusCode) {
+        if (startLoss(bid)) {
+            add(field("creative_status_code", line).number(creativeStatusCode).raw("}\n"));
+        }
+    }
+
+    public void click(NoticeFields bid) {
+        identify(bid);
+        startOutcome("click", bid);
+        add(line.raw("}\n"));
+    }
+
+    private boolean startLoss(NoticeFields bid) {
+        identify(bid);
+        if (!isSampled()) {
+            return false;
+        }
+        startOutcome("loss", bid);
+        return true;
+    }
+
+    private void identify(NoticeFields bid) {
+        bidId.clear();
+        bidId.raw(idPrefix(bid.shard(), bid.epoch(), bid.lease(), bid.thread())).base36(bid.number());
+    }
+
+    /** By the bid's id, so that a bid and its loss are both in or both out, at any two bidders. */
+    private boolean isSampled() {
+        hash.reset();
+        hash.update(bidId.bytes(), 0, bidId.length());
+        return (HashCommon.murmurHash3(hash.getValue()) >>> 11) * 0x1p-53 < bidShare;
+    }
+
+    private void startOutcome(String event, NoticeFields bid) {
+        line.clear();
+        writeBidId(start(event, log.exchangeOf(bid).name(), System.currentTimeMillis(), line));
+    }
+
+    private JsonOutput start(String event, String exchange, long wallMillis, JsonOutput out) {
+        if (wallMillis / 1000 != second) {
+            second = wallMillis / 1000;
+            secondText = SECOND.format(Instant.ofEpochSecond(second));
+        }
+        out.raw("{\"event\":\"").raw(event).raw("\",\"time\":\"").raw(secondText);
+        out.number(wallMillis / 100 % 10)
+                .number(wallMillis / 10 % 10)
+                .number(wallMillis % 10)
+                .raw("Z\"");
+        word("exchange", exchange, out);
+        word("region", log.region, out);
+        return out;
+    }
+
+    private void writeBidId(JsonOutput out) {
+        field("bid_id", out).quoted(term.view(bidId.bytes(), 0, bidId.length()));
+    }
+
+    private void writeImp(Context context, Imp imp, JsonOutput out) {
+        field("imp_id", out).quoted(imp.id);
+        if (!context.propertyName.isEmpty()) {
+            if (!Kind.PROPERTY.writePlain(
+                    context.propertyName, field("property", out).raw('"'))) {
+                // A path or a query could name the user.
+                String sent = context.propertyName.toString();
+                String app = context.siteDomain == Kind.NO_KEY ? PropertyNames.appOfPage(sent) : "";
+                out.escaped(app.isEmpty() ? PropertyNames.host(sent) : app);
+            }
+            out.raw('"');
+        }
+        word("country", Countries.threeLetterCode(context.place().country), out);
+        for (Targeting.DeviceType type : DEVICE_TYPES) {
+            if (type.code() == context.deviceType) {
+                word("device_type", names.computeIfAbsent(type, Json::name), out);
+            }
+        }
+    }
+
+    private static long billedMillionths(NoticeFields win, Target target) {
+        int from = target.attachedValueFrom("qty", target.valueTo(target.valueFrom("price")));
+        long stated = NoticeMultiplier.millionths(target.bytes(), from, target.valueTo(from));
+        return stated > 0 ? stated : Math.max(1, win.quantityMillionths());
+    }
+
+    /** Negative unless the URL has one there. */
+    private long number(Target target, int from, int decimals) {
+        int length = target.valueTo(from) - from;
+        return length == 0 || !Character.isDigit(target.bytes()[from])
+                ? -1
+                : Decimals.scaled(term.view(target.bytes(), from, length), decimals, true);
+    }
+
+    private static void writeSize(int width, int height, JsonOutput out) {
+        if (width > 0 && height > 0) {
+            field("size", out).raw('"').number(width).raw('x').number(height).raw('"');
+        }
+    }
+
+    private static void price(String name, long nanoUsd, JsonOutput out) {
+        if (nanoUsd >= 0) {
+            field(name, out).raw('"').nanoUsdAsDecimal(nanoUsd).raw('"');
+        }
+    }
+
+    /** For ASCII that needs no escaping. */
+    private static void word(String name, String value, JsonOutput out) {
+        if (!value.isEmpty()) {
+            field(name, out).raw('"').raw(value).raw('"');
+        }
+    }
+
+    private static JsonOutput field(String name, JsonOutput out) {
+        return out.raw(",\"").raw(name).raw("\":");
+    }
+}
