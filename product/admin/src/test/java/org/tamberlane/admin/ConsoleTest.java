@@ -2,14 +2,10 @@ package org.tamberlane.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import static org.openqa.selenium.support.ui.ExpectedConditions.elementToBeClickable;
 import static org.openqa.selenium.support.ui.ExpectedConditions.numberOfElementsToBe;
-import static org.openqa.selenium.support.ui.ExpectedConditions.textMatches;
 import static org.tamberlane.admin.TestApi.START;
 import static org.tamberlane.admin.TestApi.campaign;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,12 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,63 +23,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.StaleElementReferenceException;
-import org.openqa.selenium.WebDriver;
 import org.openqa.selenium.WebElement;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.support.ui.ExpectedConditions;
-import org.openqa.selenium.support.ui.Wait;
 import org.openqa.selenium.support.ui.WebDriverWait;
 import org.tamberlane.admin.shard.UnavailableException;
 
-/** The console in headless Chromium. Every assertion is on what a user can see. */
 @Tag("slow")
-class ConsoleTest {
-    private static final File DRIVER = new File("/usr/bin/chromedriver");
-    private static final String MARKUP = "<b id=markup>Brand</b>";
+class ConsoleTest extends BrowserTest {
     private static final String EAST = ".region:last-child";
     private static final String WEST = ".region:first-child";
-
-    private static ChromeDriver browser;
-
-    private Wait<WebDriver> wait;
-    private TestRegions fleet;
-    private TestApi api;
-
-    @BeforeAll
-    static void startBrowser() {
-        assumeTrue(DRIVER.canExecute(), "the console's test needs Chromium: apt-get install chromium-driver");
-        browser = new ChromeDriver(
-                new ChromeDriverService.Builder().usingDriverExecutable(DRIVER).build(),
-                new ChromeOptions()
-                        .addArguments(
-                                "--headless", "--no-sandbox", "--disable-dev-shm-usage", "--window-size=1400,900"));
-    }
-
-    @AfterAll
-    static void stopBrowser() {
-        if (browser != null) {
-            browser.quit();
-        }
-    }
-
-    @BeforeEach
-    void start(@TempDir Path dir) throws IOException {
-        wait = new WebDriverWait(browser, Duration.ofSeconds(60), Duration.ofMillis(50))
-                .ignoring(StaleElementReferenceException.class);
-        fleet = new TestRegions(dir);
-        api = fleet.api;
-        api.put(campaign("sale").put("advertiser", MARKUP));
-    }
-
-    @AfterEach
-    void stop() {
-        browser.get("about:blank");
-        api.close();
-    }
 
     @Test
     void aStreamOfPricesKeepsOutNeitherResumeNorABudget() {
@@ -678,12 +622,6 @@ class ConsoleTest {
         awaitText("main", "Daily budgets\n$27.00");
     }
 
-    private void open(String role, String page) {
-        browser.get(api.uri("/#token=" + TestApi.token(role)).toString());
-        awaitText("main h1", role.equals("agency") ? "Campaigns" : "Fleet");
-        browser.get(api.uri("/#/") + page);
-    }
-
     /** The page's reads get no answer meanwhile. */
     private void whileThePageIsOld(Runnable steps) {
         var reads = new CompletableFuture<Boolean>();
@@ -711,25 +649,5 @@ class ConsoleTest {
                 .pause(Duration.ofMillis(200))
                 .click()
                 .perform();
-    }
-
-    private void click(String selector) {
-        wait.until(_ -> {
-            control(selector).click();
-            return true;
-        });
-    }
-
-    private WebElement control(String selector) {
-        return wait.until(elementToBeClickable(By.cssSelector(selector)));
-    }
-
-    /** Only what is displayed. */
-    private String text(String selector) {
-        return wait.until(_ -> browser.findElement(By.cssSelector(selector)).getText());
-    }
-
-    private void awaitText(String selector, String text) {
-        wait.until(textMatches(By.cssSelector(selector), Pattern.compile(Pattern.quote(text))));
     }
 }

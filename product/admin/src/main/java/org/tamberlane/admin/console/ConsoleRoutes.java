@@ -6,8 +6,28 @@ import org.tamberlane.admin.http.Route;
 
 /** The web console's files. They hold no data: the page signs in, and calls the admin API like any other client. */
 public final class ConsoleRoutes {
-    private static final List<String> SCRIPTS =
-            List.of("main", "api", "dom", "format", "charts", "fleet", "campaigns", "campaign", "controls", "notices");
+    private static final List<String> SCRIPTS = List.of(
+            "main",
+            "api",
+            "dom",
+            "format",
+            "charts",
+            "fleet",
+            "campaigns",
+            "campaign",
+            "controls",
+            "notices",
+            "outcome",
+            "zones",
+            "editors",
+            "fields",
+            "preview",
+            "settings",
+            "history",
+            "groups",
+            "import",
+            "reports",
+            "switch");
 
     private ConsoleRoutes() {}
 
@@ -15,6 +35,7 @@ public final class ConsoleRoutes {
         return Stream.concat(
                         Stream.of(
                                 Route.resource("/", "text/html; charset=utf-8", ConsoleRoutes.class, "index.html"),
+                                file("preview.html", "text/html"),
                                 file("console.css", "text/css"),
                                 file("icon.svg", "image/svg+xml")),
                         SCRIPTS.stream().map(name -> file(name + ".js", "text/javascript")))

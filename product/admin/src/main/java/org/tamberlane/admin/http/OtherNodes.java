@@ -14,6 +14,9 @@ import org.tamberlane.node.web.WebRequest;
 public record OtherNodes(FleetConfig atStart, Supplier<FleetConfig> fleet) {
     public static final String HEADER = "Admin-Nodes";
 
+    /** An ad may load anything, but has no origin, and only the console may frame it. */
+    private static final String PREVIEW_POLICY = "sandbox allow-scripts; frame-ancestors 'self'";
+
     /** Sets an answer's headers. Returns true if the request was a browser's preflight, which is then answered. */
     public boolean prepare(WebRequest request) throws IOException {
         FleetConfig now = fleet.get();
@@ -22,8 +25,10 @@ public record OtherNodes(FleetConfig atStart, Supplier<FleetConfig> fleet) {
         request.setAnswerHeader(HEADER, listed);
         request.setAnswerHeader(
                 "Content-Security-Policy",
-                "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; connect-src 'self' "
-                        + listed);
+                request.path().equals("/console/preview.html")
+                        ? PREVIEW_POLICY
+                        : "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; connect-src 'self' "
+                                + listed);
         String origin = request.header("Origin").orElse("");
         boolean preflight = request.method().equals("OPTIONS");
         if (origin.isEmpty()
@@ -42,7 +47,13 @@ public record OtherNodes(FleetConfig atStart, Supplier<FleetConfig> fleet) {
         request.setAnswerHeader("Access-Control-Allow-Methods", "GET, PUT, PATCH");
         request.setAnswerHeader(
                 "Access-Control-Allow-Headers",
-                String.join(", ", "Authorization", EditKeys.HEADER, Position.FENCE_HEADER));
+                String.join(
+                        ", ",
+                        "Authorization",
+                        "Content-Type",
+                        "If-None-Match",
+                        EditKeys.HEADER,
+                        Position.FENCE_HEADER));
         request.setAnswerHeader("Access-Control-Max-Age", "600");
         request.answer(204, 0);
         return true;

@@ -33,6 +33,9 @@ const RETRY_GAP_MILLIS = 250;
 /** After this long a call is given up, at every node that still has it. */
 const CALL_MILLIS = 30_000;
 
+/** A key makes no larger file count once, so that goes to one node, once, for as long as it takes. */
+const KEYED_BYTES = 65_536;
+
 /**
  * The first answer that is not a 503, or else the last 503 or failure. An edit's key makes it count once, however many nodes get it.
  * @type {(path: string, token: string, request: RequestInit) => Promise<Response>}
@@ -41,6 +44,11 @@ function fetchAnywhere(path, token, request) {
   const headers = { ...request.headers, Authorization: `Bearer ${token}` };
   if (request.method) {
     headers["Idempotency-Key"] = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  }
+  if (request.body?.size > KEYED_BYTES) {
+    return fetch(`v1/${path}`, { ...request, headers }).catch(() =>
+      Promise.reject(new Error("the node did not answer")),
+    );
   }
   const retryUntil = performance.now() + (request.method ? RETRY_MILLIS : 0);
   const deadline = AbortSignal.timeout(CALL_MILLIS);
@@ -124,22 +132,61 @@ export const isLimited = () => limited;
 /** Whether the last answer said that the token may change nothing. */
 export const isReader = () => role === "read";
 
-/** @type {(path: string, request?: RequestInit) => Promise<any>} */
-export async function call(path, request = {}) {
+/** Whether it said that the token may work the stop switch. */
+export const isOperator = () => role === "operate";
+
+/** One that succeeded, with its body unread. @type {(path: string, request?: RequestInit) => Promise<Response>} */
+async function answerTo(path, request = {}) {
   const token = sessionStorage.getItem(TOKEN) ?? "";
   if (!/^[ -~]+$/.test(token)) {
     throw new Refusal({ status: 401, detail: "an admin token is plain ASCII" });
   }
   const response = await fetchAnywhere(path, token, request);
-  if (!response.headers.get("Content-Type")?.includes("json")) {
+  if (!/json|csv/.test(response.headers.get("Content-Type"))) {
     throw new Error(`a proxy answered ${response.status}`);
   }
-  const body = await response.json();
   limited = response.headers.has("Admin-Scope");
   if (!response.ok) {
-    throw new Refusal(body);
+    throw new Refusal(await response.json());
   }
-  positions.set(body, response.headers.get("Tamberlane-Position"));
   role = response.headers.get("Admin-Role") ?? "";
+  return response;
+}
+
+/** @type {(path: string, request?: RequestInit) => Promise<any>} */
+export async function call(path, request) {
+  const response = await answerTo(path, request);
+  const body = parseJson(await response.text());
+  positions.set(body, response.headers.get("Tamberlane-Position"));
   return body;
 }
+
+/** Keeps the digits of a whole number that a double would round, such as an id in an `ext`. @type {(text: string) => any} */
+export const parseJson = (text) =>
+  JSON.parse(text, (_, value, context) =>
+    Number.isInteger(value) && !Number.isSafeInteger(value) ? JSON.rawJSON(context.source) : value,
+  );
+
+/** The first lines of a report. @type {(path: string, most: number) => Promise<{lines: any[], isCut: boolean}>} */
+export async function callLines(path, most) {
+  const reader = (await answerTo(path)).body.pipeThrough(new TextDecoderStream()).getReader();
+  let lines = [""];
+  while (lines.length <= most + 1) {
+    const { value, done } = await reader.read().catch(brokeOff);
+    if (done) {
+      break;
+    }
+    lines = lines.concat((lines.pop() + value).split("\n"));
+  }
+  await reader.cancel();
+  return { lines: lines.slice(0, Math.min(most, lines.length - 1)).map(parseJson), isCut: lines.length > most + 1 };
+}
+
+/** The file is offered only once it is whole. @type {(path: string, name: string) => Promise<void>} */
+export async function download(path, name) {
+  const href = URL.createObjectURL(await (await answerTo(path)).blob().catch(brokeOff));
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), CALL_MILLIS);
+}
+
+const brokeOff = () => Promise.reject(new Error("the report broke off. Ask for fewer days, or use the spend command"));

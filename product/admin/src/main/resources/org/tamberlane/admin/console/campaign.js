@@ -2,7 +2,7 @@
 import { call } from "./api.js";
 import { bar, bars, planChart } from "./charts.js";
 import { campaignControls } from "./controls.js";
-import { el, figure, fill, pill } from "./dom.js";
+import { el, figure, fill, link, pill } from "./dom.js";
 import { clock, count, dollars, percent } from "./format.js";
 
 /** @type {(root: HTMLElement, id: string) => import("./main.js").Page} */
@@ -30,6 +30,7 @@ export function campaignPage(root, id) {
     campaign = fresh;
     controls.follow(campaign);
     const facts = [
+      campaign.name,
       campaign.advertiser,
       `${dollars(campaign.bid_cpm)} CPM`,
       `${campaign.pacing} pacing`,
@@ -43,8 +44,14 @@ export function campaignPage(root, id) {
           "div.row",
           el("h1", id),
           campaign.status === "active" && hasEnded ? pill("grey", "ended") : pill(campaign.status, campaign.status),
+          el(
+            "div.row.actions",
+            link("Settings", "campaigns", id, "settings"),
+            link("History", "campaigns", id, "history"),
+            campaign.order && link("Its order", "orders", campaign.order),
+          ),
         ),
-        el("p.muted", facts.join("  ·  ")),
+        el("p.muted", facts.filter(Boolean).join("  ·  ")),
       ),
     );
   }
@@ -93,6 +100,8 @@ function spendCard(money, campaign) {
       "div.row.apart",
       figure("Charged", dollars(money.charged)),
       figure("Planned by now", money.planned ? dollars(money.planned) : "No plan"),
+      money.paced_cpm && figure("Bidding now, CPM", dollars(money.paced_cpm)),
+      money.paid_cpm && figure("Paid today, CPM", dollars(money.paid_cpm)),
       figure("Of today's budget", percent(Number(money.charged), Number(money.budget))),
       figure(
         "Charged on all days",
@@ -142,6 +151,8 @@ function moneyCard(money, campaign) {
         "p.banner.amber",
         `These come to ${dollars(over)} more than the budget. Bids sent before a cut can't be recalled, nor can wins that are billed late. No more is bid.`,
       ),
+    Number(money.held_long) > 0 &&
+      el("p.muted", `${dollars(money.held_long)} of its held money waits for exchanges that may bill hours later.`),
     Number(money.written_off) > 0 &&
       el(
         "p.muted",

@@ -1,7 +1,7 @@
 /** The list of campaigns. The server searches and sorts, so the page holds only the rows that it shows. */
-import { call } from "./api.js";
+import { call, isReader } from "./api.js";
 import { bar } from "./charts.js";
-import { el, figure, fill, pill, set } from "./dom.js";
+import { el, figure, fill, link, pill, set } from "./dom.js";
 import { count, dollars } from "./format.js";
 
 const PAGE_ROWS = 50;
@@ -25,6 +25,7 @@ const FIRST_QUERY = { q: "", match: "best", status: "", sort: "charged", page: 1
 export function campaignsPage(root, report) {
   /** Kept through a reload, and while the user looks at one campaign. */
   const query = { ...FIRST_QUERY, ...JSON.parse(sessionStorage.getItem(QUERY)) };
+  const actions = el("div.row.actions", link("Import", "import"), link("New campaign", "new", "campaigns"));
   const totals = el("div.columns");
   const scope = set(el("div.row.muted"), { id: "scope" });
   const rows = el("tbody");
@@ -49,6 +50,7 @@ export function campaignsPage(root, report) {
         el("div.card", figure("Held", dollars(result.held))),
       );
       fill(rows, ...result.campaigns.map(row));
+      actions.hidden = isReader();
       showScope(result);
       showPager(result.found);
     }
@@ -115,7 +117,7 @@ export function campaignsPage(root, report) {
   };
   const part = el(
     "div.stack",
-    el("h1", "Campaigns"),
+    el("div.row.apart", el("h1", "Campaigns"), actions),
     totals,
     el(
       "div.row",
@@ -140,7 +142,7 @@ function row(campaign) {
   return el(
     "tr",
     ...[
-      set(el("a", campaign.id), { href: `#/campaigns/${encodeURIComponent(campaign.id)}` }),
+      link(campaign.id, "campaigns", campaign.id),
       campaign.advertiser,
       pill(campaign.status, campaign.status),
       el("span.muted", campaign.pacing),

@@ -1,22 +1,13 @@
 /** A campaign's budget field and its pause button. They send one edit at a time, and only what the user saw and chose. */
-import { call, isReader, positionOf, Refusal } from "./api.js";
+import { call, isReader, positionOf } from "./api.js";
 import { el, set } from "./dom.js";
+import { faultOfAmount } from "./editors.js";
 import { dollars } from "./format.js";
 import { notice } from "./notices.js";
+import { isRefused, keepingTabOpen, STEEP_FACTOR, UNCONFIRMED_MILLIS } from "./outcome.js";
 
 /** After the status changes, a click that was meant for the old one does nothing. */
 const RELABELLED_MILLIS = 1000;
-
-/** An edit that has had no answer for this long is reported as not in force. */
-const UNCONFIRMED_MILLIS = 2500;
-
-/** As for an import, a raise by more than this factor is asked about. */
-const STEEP_FACTOR = 10;
-
-const AMOUNT = /^\d*\.?\d+$/;
-
-/** As in 1.500, which is fifteen hundred in much of the world. */
-const READS_TWO_WAYS = /^[1-9]\d{0,2}\.\d{3}$/;
 
 const SET_AGAIN = "this campaign was edited after this page had read it. Check it, and try again.";
 const BUTTONS = { active: "Pause", paused: "Resume", archived: "Reactivate" };
@@ -114,14 +105,8 @@ export function campaignControls(id, path, show) {
     show(await call(`${path}?if_${field}=${campaign[field]}`, { method: "PATCH", headers, body }));
   }
 
-  /** @type {(error: Error) => boolean} */
-  const isRefused = (error) => error instanceof Refusal && error.status < 500;
-
   /** `meanwhile` is what may be so until the edit is confirmed. @type {(field: string, value: string, edit: (value: any) => Promise<void>, meanwhile: string) => Promise<void>} */
   async function send(field, value, edit, meanwhile) {
-    // Closing the tab would give the edit up, with nowhere to say so.
-    const askFirst = (/** @type {Event} */ event) => event.preventDefault();
-    addEventListener("beforeunload", askFirst);
     sending = true;
     say("blue", "Saving…");
     update();
@@ -130,26 +115,20 @@ export function campaignControls(id, path, show) {
       UNCONFIRMED_MILLIS,
     );
     try {
-      await edit(value);
+      await keepingTabOpen(() => edit(value));
     } catch (error) {
       say("bad", `${isRefused(error) ? "Not saved" : "It may not have been saved"}: ${error.message}`);
       unanswered = isRefused(error) ? null : [field, value];
     }
     clearTimeout(warning);
-    removeEventListener("beforeunload", askFirst);
     sending = false;
     update();
   }
 
   /** Only another budget stands in its way. A change to anything else, such as the user's own pause, does not. */
   async function saveBudget(/** @type {string} */ wanted) {
-    if (!AMOUNT.test(wanted)) {
-      say("bad", "Not saved: type an amount of dollars with no separators but a decimal point, such as 1000 or 12.50.");
-      return;
-    }
-    if (READS_TWO_WAYS.test(wanted)) {
-      const thousands = wanted.replace(".", "");
-      say("bad", `Not saved: ${wanted} reads two ways. Type ${thousands} for thousands, or ${wanted}0 for decimals.`);
+    if (faultOfAmount(wanted)) {
+      say("bad", `Not saved: ${faultOfAmount(wanted)}`);
       return;
     }
     const [from, to] = [Number(campaign.daily_budget), Number(wanted)];

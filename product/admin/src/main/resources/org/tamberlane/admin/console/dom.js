@@ -40,3 +40,17 @@ export const figure = (label, value) => el("div.figure", el("span", label), el("
 
 /** @type {(tone: string, text: string) => HTMLElement} */
 export const pill = (tone, text) => el(`span.pill.${tone}`, text);
+
+/** To the page with that path. @type {(text: string, ...path: string[]) => HTMLElement} */
+export const link = (text, ...path) => set(el("a", text), { href: `#/${path.map(encodeURIComponent).join("/")}` });
+
+/** @type {(headings: string[], rows: Child[][]) => HTMLElement} */
+export const table = (headings, rows) =>
+  el(
+    "div.table",
+    el(
+      "table.plain",
+      el("thead", el("tr", ...headings.map((text) => el("th", text)))),
+      el("tbody", ...rows.map((row) => el("tr", ...row.map((cell) => el("td", cell))))),
+    ),
+  );

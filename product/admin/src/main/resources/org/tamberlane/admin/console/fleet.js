@@ -3,6 +3,7 @@ import { call } from "./api.js";
 import { bars, sparkline } from "./charts.js";
 import { el, figure, fill, pill, set } from "./dom.js";
 import { count, millis, percent } from "./format.js";
+import { stopSwitch } from "./switch.js";
 
 const MOST_NODES_NAMED = 8;
 
@@ -30,11 +31,11 @@ const REGION_STATES = {
 
 /** @type {(root: HTMLElement) => import("./main.js").Page} */
 export function fleetPage(root) {
-  const switches = set(el("div.stack"), { id: "switches", hidden: "" });
+  const switches = stopSwitch();
   const live = el("span.muted.claim");
   const body = el("div.stack");
-  const part = el("div.stack", el("div.row.apart", el("h1", "Fleet"), live), switches, body);
-  fill(root, part);
+  const part = el("div.stack", el("div.row.apart", el("h1", "Fleet"), live), switches.banner, body);
+  fill(root, part, switches.controls);
   async function refreshTraffic() {
     const [traffic, status] = await Promise.all([call("traffic"), call("nodes")]);
     live.textContent = `Live from ${status.seen_from}, with the last two minutes`;
@@ -46,23 +47,12 @@ export function fleetPage(root) {
       { about: "the fleet", part, everyMillis: 1000, run: refreshTraffic },
       {
         about: "the stop switch",
-        part: switches,
+        part: switches.banner,
         everyMillis: 3000,
-        run: async () => showSwitches(switches, await call("bidding")),
+        run: switches.refresh,
       },
     ],
   };
-}
-
-/** @type {(switches: HTMLElement, bidding: any) => void} */
-function showSwitches(switches, bidding) {
-  const stopped = [
-    ...(bidding.enabled ? [] : ["everywhere"]),
-    ...bidding.stopped_regions.map((/** @type {string} */ name) => `in ${name}`),
-    ...bidding.stopped_exchanges.map((/** @type {string} */ name) => `for the exchange ${name}`),
-  ];
-  switches.hidden = stopped.length === 0;
-  fill(switches, !switches.hidden && el("p.banner.bad", `Bidding is stopped ${stopped.join(", and ")}.`));
 }
 
 /** @type {(body: HTMLElement, traffic: any, status: any) => void} */

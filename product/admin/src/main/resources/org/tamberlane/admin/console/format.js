@@ -23,3 +23,6 @@ export const percent = (part, all) => (all > 0 ? `${((100 * part) / all).toFixed
 /** @type {(time: string | number, timeZone: string) => string} */
 export const clock = (time, timeZone) =>
   new Date(time).toLocaleTimeString("en-GB", { timeZone, hour: "2-digit", minute: "2-digit" });
+
+/** @type {(date: string, days: number) => string} */
+export const daysBefore = (date, days) => new Date(Date.parse(date) - days * 86_400_000).toISOString().slice(0, 10);

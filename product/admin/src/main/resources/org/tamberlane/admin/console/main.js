@@ -3,6 +3,11 @@ import { isLimited, isSignedIn, signIn, signOut } from "./api.js";
 import { campaignPage } from "./campaign.js";
 import { campaignsPage } from "./campaigns.js";
 import { fleetPage } from "./fleet.js";
+import { groupPage, groupsPage } from "./groups.js";
+import { historyPage } from "./history.js";
+import { importPage } from "./import.js";
+import { reportsPage } from "./reports.js";
+import { settingsPage } from "./settings.js";
 
 /**
  * Keeps one part of a page fresh. While that fails or is overdue, the part is `stale`: its cards are dimmed, and
@@ -12,6 +17,7 @@ import { fleetPage } from "./fleet.js";
 /** @typedef {{refreshes: Refresh[]}} Page */
 
 const OVERDUE_MILLIS = 3000;
+const COLLECTIONS = ["campaigns", "orders", "advertisers"];
 
 const main = document.querySelector("main");
 const trouble = document.getElementById("trouble");
@@ -40,12 +46,29 @@ function show() {
     tokenField.focus();
     return;
   }
-  const [, section, id] = location.hash.split("/");
-  const inCampaigns = section === "campaigns";
-  document.getElementById("nav-fleet").ariaCurrent = inCampaigns ? null : "page";
-  document.getElementById("nav-campaigns").ariaCurrent = inCampaigns ? "page" : null;
-  const page = !inCampaigns ? fleetPage(main) : id ? campaignPage(main, decoded(id)) : campaignsPage(main, report);
-  page.refreshes.forEach(keepFresh);
+  const [, section, id, view] = location.hash.split("/").map(decoded);
+  const current =
+    document.getElementById(`nav-${{ new: id, import: "campaigns" }[section] ?? section}`) ??
+    document.getElementById("nav-fleet");
+  for (const tab of document.querySelectorAll("nav a")) tab.ariaCurrent = tab === current ? "page" : null;
+  pageAt(section, id, view).refreshes.forEach(keepFresh);
+}
+
+/** @type {(section?: string, id?: string, view?: string) => Page} */
+function pageAt(section, id, view) {
+  if (section === "new" && COLLECTIONS.includes(id)) {
+    return settingsPage(main, id);
+  }
+  if (!COLLECTIONS.includes(section)) {
+    return section === "import" ? importPage(main) : section === "spend" ? reportsPage(main, report) : fleetPage(main);
+  }
+  if (view === "settings") {
+    return settingsPage(main, section, id);
+  }
+  if (section !== "campaigns") {
+    return id ? groupPage(main, section, id) : groupsPage(main, section, report);
+  }
+  return !id ? campaignsPage(main, report) : view === "history" ? historyPage(main, id) : campaignPage(main, id);
 }
 
 /** A percent sign that starts no escape stands for itself. @type {(text: string) => string} */

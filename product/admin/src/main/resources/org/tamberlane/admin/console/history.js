@@ -1,0 +1,83 @@
+/** A campaign's past days, and who changed what. */
+import { call, callLines } from "./api.js";
+import { dayChart } from "./charts.js";
+import { el, fill, link, table } from "./dom.js";
+import { count, daysBefore, dollars, percent } from "./format.js";
+import { localTime } from "./zones.js";
+
+const DAYS = 14;
+const MOST_CHANGES = 100_000;
+const SHOWN_CHANGES = 200;
+
+/** Of a campaign, order or advertiser, with the days on which it had no budget left out. @type {(path: string) => Promise<HTMLElement>} */
+export async function pastDays(path) {
+  const today = await call(`${path}/spend`);
+  const earlier = await Promise.all(
+    Array.from({ length: DAYS - 1 }, (_, i) =>
+      call(`${path}/spend?day=${daysBefore(today.day, i + 1)}`).catch((error) =>
+        error.status === 404 ? undefined : Promise.reject(error),
+      ),
+    ),
+  );
+  const days = [today, ...earlier].filter(Boolean);
+  return el(
+    "section.card",
+    el(
+      "div.row.apart",
+      el("h2", `The last ${DAYS} days`),
+      el("div.row.muted", el("span.key.amber", "Charged"), el("span.key.blue", "Budget")),
+    ),
+    dayChart(days.toReversed()),
+    table(
+      ["Day", "Budget", "Charged", "Share of budget", "Held", "Written off", "Wins"],
+      days.map((day) => [
+        day.day,
+        day.budget === null ? "None" : dollars(day.budget),
+        dollars(day.charged),
+        percent(Number(day.charged), Number(day.budget)),
+        dollars(day.held),
+        dollars(day.written_off),
+        count(day.wins),
+      ]),
+    ),
+  );
+}
+
+/** @type {(root: HTMLElement, id: string) => import("./main.js").Page} */
+export function historyPage(root, id) {
+  const path = `campaigns/${encodeURIComponent(id)}`;
+  const part = el("div.stack");
+  async function run() {
+    const [campaign, days, changes] = await Promise.all([
+      call(path),
+      pastDays(path),
+      callLines(`changes?${new URLSearchParams({ campaign: id })}`, MOST_CHANGES),
+    ]);
+    const shown = changes.lines.slice(-SHOWN_CHANGES).reverse();
+    fill(
+      part,
+      days,
+      el(
+        "section.card.changes",
+        el("h2", "Who changed what"),
+        shown.length < changes.lines.length &&
+          el(
+            "p.muted",
+            `These are the last ${SHOWN_CHANGES} of ${changes.isCut ? "the first " : ""}${count(changes.lines.length)}. /v1/changes has them all.`,
+          ),
+        table(
+          [`Time in ${campaign.time_zone}`, "By", "Field", "From", "To"],
+          shown.map((change) => [
+            localTime(change.time, campaign.time_zone).replace("T", " "),
+            change.actor,
+            change.field,
+            change.previous ?? "",
+            change.value ?? "",
+          ]),
+        ),
+      ),
+    );
+  }
+  fill(root, el("h1", link(id, "campaigns", id), ": history"), part);
+  return { refreshes: [{ about: "this campaign", part, everyMillis: 30_000, run }] };
+}

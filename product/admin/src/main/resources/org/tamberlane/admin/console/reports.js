@@ -1,0 +1,100 @@
+/** Spend between two dates, as a chart, a table and a download. */
+import { callLines, download } from "./api.js";
+import { dayChart } from "./charts.js";
+import { el, fill, set, table } from "./dom.js";
+import { button } from "./editors.js";
+import { count, daysBefore, dollars } from "./format.js";
+
+const SHOWN_LINES = 500;
+const GROUPS = { "": "Nothing", advertiser: "Advertiser", order: "Order", exchange: "Exchange" };
+const NAMES = { day: "Day", month: "Month", order: "Order", advertiser: "Advertiser", exchange: "Exchange" };
+const AMOUNTS = { charged: "Charged", written_off: "Written off", cost: "Cost", held: "Held" };
+
+/** @type {(lines: any[]) => HTMLElement} */
+function spendTable(lines) {
+  const [names, amounts] = [NAMES, AMOUNTS].map((all) => Object.entries(all).filter(([name]) => name in lines[0]));
+  return table(
+    [...[...names, ...amounts].map(([, heading]) => heading), "Wins"],
+    lines.map((line) => [
+      ...names.map(([name]) => line[name] ?? "None"),
+      ...amounts.map(([name]) => (line[name] === null ? "" : dollars(line[name]))),
+      count(line.wins),
+    ]),
+  );
+}
+
+/** @type {(root: HTMLElement, report: (work: Promise<void>) => void) => import("./main.js").Page} */
+export function reportsPage(root, report) {
+  const today = new Date().toISOString().slice(0, 10);
+  /** @type {(label: string, name: string, control: HTMLElement) => HTMLElement} */
+  const field = (label, name, control) => el("label", el("span.muted", label), set(control, { name }));
+  /** @type {(labels: Record<string, string>) => HTMLElement} */
+  const select = (labels) => el("select", ...Object.entries(labels).map(([value, label]) => new Option(label, value)));
+  /** @type {(value: string) => HTMLElement} */
+  const date = (value) => set(el("input"), { type: "date", value, required: "" });
+  const form = el(
+    "form.card",
+    el(
+      "div.fields",
+      field("From", "from", date(daysBefore(today, 6))),
+      field("To", "to", date(today)),
+      field("Group by", "group", select(GROUPS)),
+      field("For each", "period", select({ day: "Day", month: "Month" })),
+      field("Only this advertiser", "advertiser", el("input")),
+      field("An invoice's zone, or each campaign's", "time_zone", el("input")),
+    ),
+    el(
+      "div.row",
+      el("button.primary", "Show"),
+      set(
+        button("Download CSV", () => report(save())),
+        { id: "download" },
+      ),
+    ),
+  );
+  const result = el("div.stack");
+  let latest = 0;
+
+  /** @type {(changes?: Record<string, string>) => string} */
+  function path(changes = {}) {
+    const { group, period, ...rest } = { ...Object.fromEntries(new FormData(form)), ...changes };
+    const query = Object.entries({ ...rest, group_by: [group, period].filter(Boolean).join(",") });
+    return `spend?${new URLSearchParams(query.filter(([, value]) => value))}`;
+  }
+
+  const save = () =>
+    download(path({ format: "csv" }), `spend-${form.elements.from.value}-${form.elements.to.value}.csv`);
+
+  async function show() {
+    const mine = ++latest;
+    fill(result);
+    const totals = callLines(path({ group: "" }), SHOWN_LINES);
+    const [all, grouped] = await Promise.all([
+      totals,
+      form.elements.group.value ? callLines(path(), SHOWN_LINES) : totals,
+    ]);
+    if (mine !== latest) {
+      return;
+    }
+    fill(
+      result,
+      grouped.lines.length === 0
+        ? el("p.muted", "Nothing is on record for those dates.")
+        : el(
+            "section.card",
+            el("h2", "Charged"),
+            dayChart(all.lines.map((line) => ({ day: line.day ?? line.month, charged: line.charged }))),
+            spendTable(grouped.lines),
+            grouped.isCut && el("p.muted", `These are the first ${SHOWN_LINES} lines. The download has them all.`),
+          ),
+    );
+  }
+
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    report(show());
+  };
+  fill(root, el("h1", "Spend"), form, result);
+  report(show());
+  return { refreshes: [] };
+}

@@ -1,0 +1,65 @@
+/** The stop switch, for a token that may work it. */
+import { call, isOperator, positionOf } from "./api.js";
+import { el, fill, set } from "./dom.js";
+import { button } from "./editors.js";
+import { outcomeOf } from "./outcome.js";
+
+/** @typedef {{region?: string, exchange?: string}} Scope */
+
+/** @type {(scope: Scope) => string} */
+const where = ({ region, exchange }) =>
+  region ? `in ${region}` : exchange ? `for the exchange ${exchange}` : "everywhere";
+
+/** `banner` says what is stopped, and `controls` turn the switches. @type {() => {banner: HTMLElement, controls: HTMLElement, refresh: () => Promise<void>}} */
+export function stopSwitch() {
+  const banner = set(el("div.stack"), { id: "switches", hidden: "" });
+  const starts = el("div.row");
+  const outcomes = el("div");
+  const kinds = { "": "Everywhere", region: "In a region", exchange: "For an exchange" };
+  const kind = set(el("select", ...Object.entries(kinds).map(([value, label]) => new Option(label, value))), {
+    "aria-label": "Where to stop",
+  });
+  const name = set(el("input"), { "aria-label": "Its name", placeholder: "Its name", pattern: ".*\\S.*", hidden: "" });
+  const form = el("form.row", kind, name, set(el("button", "Stop bidding"), { id: "stop" }));
+  const controls = set(el("section.card", el("h2", "Stop switch"), el("div.row.apart", form, starts), outcomes), {
+    hidden: "",
+  });
+
+  /** @type {(bidding: any) => void} */
+  function show(bidding) {
+    const stopped = [
+      ...(bidding.enabled ? [] : [{}]),
+      ...bidding.stopped_regions.map((/** @type {string} */ region) => ({ region })),
+      ...bidding.stopped_exchanges.map((/** @type {string} */ exchange) => ({ exchange })),
+    ];
+    banner.hidden = stopped.length === 0;
+    fill(banner, !banner.hidden && el("p.banner.bad", `Bidding is stopped ${stopped.map(where).join(", and ")}.`));
+    fill(
+      starts,
+      ...stopped.map((scope) => button(`Lift the stop ${where(scope)}`, () => turn(true, scope, positionOf(bidding)))),
+    );
+    controls.hidden = !isOperator();
+  }
+
+  /** @type {(enabled: boolean, scope: Scope, fence?: string | null) => void} */
+  function turn(enabled, scope, fence) {
+    if (!confirm(`${enabled ? "Lift the stop" : "Stop all bidding"} ${where(scope)}?`)) {
+      return;
+    }
+    // Each has its own, so that no stop waits for an earlier turn's answer.
+    const outcome = outcomeOf(`The switch ${where(scope)}`);
+    fill(outcomes, outcome.element);
+    outcome.send(async () => {
+      const headers = fence ? { "Tamberlane-Fence": fence } : {};
+      show(await call("bidding", { method: "PUT", headers, body: JSON.stringify({ enabled, ...scope }) }));
+      return `The ${enabled ? "start" : "stop"} ${where(scope)} is saved.`;
+    });
+  }
+
+  kind.onchange = () => Object.assign(name, { hidden: !kind.value, required: Boolean(kind.value) });
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    turn(false, kind.value ? { [kind.value]: name.value.trim() } : {});
+  };
+  return { banner, controls, refresh: async () => show(await call("bidding")) };
+}
