@@ -42,6 +42,8 @@ public final class BenchOptions {
         SCENARIOS.put("admin", new AdminTimings());
         SCENARIOS.put("patches", new Patches());
         SCENARIOS.put("reprice", new Reprice());
+        SCENARIOS.put("priced", new Priced(false));
+        SCENARIOS.put("model-swaps", new Priced(true));
         SCENARIOS.put("leader-no-brokers", new Outage(Faults::leaderLosesBrokers));
         SCENARIOS.put("leader-region-off", new Outage(Faults::leadersRegionCutOff));
         SCENARIOS.put("region-heals", new Outage(Faults::farRegionHeals));
