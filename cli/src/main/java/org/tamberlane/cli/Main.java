@@ -24,7 +24,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 /** The {@code tamberlane} command. It exits 1 for a failure and 2 for a command line that it cannot read. */
 @Command(
         name = "tamberlane",
-        description = "A real-time ad bidder that bids only from leased budget. To see it work: tamberlane demo",
+        description = "A real-time ad bidder that bids only from leased budget.",
         synopsisSubcommandLabel = "COMMAND",
         versionProvider = Main.Version.class)
 public final class Main {
@@ -66,6 +66,9 @@ public final class Main {
                 .toList();
         CommandLine root = new CommandLine(new Main());
         (named.isEmpty() ? all : named).forEach(provider -> root.addSubcommand(provider.get()));
+        if (root.getSubcommands().containsKey("demo")) {
+            root.getCommandSpec().usageMessage().footer("%nTo see it work: tamberlane demo");
+        }
         root.addSubcommand(helpCommand());
         addHelp(root);
         return root.registerConverter(Duration.class, Main::duration)

@@ -106,6 +106,14 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Written"}
         default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Delete an archived campaign once every day on which it bid is final; its wins and spend stay, and its id is not used again
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+      responses:
+        "204": {description: It is deleted}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/campaigns/{id}/spend:
     parameters:
       - $ref: "#/components/parameters/id"

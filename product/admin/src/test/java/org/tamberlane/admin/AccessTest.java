@@ -80,12 +80,12 @@ class AccessTest extends ApiTest {
     @Test
     void unknownPathsMethodsAndTypesAreProblems() {
         api.get("/v1/nothing").expect(404);
-        assertThat(api.call("DELETE", "/v1/campaigns/a", "")
+        assertThat(api.call("POST", "/v1/campaigns/a", "")
                         .expect(405)
                         .response()
                         .headers()
                         .firstValue("Allow"))
-                .contains("GET, PUT, PATCH");
+                .contains("GET, PUT, PATCH, DELETE");
         api.call("POST", "/v1/campaigns", "{}", "Content-Type", "text/plain").expect(415);
     }
 

@@ -43,6 +43,12 @@ final class Contract {
                         .path(method)
                         .path("responses")
                         .path("" + response.statusCode()));
+        if (response.statusCode() == 204) {
+            assertThat(described.isObject())
+                    .as("%s %s describes 204", method, path)
+                    .isTrue();
+            return;
+        }
         String type =
                 response.headers().firstValue("Content-Type").orElseThrow().split(";")[0];
         JsonNode schema = described.path("content").path(type).path("schema");

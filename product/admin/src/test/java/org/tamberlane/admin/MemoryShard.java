@@ -1,7 +1,10 @@
 package org.tamberlane.admin;
 
 import com.sun.management.ThreadMXBean;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +23,7 @@ import org.tamberlane.books.command.CommandCodec;
 import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.history.MemoryHistoryLog;
 import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.campaign.GroupId;
 
@@ -44,7 +48,8 @@ final class MemoryShard implements Shard {
     private volatile EditPosition position;
     private final int format;
     private final Books leader = new Books();
-    private final Books replica = new Books();
+    private final MemoryHistoryLog history = new MemoryHistoryLog();
+    private Books replica = new Books(history);
     private final Queue<byte[]> unapplied = new ArrayDeque<>();
     private final List<WinRow> wins = new ArrayList<>();
     private volatile long firstKeptRow;
@@ -172,6 +177,18 @@ final class MemoryShard implements Shard {
                     return answer;
                 })
                 .join();
+    }
+
+    /** Catches the replica up, and has it go on from its snapshot. */
+    synchronized void restart() {
+        applyAll();
+        var snapshot = new ByteArrayOutputStream();
+        try {
+            replica.capture().writeTo(snapshot);
+            replica = Books.read(new ByteArrayInputStream(snapshot.toByteArray()), history);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     void expireWinsBefore(long row) {

@@ -43,12 +43,12 @@ public final class Reports {
     }
 
     public Optional<Campaign> campaign(String id) {
-        return book(id).map(CampaignBook::campaign);
+        return undeleted(id).map(CampaignBook::campaign);
     }
 
     /** Far cheaper than {@link #campaign}, so a caller can decode it after letting go of the books. */
     public Optional<PackedCampaign> packedCampaign(String id) {
-        return book(id).map(CampaignBook::packed);
+        return undeleted(id).map(CampaignBook::packed);
     }
 
     public Optional<Group> group(GroupId id) {
@@ -63,7 +63,7 @@ public final class Reports {
         return book(campaign).map(book -> book.terms().order());
     }
 
-    /** A page of campaign ids in their natural order. The first page is the one after {@code ""}. */
+    /** A page of campaign ids in their natural order, deleted ones too. The first page is the one after {@code ""}. */
     public List<String> ids(String afterId, int limit) {
         List<String> ids = new ArrayList<>();
         Iterator<String> later =
@@ -76,7 +76,7 @@ public final class Reports {
 
     /** The campaign's current day. */
     public Optional<DaySpend> today(String id) {
-        return book(id).map(book -> spend(book, book.today()));
+        return book(id).map(book -> spend(book, book.today())).filter(day -> !day.isBlank() || !isDeleted(id));
     }
 
     /** One day, by default the current one. An earlier one is read from the history, which may wait for a disk. */
@@ -144,6 +144,14 @@ public final class Reports {
 
     public Stops stops() {
         return state.stops();
+    }
+
+    public boolean isDeleted(String id) {
+        return book(id).filter(CampaignBook::isDeleted).isPresent();
+    }
+
+    private Optional<CampaignBook> undeleted(String id) {
+        return book(id).filter(book -> !book.isDeleted());
     }
 
     private Optional<CampaignBook> book(String id) {

@@ -45,7 +45,8 @@ class HistoryTest {
             early = day == 5 ? Story.bytes(story.books.capture()).length : early;
         }
 
-        assertThat(Story.bytes(story.books.capture()).length).isLessThan(early + 100);
+        // Beside the totals of three more months.
+        assertThat(Story.bytes(story.books.capture()).length).isLessThan(early + 100 + 3 * 60);
         assertThat(changes(LocalDate.MIN, LocalDate.MAX)).hasSize(1 + 90 * 24);
     }
 

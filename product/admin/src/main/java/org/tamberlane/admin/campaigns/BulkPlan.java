@@ -155,8 +155,16 @@ record BulkPlan(
     private void checkParsed(List<Parsed> parsed, List<Checked> checked, AtomicLong keptBytes) {
         Map<String, Optional<PackedCampaign>> stored =
                 shards.lookUp(parsed.stream().map(Parsed::id).toList(), Reports::packedCampaign);
+        Map<String, Boolean> isDeleted = shards.lookUp(
+                stored.keySet().stream()
+                        .filter(id -> stored.getOrDefault(id, Optional.empty()).isEmpty())
+                        .toList(),
+                Reports::isDeleted);
         for (Parsed each : parsed) {
             try {
+                if (isDeleted.getOrDefault(each.id(), false)) {
+                    throw Editor.deletedId();
+                }
                 PackedCampaign before =
                         Objects.requireNonNull(stored.get(each.id())).orElse(null);
                 checked.add(plan(each.row(), each.edit(), before, keptBytes));

@@ -20,8 +20,12 @@ import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.books.Reports;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.Result;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.PackedCampaign;
+import org.tamberlane.campaign.json.Json;
 import org.tamberlane.campaign.meaning.Flaws;
 
 /** Reads campaigns, and writes them one at a time. */
@@ -44,7 +48,8 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
                                 "dry_run",
                                 "if_status",
                                 "if_daily_budget")
-                        .scoped());
+                        .scoped(),
+                Route.write("DELETE", "/v1/campaigns/{id}", this::delete).scoped());
     }
 
     private void get(Call call) throws IOException {
@@ -62,7 +67,8 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
                             call.seen(), call.id(), books -> books.reports().packedCampaign(call.id()))
                     .orElse(null);
             Tally.sendDryRun(
-                    List.of(writer.requireUnfenced(shard, Joinings.requireAllowed(shard, plan.apply(stored)))),
+                    List.of(writer.requireUnfenced(
+                            shard, Joinings.requireAllowed(shard, Editor.requireUnusedId(shard, plan.apply(stored))))),
                     call.reply());
             return;
         }
@@ -88,6 +94,30 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
                             (long) Lane.EXPANSION * written.campaign().offer().length);
         }
         send(call, written.created() ? 201 : 200, written.campaign().unpack());
+    }
+
+    private void delete(Call call) throws IOException {
+        String id = call.id();
+        Shard shard = shards.of(id);
+        shard.catchUpOrRefuse();
+        var _ = call.readCampaign(shards, id, books -> books.reports().advertiserOf(id));
+        call.ticket().moveTo(Lane.EDIT, 0);
+        long key = EditKeys.of(call, Json.MAPPER.createObjectNode().put("delete", id));
+        var result = (Result.Edited) shard.submit(new EditCommand.Delete(call.actor(), id, key, EditKeys.fresh()));
+        call.seen().note(shard, result.position());
+        if (!result.outcomes().getFirst().stored()) {
+            throw new Problem(
+                    Problem.Status.CONFLICT,
+                    call.readCampaign(
+                            shards,
+                            id,
+                            books -> books.reports()
+                                    .packedCampaign(id)
+                                    .map(_ -> books.state()
+                                            .whyNotDeletable(id)
+                                            .orElse("it has just changed; try again"))));
+        }
+        call.reply().noContent();
     }
 
     /** What the call would do to a stored campaign, or to none. */
@@ -133,8 +163,8 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
         boolean flagged = call.query().flag("flagged");
         shards.catchUp(call.seen());
         Stream<PackedCampaign> campaigns = shards.scan(
-                        call.query().text("after").orElse(""),
-                        (reports, id) -> reports.packedCampaign(id).orElseThrow())
+                        call.query().text("after").orElse(""), Reports::packedCampaign)
+                .flatMap(Optional::stream)
                 .filter(campaign -> asked.includes(campaign.outline().advertiser()))
                 .filter(campaign ->
                         status.map(campaign.outline().status()::equals).orElse(true))

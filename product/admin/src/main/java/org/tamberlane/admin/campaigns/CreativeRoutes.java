@@ -11,6 +11,7 @@ import org.tamberlane.admin.http.Download;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.books.Reports;
 import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Crid;
 import org.tamberlane.campaign.codec.PackedCampaign;
@@ -49,9 +50,8 @@ public record CreativeRoutes(Shards shards) {
             return Stream.of(one);
         }
         shards.catchUp(call.seen());
-        return shards.scan(
-                        call.query().text("after").orElse(""),
-                        (reports, id) -> reports.packedCampaign(id).orElseThrow())
+        return shards.scan(call.query().text("after").orElse(""), Reports::packedCampaign)
+                .flatMap(Optional::stream)
                 .filter(campaign ->
                         call.advertisers().includes(campaign.outline().advertiser()));
     }

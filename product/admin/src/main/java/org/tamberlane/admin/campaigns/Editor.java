@@ -97,7 +97,7 @@ final class Editor implements Call.Arrival, AutoCloseable {
             if (change == null) {
                 change = plan.apply(ask(CampaignWrite.read(id), Command.NO_KEY).campaign());
             }
-            requireRoom(shard, change.growth());
+            requireRoom(shard, requireUnusedId(shard, change).growth());
             WriteOutcome outcome = writer.commit(
                             shard,
                             embargoed()::submit,
@@ -114,8 +114,8 @@ final class Editor implements Call.Arrival, AutoCloseable {
                     throw Edit.withCurrent(Fence.refusal(), outcome.campaign());
                 }
                 writer.fence().moveOn();
-            } else if (outcome.kind() == WriteOutcome.Kind.FULL) {
-                // So that the next attempt can say which limit was met.
+            } else if (outcome.kind() == WriteOutcome.Kind.FULL || outcome.kind() == WriteOutcome.Kind.DELETED) {
+                // So that the next attempt can say why.
                 shard.catchUp();
             } else if (outcome.kind() == WriteOutcome.Kind.AGAINST_GROUP) {
                 shard.catchUp();
@@ -124,6 +124,19 @@ final class Editor implements Call.Arrival, AutoCloseable {
             overtaken = true;
             change = outcome.campaign() == null ? null : plan.apply(outcome.campaign());
         }
+    }
+
+    static Change requireUnusedId(Shard shard, Change change) {
+        String id = change.after().id();
+        if (change.before() == null && shard.read(books -> books.reports().isDeleted(id))) {
+            throw deletedId();
+        }
+        return change;
+    }
+
+    static Problem deletedId() {
+        return new Problem(Problem.Status.CONFLICT, "id is that of a deleted campaign, and can't be used again")
+                .about("id");
     }
 
     static void requireRoom(Shard shard, Usage growth) {

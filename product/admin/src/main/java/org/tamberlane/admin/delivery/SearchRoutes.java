@@ -130,7 +130,7 @@ public record SearchRoutes(Shards shards) {
         int count = shard.read(books -> books.state().campaigns().size());
         Shards.readEach(shard, IntStream.range(0, count).iterator(), (books, number) -> {
             CampaignBook book = books.state().campaign(number);
-            if (book != null) {
+            if (book != null && !book.isDeleted()) {
                 rows.add(new Row(
                         book.terms(),
                         book.today().chargedNanoUsd(),

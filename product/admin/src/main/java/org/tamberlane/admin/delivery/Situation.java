@@ -39,7 +39,7 @@ record Situation(
 
     static Optional<Situation> read(Books books, String id) {
         CampaignBook book = books.state().campaignsById().get(id);
-        if (book == null) {
+        if (book == null || book.isDeleted()) {
             return Optional.empty();
         }
         DayMoney money = DayMoney.of(book, books.state().timeline(), books.estimator());

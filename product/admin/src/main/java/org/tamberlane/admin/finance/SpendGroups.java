@@ -3,6 +3,7 @@ package org.tamberlane.admin.finance;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.YearMonth;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.report.DaySpend;
+import org.tamberlane.books.report.MonthSpend;
 import org.tamberlane.campaign.GroupId;
 
 /** Sums campaigns' days into a row for each period and group. */
@@ -52,6 +54,14 @@ final class SpendGroups {
         }
         if (!spend.isFinal()) {
             unfinished.add(scope);
+        }
+    }
+
+    void add(YearMonth month, MonthSpend spend) {
+        MonthSpend.Key key = spend.key();
+        if (key.isExchange() == (by == By.EXCHANGE)) {
+            String name = by == By.ADVERTISER ? key.advertiser() : by == By.NOTHING ? "" : key.name();
+            sums.merge(new DayAndName(month.atDay(1), name), Sum.of(spend), Sum::plus);
         }
     }
 

@@ -84,15 +84,19 @@ public record SpendRoutes(Shards shards) {
         Optional<DayRange> range = asked.isEmpty() && grouping.isMonthly()
                 ? Optional.of(DayRange.from(grouping.firstDay(SpendGroups.earliestDateOnEarth(now))))
                 : asked;
+        if (grouping.isMonthly()) {
+            var months = new SpendGroups(grouping, range.orElseThrow().last(), now);
+            OldMonths.of(shards, range.orElseThrow(), now).addTo(months, shards, isAsked);
+            months.send(call, shards);
+            return;
+        }
         Stream<DaySpend> days = range.isEmpty()
                 ? shards.scan("", Reports::today)
-                        .map(Optional::orElseThrow)
+                        .flatMap(Optional::stream)
                         .filter(day -> isAsked.test(day.advertiser()))
-                : shards.scan("", Reports::history)
-                        .map(Optional::orElseThrow)
-                        .filter(history -> isAsked.test(history.today().advertiser()))
-                        .flatMap(history ->
-                                history.spend(range.get().first(), range.get().last()).stream());
+                : shards.scan("", CampaignDays::of)
+                        .filter(campaign -> campaign.isOf(isAsked))
+                        .flatMap(campaign -> campaign.within(range.get()));
         if (grouping.by() != Grouping.By.CAMPAIGN) {
             var groups = new SpendGroups(grouping, range.orElse(DayRange.ALL).last(), now);
             Map<String, String> orderByCampaign = new HashMap<>();

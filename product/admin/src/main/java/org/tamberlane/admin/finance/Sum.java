@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.books.report.DaySpend;
+import org.tamberlane.books.report.MonthSpend;
 import org.tamberlane.books.report.Refused;
 import org.tamberlane.books.report.Totals;
 
@@ -64,6 +65,24 @@ record Sum(
 
     static Sum of(Totals totals) {
         return of(0, 0, 0, 0, totals, Refused.NONE);
+    }
+
+    static Sum of(MonthSpend spend) {
+        Totals wins = spend.uncharged();
+        return new Sum(
+                spend.budget(),
+                spend.limit(),
+                BigInteger.ZERO,
+                BigInteger.ZERO,
+                spend.charged(),
+                wins.aboveBidNanoUsd(),
+                wins.afterLossNanoUsd(),
+                wins.afterWindowNanoUsd(),
+                wins.restoreNanoUsd(),
+                wins.wins(),
+                wins.lateWins(),
+                spend.refused(),
+                spend.refusedEarlier());
     }
 
     private static Sum of(long budget, long limit, long held, long heldLong, Totals totals, Refused refused) {

@@ -44,7 +44,7 @@ public record OtherNodes(FleetConfig atStart, Supplier<FleetConfig> fleet) {
                     String.join(", ", HEADER, Router.ROLE_HEADER, Router.SCOPE_HEADER, Position.HEADER));
             return false;
         }
-        request.setAnswerHeader("Access-Control-Allow-Methods", "GET, PUT, PATCH");
+        request.setAnswerHeader("Access-Control-Allow-Methods", "GET, PUT, PATCH, DELETE");
         request.setAnswerHeader(
                 "Access-Control-Allow-Headers",
                 String.join(

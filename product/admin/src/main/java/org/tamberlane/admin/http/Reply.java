@@ -40,6 +40,10 @@ public final class Reply {
         send(status, "application/json", line(body));
     }
 
+    public void noContent() throws IOException {
+        send(204, "text/plain", new byte[0]);
+    }
+
     public void send(int status, String contentType, byte[] body) throws IOException {
         start(status, contentType, body.length).write(body);
     }

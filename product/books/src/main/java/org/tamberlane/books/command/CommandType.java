@@ -36,7 +36,8 @@ public enum CommandType {
     DIVIDE_SHARES,
     SET_RATES,
     PUT_MODEL,
-    NOTE_DELAYS;
+    NOTE_DELAYS,
+    DELETE_CAMPAIGN;
 
     Command read(WireReader in, int format) {
         return switch (this) {
@@ -48,6 +49,7 @@ public enum CommandType {
             case RENEW -> LeaseCommand.Renew.read(in, format);
             case SETTLE -> NoticeCommand.Settle.read(in);
             case EDIT -> EditCommand.Edit.read(in, format);
+            case DELETE_CAMPAIGN -> EditCommand.Delete.read(in);
             case PIECE -> EditCommand.Piece.read(in);
             case REAFFIRM -> EditCommand.Reaffirm.read(in);
             case SWITCH -> EditCommand.Switch.read(in);

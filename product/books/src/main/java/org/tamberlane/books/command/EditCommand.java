@@ -122,6 +122,23 @@ public sealed interface EditCommand extends Command {
         }
     }
 
+    /** Deletes a campaign for good. The result is {@link Result.Edited}, and stale if it may not be deleted now. */
+    record Delete(String actor, String id, long key, long attempt) implements EditCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.DELETE_CAMPAIGN;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.text(actor).text(id).number(key).number(attempt);
+        }
+
+        static Delete read(WireReader in) {
+            return new Delete(in.text(), in.text(), in.number(), in.number());
+        }
+    }
+
     /** Some bytes of a campaign that would keep the log's links from all else if it went in one entry. See {@link Upload}. */
     record Piece(long upload, int offset, byte[] bytes) implements EditCommand {
         @Override

@@ -35,7 +35,9 @@ public record WriteOutcome(
         /** It would loosen what was set after its fence. */
         FENCED,
         /** It breaks a rule between a campaign and its order or advertiser. */
-        AGAINST_GROUP;
+        AGAINST_GROUP,
+        /** Its id is that of a deleted campaign. */
+        DELETED;
 
         public boolean isStored() {
             return this == CREATED || this == UPDATED || this == UNCHANGED;

@@ -54,6 +54,11 @@ public final class CampaignHistory {
         return recentDays.getLast();
     }
 
+    /** Those that are still in the books, and not in the log. */
+    public List<DaySpend> recentDays() {
+        return recentDays;
+    }
+
     /** Empty if the campaign has not had that day, or it is past the history. */
     public Optional<DaySpend> spend(LocalDate day) {
         return spend(day, day).stream().findFirst();

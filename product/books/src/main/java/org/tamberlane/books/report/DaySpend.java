@@ -30,4 +30,9 @@ public record DaySpend(
     public long limitNanoUsd() {
         return Math.max(budgetNanoUsd, totals().chargedNanoUsd() + heldNanoUsd);
     }
+
+    /** Whether it has neither budget nor money, as a deleted campaign's days have not. */
+    public boolean isBlank() {
+        return budgetNanoUsd == 0 && heldNanoUsd == 0 && totalsByExchange.isEmpty() && refused.equals(Refused.NONE);
+    }
 }

@@ -19,7 +19,7 @@ public record Usage(long campaigns, long bytes) {
     public Optional<String> whyNoRoomFor(Usage more) {
         if (more.campaigns > 0 && campaigns + more.campaigns > MOST.campaigns) {
             return Optional.of(
-                    "a shard holds at most %d campaigns, archived ones included; one has %d, and this adds %d"
+                    "a shard holds at most %d campaigns, archived ones included until they are deleted; one has %d, and this adds %d"
                             .formatted(MOST.campaigns, campaigns, more.campaigns));
         }
         if (more.bytes > 0 && bytes + more.bytes > MOST.bytes) {

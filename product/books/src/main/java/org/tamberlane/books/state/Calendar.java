@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.tamberlane.books.history.History;
+import org.tamberlane.books.history.MonthlyTotals;
 import org.tamberlane.escrow.wire.Format;
 
 /**
@@ -26,6 +27,7 @@ final class Calendar {
 
     private final Timeline timeline;
     private final History history;
+    private final MonthlyTotals months;
     private final Claimants claimants;
     private final List<CampaignBook> books;
     private final Lister lister;
@@ -58,12 +60,14 @@ final class Calendar {
     Calendar(
             Timeline timeline,
             History history,
+            MonthlyTotals months,
             Claimants claimants,
             List<CampaignBook> books,
             Lister lister,
             Consumer<CampaignBook> onDayEnd) {
         this.timeline = timeline;
         this.history = history;
+        this.months = months;
         this.claimants = claimants;
         this.books = books;
         this.lister = lister;
@@ -172,7 +176,7 @@ final class Calendar {
             }
         }
         lister.relist(book, recall);
-        book.pack(history);
+        book.pack(history, months);
     }
 
     /**

@@ -11,6 +11,7 @@ import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.history.CampaignRecords;
 import org.tamberlane.books.history.FinalDay;
 import org.tamberlane.books.history.History;
+import org.tamberlane.books.history.MonthlyTotals;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.CampaignCodec;
@@ -18,6 +19,7 @@ import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.LargeWant;
 import org.tamberlane.escrow.message.Listing;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireWriter;
 
 /** One campaign's settings, days and accounts. */
@@ -46,6 +48,7 @@ public final class CampaignBook extends Page {
     Definition definition;
     Listing listing;
     long refusedNotices;
+    boolean deleted;
 
     /** The wall time that its listing was last brought up to. */
     long listedWallMillis;
@@ -92,6 +95,11 @@ public final class CampaignBook extends Page {
 
     public int number() {
         return listing.campaign();
+    }
+
+    /** It is then archived for good, with no ads and no budget. */
+    public boolean isDeleted() {
+        return deleted;
     }
 
     public CampaignTerms terms() {
@@ -240,18 +248,21 @@ public final class CampaignBook extends Page {
     }
 
     /** Moves the days that are final to the history. */
-    void pack(History history) {
+    void pack(History history, MonthlyTotals months) {
         budget.carryOver();
         days.removeFinal(
                 timeline.oldestStampMillis(), day -> accountsOf(day).findAny().isPresent(), (day, next) -> {
                     budget.noteRemoval(day);
                     long skipped = ChronoUnit.DAYS.between(day.date(), next.date()) - 1;
-                    records.add(
-                            history,
-                            timeline.format(),
-                            number(),
-                            new FinalDay(
-                                    day.date(), day.budgetNanoUsd(), day.totalsByExchange(), day.refused(), skipped));
+                    if (deleted && day.budgetNanoUsd() == 0 && !day.hasBills() && day.credits.size() == 0) {
+                        return;
+                    }
+                    var ended = new FinalDay(
+                            day.date(), day.budgetNanoUsd(), day.totalsByExchange(), day.refused(), skipped);
+                    records.add(history, timeline.format(), number(), ended);
+                    if (timeline.format() >= Format.MONTHLY_TOTALS) {
+                        months.add(terms.advertiser(), Objects.requireNonNullElse(terms.order(), ""), ended);
+                    }
                 });
     }
 

@@ -49,6 +49,17 @@ record CampaignEdits(Timeline timeline, CampaignTable campaigns, EditOrder order
         return new Result.Edited(outcomes, order.position());
     }
 
+    Result apply(EditCommand.Delete command) {
+        CampaignBook book = campaigns.byId().get(command.id());
+        WriteOutcome.Kind kind = WriteOutcome.Kind.STALE;
+        if (book != null && !book.isDeleted() && campaigns.whyNotDeletable(book).isEmpty()) {
+            campaigns.delete(command.actor(), book);
+            marks.set(book.number(), Merge.Part.ALL, true);
+            kind = WriteOutcome.Kind.UPDATED;
+        }
+        return new Result.Edited(List.of(new WriteOutcome(kind, CampaignWrite.ABSENT)), order.position());
+    }
+
     /** The answer to a single write that was applied before shows the campaign as it is now. */
     Result repeated(EditCommand.Edit edit, Result earlier) {
         if (!(earlier instanceof Result.Edited(List<WriteOutcome> outcomes, var _))) {
@@ -68,6 +79,9 @@ record CampaignEdits(Timeline timeline, CampaignTable campaigns, EditOrder order
             return merge == null
                     ? campaigns.write(edit.actor(), write)
                     : new WriteOutcome(WriteOutcome.Kind.STALE, CampaignWrite.ABSENT);
+        }
+        if (book.isDeleted()) {
+            return new WriteOutcome(WriteOutcome.Kind.DELETED, CampaignWrite.ABSENT);
         }
         PackedCampaign before = book.packed();
         PackedCampaign wanted = merge == null ? write.campaign() : merge.onto(before, write);

@@ -23,15 +23,21 @@ final class CampaignPage {
         out.record(book.days, (item, all) -> all.writeOrder(item))
                 .number(book.listedWallMillis)
                 .number(budget.lifetimeCarries);
-        boolean hasMore = book.leftZoneName != null || book.sharedDays.recalledDay != 0 || !budget.unspent.isEmpty();
+        boolean hasMore = book.leftZoneName != null
+                || book.sharedDays.recalledDay != 0
+                || !budget.unspent.isEmpty()
+                || book.deleted;
         if (budget.finalLateWriteOffsNanoUsd > 0 || hasMore) {
             out.number(budget.finalLateWriteOffsNanoUsd);
         }
         if (hasMore) {
             out.number(book.sharedDays.recalledDay).text(Objects.requireNonNullElse(book.leftZoneName, ""));
         }
-        if (!budget.unspent.isEmpty()) {
+        if (!budget.unspent.isEmpty() || book.deleted) {
             out.record(budget.unspent, (item, each) -> each.write(item));
+        }
+        if (book.deleted) {
+            out.flag(true);
         }
     }
 
@@ -65,6 +71,7 @@ final class CampaignPage {
         if (in.more()) {
             in.recordInto(book.budget.unspent::read);
         }
+        book.deleted = in.more() && in.flag();
         return book;
     }
 }

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
@@ -18,10 +19,13 @@ import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.books.history.CampaignChange.Settings;
 import org.tamberlane.books.history.History;
+import org.tamberlane.books.history.MonthlyTotals;
 import org.tamberlane.books.report.Usage;
 import org.tamberlane.books.snapshot.SnapshotReader;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Feed;
@@ -32,6 +36,9 @@ import org.tamberlane.escrow.wire.Format;
 
 /** A shard's campaigns: their edits, and the two feeds that tell holders about them. */
 final class CampaignTable {
+    /** Each keeps its id, its number and its money in every node's memory. */
+    private static final int MOST_DELETED = 1_000_000;
+
     private final List<CampaignBook> byNumber = new ArrayList<>();
     private final NavigableMap<String, CampaignBook> byId = new TreeMap<>();
     private final Timeline timeline;
@@ -40,12 +47,14 @@ final class CampaignTable {
     final Accounts accounts;
     final Calendar calendar;
     final CampaignNumbers numbers = new CampaignNumbers();
+    final MonthlyTotals months = new MonthlyTotals();
     final Zones zones = new Zones();
     final GroupTable groups;
     final Feed<Listing> listings = new Feed<>();
     final Feed<Definition> definitions = new Feed<>();
 
     private long offerBytes;
+    private int deletedCount;
 
     /** The last one given to a listing or a definition. */
     long sequence;
@@ -56,7 +65,7 @@ final class CampaignTable {
         this.groups = new GroupTable(timeline, zones);
         this.timeline = timeline;
         this.silentLeases = claimants.silent;
-        this.calendar = new Calendar(timeline, history, claimants, byNumber, this::relist, this::moveHours);
+        this.calendar = new Calendar(timeline, history, months, claimants, byNumber, this::relist, this::moveHours);
     }
 
     List<CampaignBook> all() {
@@ -73,7 +82,7 @@ final class CampaignTable {
     }
 
     Usage usage() {
-        return new Usage(byNumber.size(), offerBytes);
+        return new Usage(byNumber.size() - deletedCount, offerBytes);
     }
 
     WriteOutcome write(String actor, CampaignWrite write) {
@@ -109,6 +118,35 @@ final class CampaignTable {
         timeline.restoreWait.noteLimits(book);
         update(actor, book, terms, offer);
         return new WriteOutcome(WriteOutcome.Kind.UPDATED, terms.version());
+    }
+
+    Optional<String> whyNotDeletable(CampaignBook book) {
+        if (book.terms.status() != Campaign.Status.ARCHIVED) {
+            return Optional.of("only an archived campaign can be deleted");
+        }
+        for (Day day : book.recentDays()) {
+            if ((day.usedNanoUsd() != 0 || day.hasBills()) && !day.isFinal(timeline.oldestStampMillis())) {
+                return Optional.of("it bid on " + day.date() + ", which is not final yet");
+            }
+            if (day.heldNanoUsd() != 0) {
+                return Optional.of("bidders have yet to return its money");
+            }
+        }
+        return deletedCount < MOST_DELETED
+                ? Optional.empty()
+                : Optional.of("a shard remembers at most " + MOST_DELETED + " deleted campaigns");
+    }
+
+    /** Its book stays, since bids and wins name campaigns by number, and its spend still counts against its groups. */
+    void delete(String actor, CampaignBook book) {
+        Campaign emptied = book.packed().outline().withDailyBudget(new Money(0));
+        update(
+                actor,
+                book,
+                CampaignTerms.of(emptied, book.terms.version() + 1),
+                PackedCampaign.of(emptied).offer());
+        book.deleted = true;
+        deletedCount++;
     }
 
     /** Gives the campaigns of the first formats what the calendar needs. */
@@ -410,6 +448,7 @@ final class CampaignTable {
 
     private void add(CampaignBook book) {
         byNumber.add(book);
+        deletedCount += book.isDeleted() ? 1 : 0;
         groups.add(book);
         book.budget.copyToSums();
         offerBytes += book.definition.offer().length;

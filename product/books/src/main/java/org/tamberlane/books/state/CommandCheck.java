@@ -52,6 +52,9 @@ public final class CommandCheck {
                                 edit.zones(),
                                 state.zones())
                         .or(() -> whyOutOfRange(edit));
+            case EditCommand.Delete _
+            when state.timeline().formatToWrite() < Format.DELETED_CAMPAIGNS ->
+                Optional.of("deleting a campaign needs `ledger upgrade` first");
             case GroupCommand _
             when state.timeline().formatToWrite() < Format.GROUPS ->
                 Optional.of("advertisers and orders need `ledger upgrade` first");

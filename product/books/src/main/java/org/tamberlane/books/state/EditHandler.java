@@ -43,6 +43,8 @@ final class EditHandler {
                 yield Result.DONE;
             }
             case EditCommand.PutModel put -> recentEdits.once(put.key(), () -> models.apply(put), earlier -> earlier);
+            case EditCommand.Delete delete ->
+                recentEdits.once(delete.key(), delete.attempt(), () -> edits.apply(delete), earlier -> earlier);
             case EditCommand.Reaffirm reaffirm -> edits.apply(reaffirm);
             case EditCommand.Switch flip -> switches.turn(flip);
             case EditCommand.SetRates set -> setRates(set);

@@ -82,6 +82,11 @@ final class EpochHandler {
             if (timeline.format() < Format.LASTING_WINS && format >= Format.LASTING_WINS) {
                 outcomes.known.begin();
             }
+            if (timeline.format() < Format.MONTHLY_TOTALS
+                    && format >= Format.MONTHLY_TOTALS
+                    && !campaigns.all().isEmpty()) {
+                campaigns.months.startAfter(timeline.wallMillis());
+            }
             timeline.setFormat(format);
             campaigns.all().forEach(book -> book.budget.copyToSums());
             if (leavesFirstFormats) {

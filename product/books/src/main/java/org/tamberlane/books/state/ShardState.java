@@ -3,6 +3,7 @@ package org.tamberlane.books.state;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Command;
@@ -20,6 +21,7 @@ import org.tamberlane.books.command.Turn;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.history.History;
 import org.tamberlane.books.history.HistoryLog;
+import org.tamberlane.books.history.MonthlyTotals;
 import org.tamberlane.books.report.EpochSpan;
 import org.tamberlane.books.report.Refusals;
 import org.tamberlane.books.report.Totals;
@@ -198,6 +200,14 @@ public final class ShardState {
     /** How far a broker has come once it has applied a reply given now. */
     public FeedPosition feedPosition() {
         return new FeedPosition(campaigns.listings.lastSequence(), timeline.stampMillis());
+    }
+
+    public Optional<String> whyNotDeletable(String id) {
+        return Optional.ofNullable(campaigns.byId().get(id)).flatMap(campaigns::whyNotDeletable);
+    }
+
+    public MonthlyTotals months() {
+        return campaigns.months;
     }
 
     public Usage usage() {

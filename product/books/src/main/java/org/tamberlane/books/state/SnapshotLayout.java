@@ -80,6 +80,9 @@ public final class SnapshotLayout {
             state.outcomes.trust.write(header);
             header.number(state.outcomes.trust.doubted.addPagesTo(pages));
         }
+        if (state.timeline.format() >= Format.MONTHLY_TOTALS) {
+            state.campaigns.months.write(header, pages);
+        }
         state.campaigns.accounts.sums.noteSnapshot();
         return new Snapshot(header.toBytes(), pages);
     }
@@ -171,6 +174,9 @@ public final class SnapshotLayout {
         if (state.timeline.format() >= Format.DOUBTED_LOSSES) {
             state.outcomes.trust.read(header);
             state.outcomes.trust.doubted.read(snapshot, header.index(), keepPages);
+        }
+        if (state.timeline.format() >= Format.MONTHLY_TOTALS) {
+            state.campaigns.months.read(header, snapshot);
         }
         return state;
     }

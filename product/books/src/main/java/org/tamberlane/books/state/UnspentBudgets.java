@@ -61,8 +61,8 @@ final class UnspentBudgets {
 
     void read(WireReader in) {
         newestDay = (int) in.number();
-        nanoUsdByAge = new long[DAYS];
-        for (int age = 0; age < DAYS; age++) {
+        nanoUsdByAge = new long[in.more() ? DAYS : 0];
+        for (int age = 0; age < nanoUsdByAge.length; age++) {
             boolean known = in.flag();
             long nanoUsd = in.number();
             nanoUsdByAge[age] = known ? nanoUsd : UNKNOWN;

@@ -137,6 +137,12 @@ public final class Format {
     /** Every replica learns the voters from its peers' logs, so their number may change. */
     public static final int CHANGING_MEMBERS = 7;
 
+    /** An archived campaign may be deleted. */
+    public static final int DELETED_CAMPAIGNS = 7;
+
+    /** Final days are added to totals by month, which outlast them. */
+    public static final int MONTHLY_TOTALS = 7;
+
     // Format 7: restores and old disks
 
     /** A win that a restore leaves unpaid is written off as such, until an operator states that day's budget. */

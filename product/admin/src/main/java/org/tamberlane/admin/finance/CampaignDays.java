@@ -1,0 +1,37 @@
+package org.tamberlane.admin.finance;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.tamberlane.books.Reports;
+import org.tamberlane.books.history.CampaignHistory;
+import org.tamberlane.books.report.DaySpend;
+
+/**
+ * The days that one campaign brings to a report. A deleted one brings none that are blank.
+ *
+ * @param order empty if it has none
+ */
+record CampaignDays(CampaignHistory history, String order, boolean isDeleted) {
+    static CampaignDays of(Reports reports, String id) {
+        return new CampaignDays(
+                reports.history(id).orElseThrow(), reports.orderOf(id).orElse(""), reports.isDeleted(id));
+    }
+
+    boolean isOf(Predicate<String> advertisers) {
+        return advertisers.test(history.today().advertiser());
+    }
+
+    Stream<DaySpend> within(DayRange range) {
+        return shown(history.spend(range.first(), range.last()));
+    }
+
+    /** Those that no monthly total has yet, however old. */
+    Stream<DaySpend> untotalled() {
+        return shown(history.recentDays());
+    }
+
+    private Stream<DaySpend> shown(List<DaySpend> days) {
+        return days.stream().filter(day -> !isDeleted || !day.isBlank());
+    }
+}

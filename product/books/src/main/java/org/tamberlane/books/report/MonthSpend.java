@@ -1,0 +1,70 @@
+package org.tamberlane.books.report;
+
+import java.math.BigInteger;
+import java.util.Comparator;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/**
+ * The final days of one month, for an advertiser's campaigns in one order or on one exchange. Amounts are nano-dollars.
+ *
+ * @param uncharged the wins' counts and write-offs. What they were charged may not fit in it
+ */
+public record MonthSpend(
+        Key key,
+        BigInteger budget,
+        BigInteger limit,
+        BigInteger charged,
+        Totals uncharged,
+        BigInteger refused,
+        BigInteger refusedEarlier) {
+    /** @param name of the exchange, or else of the order, or empty for campaigns that have none */
+    public record Key(String advertiser, boolean isExchange, String name) {
+        public static final Comparator<Key> ORDER = Comparator.comparing(Key::advertiser)
+                .thenComparing(Key::isExchange)
+                .thenComparing(Key::name);
+    }
+
+    public static MonthSpend of(Key key, long budget, Totals totals, Refused refused) {
+        long charged = totals.chargedNanoUsd();
+        return new MonthSpend(
+                key,
+                BigInteger.valueOf(budget),
+                BigInteger.valueOf(Math.max(budget, charged)),
+                BigInteger.valueOf(charged),
+                totals.minus(new Totals(charged, 0, 0, 0, 0, 0)),
+                BigInteger.valueOf(refused.nanoUsd()),
+                BigInteger.valueOf(refused.earlierNanoUsd()));
+    }
+
+    public MonthSpend plus(MonthSpend other) {
+        return new MonthSpend(
+                key,
+                budget.add(other.budget),
+                limit.add(other.limit),
+                charged.add(other.charged),
+                uncharged.plus(other.uncharged),
+                refused.add(other.refused),
+                refusedEarlier.add(other.refusedEarlier));
+    }
+
+    public static void write(WireWriter out, MonthSpend spend) {
+        out.text(spend.key.advertiser).flag(spend.key.isExchange).text(spend.key.name);
+        out.wideAmount(spend.budget).wideAmount(spend.limit).wideAmount(spend.charged);
+        spend.uncharged.write(out);
+        out.wideAmount(spend.uncharged.restoreNanoUsd())
+                .wideAmount(spend.refused)
+                .wideAmount(spend.refusedEarlier);
+    }
+
+    public static MonthSpend read(WireReader in) {
+        return new MonthSpend(
+                new Key(in.text(), in.flag(), in.text()),
+                in.wideAmount(),
+                in.wideAmount(),
+                in.wideAmount(),
+                Totals.read(in).withRestore(in.wideAmount()),
+                in.wideAmount(),
+                in.wideAmount());
+    }
+}
