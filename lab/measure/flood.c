@@ -55,7 +55,7 @@ static void require(int holds, const char *what) {
 
 static long now(void) {
     struct timespec time;
-    clock_gettime(CLOCK_MONOTONIC, &time);
+    clock_gettime(CLOCK_REALTIME, &time); // The clock of the kernel's stamps.
     return time.tv_sec * 1000000000L + time.tv_nsec;
 }
 
@@ -66,6 +66,7 @@ static void dial(struct connection *c) {
     c->fd = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), c->state = DIALLING, c->length = 0, c->sent = now();
     setsockopt(c->fd, IPPROTO_TCP, TCP_NODELAY, &(int){1}, sizeof(int));
     setsockopt(c->fd, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &(int){1}, sizeof(int));
+    setsockopt(c->fd, SOL_SOCKET, SO_TIMESTAMPNS, &(int){1}, sizeof(int));
     setsockopt(c->fd, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
     require(!bind(c->fd, (struct sockaddr *)&from, sizeof from), "open a socket");
     require(!connect(c->fd, (struct sockaddr *)&to, sizeof to) || errno == EINPROGRESS, "connect");
@@ -152,17 +153,21 @@ static void send_wins(char *body, size_t length) {
         send_win(url + 8);
 }
 
-// By the kernel's clock, since this process may itself be slow to read.
-static long arrival(struct connection *c) {
-    struct tcp_info info;
-    long time = now();
-    getsockopt(c->fd, IPPROTO_TCP, TCP_INFO, &info, &(socklen_t){sizeof info});
-    return time - info.tcpi_last_data_recv * 1000000L;
+// Until the answer that is about to be read. A long wait is the kernel's figure, since this process may itself be slow.
+static long wait_of(struct connection *c) {
+    long waited = now() - c->sent;
+    _Alignas(struct cmsghdr) char control[64];
+    struct msghdr peek = {.msg_iov = &(struct iovec){&(char){0}, 1},
+                          .msg_iovlen = 1,
+                          .msg_control = control,
+                          .msg_controllen = sizeof control};
+    if (waited <= TMAX_NANOS || c->state != ASKING || recvmsg(c->fd, &peek, MSG_PEEK) < 1 || !peek.msg_controllen)
+        return waited;
+    struct timespec *stamp = (struct timespec *)CMSG_DATA(CMSG_FIRSTHDR(&peek));
+    return fmax(0, stamp->tv_sec * 1000000000L + stamp->tv_nsec - c->sent);
 }
 
-static void count_answer(struct connection *c, int bid) {
-    long waited = now() - c->sent;
-    if (waited > TMAX_NANOS) waited = fmax(0, arrival(c) - c->sent);
+static void count_answer(long waited, int bid) {
     int late = waited > TMAX_NANOS;
     tally.timely += !late, tally.bids += bid && !late, tally.late += late, tally.late_bids += bid && late;
     waits[waited / BUCKET_NANOS < BUCKETS ? waited / BUCKET_NANOS : BUCKETS - 1]++;
@@ -186,6 +191,7 @@ static void finish_dialling(struct connection *c) {
 }
 
 static void receive(struct connection *c) {
+    long waited = wait_of(c);
     int got;
     do {
         char *to = c->in + c->length;
@@ -201,7 +207,7 @@ static void receive(struct connection *c) {
     }
     require(c->state != IDLE && head_end + 4 + length == c->in + c->length, "take an answer that has no request");
     int bid = atoi(c->in + strlen("HTTP/1.1 ")) == 200;
-    if (c->state == ASKING && c->sent >= counted_from) count_answer(c, bid);
+    if (c->state == ASKING && c->sent >= counted_from) count_answer(waited, bid);
     if (bid && drand48() < WIN_SHARE) send_wins(head_end + 4, length);
     c->state = NOTIFYING;
     if (ended || c->use == SINGLE_WIN || memmem(c->in, head_end - c->in, ": close", 7)) {
@@ -215,18 +221,18 @@ static void receive(struct connection *c) {
 static void poll_once(void) {
     static struct connection *dialling[MOST_CONNECTIONS];
     static char queued[MOST_CONNECTIONS];
-    static long first, end;
+    static int count;
     struct epoll_event events[4 * BURST];
     for (int i = 0, ready = epoll_wait(poller, events, 4 * BURST, 0); i < ready; i++) {
         struct connection *c = events[i].data.ptr;
         if (c->state != DIALLING) {
             receive(c);
         } else if (!queued[c - all]) {
-            queued[c - all] = 1, dialling[end++ % MOST_CONNECTIONS] = c;
+            queued[c - all] = 1, dialling[count++] = c;
         }
     }
-    for (int left = tls ? 1 : MOST_CONNECTIONS; left > 0 && first < end; left--) {
-        struct connection *c = dialling[first++ % MOST_CONNECTIONS];
+    for (int left = tls ? 1 : BURST; left > 0 && count > 0; left--) {
+        struct connection *c = dialling[--count];
         queued[c - all] = 0;
         if (c->use != UNUSED && c->state == DIALLING) finish_dialling(c);
     }
