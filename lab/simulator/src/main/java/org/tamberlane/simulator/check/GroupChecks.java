@@ -177,6 +177,7 @@ public final class GroupChecks implements Observer {
             int[] spans =
                     after.keySet().stream().mapToInt(Span::span).distinct().toArray();
             for (GroupBook book : books.state().groups().all()) {
+                group(book.group().id()).noteStored(book.group());
                 checkSums(book, after, isEdit);
                 IntStream.of(spans).forEach(span -> checkRise(book, span, after, wins.isEmpty()));
             }
@@ -252,14 +253,18 @@ public final class GroupChecks implements Observer {
                 && book.rounds().divided() <= book.rounds().outdated()
                 && wasRestored;
         if (wasRestored
+                && span == GroupBalance.LIFETIME
                 && is.held > was.held
-                && budget != Long.MAX_VALUE
+                && book.hasBudget()
                 && counted.stream().anyMatch(this::awaitsLostBids)) {
             throw new Violation(
                     "the %s was granted money that the bids which a restore lost may have",
                     book.group().id());
         }
-        if (is.committed > was.committed && is.committed + writtenOff > budget && !paysLostBids) {
+        if (is.committed > was.committed
+                && is.committed + writtenOff > budget
+                && !paysLostBids
+                && !group(book.group().id()).wasLiftedAfter(book.group(), span)) {
             throw new Violation(
                     "the %s rose to %s, over a budget of %d", book.group().id(), is, budget);
         }

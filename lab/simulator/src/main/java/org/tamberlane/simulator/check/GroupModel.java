@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.ToLongBiFunction;
 import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.campaign.Campaign;
@@ -37,6 +39,8 @@ final class GroupModel {
     /** From when each member's spend binds the others' bids, or {@link #NEVER} until every shard allows for it. */
     final Map<String, Long> countsFromMillis = new LinkedHashMap<>();
 
+    private final NavigableMap<Long, Group> storedByVersion = new TreeMap<>();
+
     GroupModel(GroupId id) {
         this.id = id;
     }
@@ -44,6 +48,16 @@ final class GroupModel {
     static long budgetNanoUsd(Group group, int span) {
         Money budget = span == GroupBalance.LIFETIME ? group.totalBudget() : group.dailyBudget();
         return budget == null ? Long.MAX_VALUE : budget.nanoUsd();
+    }
+
+    void noteStored(Group group) {
+        storedByVersion.put(group.version(), group);
+    }
+
+    /** Whether a later version has removed this budget, so that a shard which has that one may have passed it. */
+    boolean wasLiftedAfter(Group group, int span) {
+        return storedByVersion.tailMap(group.version(), false).values().stream()
+                .anyMatch(later -> budgetNanoUsd(later, span) == Long.MAX_VALUE);
     }
 
     /**

@@ -73,10 +73,10 @@ final class GroupMutants {
                         "0, rounds.divided(), rounds.newest(), rounds.",
                         "rounds.nonce(), rounds.divided(), rounds.newest(), rounds."),
                 without(
-                        "only the newest round gives shares",
+                        "only the open round gives shares",
                         BOOK,
                         "!rounds.isOpen() || nonce != rounds.nonce()",
-                        "!rounds.isOpen()"),
+                        "false"),
                 without(
                         "a round allows for what each shard has kept",
                         DIVISION,

@@ -3,12 +3,19 @@ package org.tamberlane.system.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.campaign.json.Json;
+import org.tamberlane.exchange.campaigns.AdminClient;
 import org.tamberlane.system.Http;
 import org.tamberlane.system.TestCluster;
 
@@ -55,6 +62,50 @@ class OrderFlowsTest {
             call("PUT", "/v1/advertisers/acme", "{\"status\": \"paused\"}");
             Thread.sleep(TIME_TO_TAKE_HOLD);
             assertThatNoneBids();
+        }
+    }
+
+    /** All of them match every request, so a bidder bids until the last has stopped. */
+    @Test
+    void aCutStopsTenThousandCampaignsInTime() throws Exception {
+        try (var started = TestCluster.up("order-cut", TestCluster.spec().shards(2))) {
+            cluster = started;
+            call("PUT", ORDER, "{\"advertiser\": \"acme\", \"daily_budget\": \"100000\"}");
+            AdminClient.of(cluster.nodes().file())
+                    .write(
+                            "POST",
+                            "/v1/campaigns",
+                            IntStream.range(0, 10_000).mapToObj("""
+                    {"id": "c%d", "advertiser": "acme", "order": "spring", "daily_budget": "100", "bid_cpm": "2", "pacing": "asap", \
+                    "creatives": [{"id": "c", "type": "banner", "sizes": ["300x250"], "markup": "ad", "domain": "acme.example"}]}
+                    """::formatted).collect(Collectors.joining()));
+            List<String> bidders = cluster.nodes().file().withRole("bidder").stream()
+                    .map(node -> node.bidUrls().get("default"))
+                    .toList();
+            TestCluster.await("every campaign to have money at the bidders", Duration.ofMinutes(2), () -> {
+                try (InputStream lines = AdminClient.of(cluster.nodes().file()).get("/v1/spend")) {
+                    return !new String(lines.readAllBytes(), StandardCharsets.UTF_8).contains("\"held\":\"0.00\"");
+                }
+            });
+            for (String bidder : bidders) {
+                Http.awaitBid(bidder, request("any"));
+            }
+
+            var cut = new FutureTask<>(() -> call("PATCH", ORDER, "{\"daily_budget\": \"0\"}"));
+            Instant sent = Instant.now();
+            Thread.startVirtualThread(cut);
+            Instant lastBid = sent;
+            while (Instant.now().isBefore(sent.plusSeconds(7))) {
+                for (String bidder : bidders) {
+                    Instant asked = Instant.now();
+                    lastBid = Http.bid(bidder, request("any")).isPresent() ? asked : lastBid;
+                }
+            }
+
+            cut.get();
+            System.out.println("The last bid of 10,000 campaigns came "
+                    + Duration.between(sent, lastBid).toMillis() + " ms after their cut");
+            assertThat(lastBid).isBefore(sent.plus(TIME_TO_TAKE_HOLD));
         }
     }
 
