@@ -93,4 +93,16 @@ class FailedSeedsTest {
         var plan = new Simulation.Plan(Scenario.WINDOWS, List.of(), 0);
         assertThat(Simulation.run(plan, seed, _ -> {}).failure()).isNull();
     }
+
+    @ParameterizedTest(name = "{0}: {1}")
+    @CsvSource({
+        "259858311438755, the check held a shard to a budget that another had removed",
+        "259858311439206, the check took a correction for a grant"
+    })
+    void aSeedOfGroupsNowPasses(long seed, String cause) {
+        assertThat(Simulation.run(new Simulation.Plan(Scenario.GROUPS, List.of(), 0), seed, _ -> {})
+                        .failure())
+                .as(cause)
+                .isNull();
+    }
 }

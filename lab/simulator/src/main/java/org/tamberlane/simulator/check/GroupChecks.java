@@ -252,7 +252,9 @@ public final class GroupChecks implements Observer {
                 && is.held <= was.held
                 && book.rounds().divided() <= book.rounds().outdated()
                 && wasRestored;
+        // A correction, too, can turn charged money into held money.
         if (wasRestored
+                && onlyGrants
                 && span == GroupBalance.LIFETIME
                 && is.held > was.held
                 && book.hasBudget()
