@@ -80,7 +80,7 @@ The first version believed the clocks as soon as the *ledger's* machines had boo
 | Grant nothing of a new day for as long as was taken on trust, until an operator confirms | Opens no budget early even after every machine has booted. But a plain power cut would cost up to 15 minutes of bids every day. Not built |
 | A renewal says how long the broker has had no reply | A leader that answers once and then falls would hide the outage from the next. Not built |
 | A broker counts on from its own wall clock at its start | One that started on a wrong clock would be a false witness for life. Not built |
-| **A broker counts on from the books' time** | Built, as `BooksClock`. It starts only from a time that it has seen move twice, since the first reply after an outage still shows the time before it |
+| **A broker counts on from the books' time** | Built, as `BooksClock`. It starts only from a time that it has seen move, since the first reply after an outage still shows the time before it |
 
 A witness only corrects an outage that would have been believed anyway, so it can't open a distant day. Without one, the shard waits 5 s for it, which is what a boot of everything now costs more.
 
@@ -89,6 +89,7 @@ In the other two, a trace showed three replicas back from a boot, one of them 15
 
 With only crashes, boots, wrong clocks and bad links, 3 of 2,000 more seeds lagged, for two more reasons. A lone survivor's count fell to its slow wall clock, because that matched books which were stale from the outage, so such a fall now needs 10 s of steady reports.
 The third was our new rule's own: a dead broker's renewal arrived 14 s late, and refuted clocks that were right. A broker now sends its count only after a reply has shown it that the books await the time.
+One seed in 8,000 then showed a broker that took stale books for live ones, since they crept by 14 ms in two steps. It must now see them move by 1.5 s.
 
 ## Tests and cost
 

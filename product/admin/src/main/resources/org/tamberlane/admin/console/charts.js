@@ -91,7 +91,8 @@ export function planChart(money, timeZone) {
 
 /** A column for each day's charges, in a frame as tall as its budget if it has one. @type {(days: any[]) => SVGElement} */
 export function dayChart(days) {
-  const [left, right, top, floor] = [70, 1180, 10, 200];
+  const [width, labels] = innerWidth > 600 ? [1200, 7] : [700, 3];
+  const [left, right, top, floor] = [80, width - 20, 10, 200];
   const most = Math.max(0.01, ...days.flatMap((day) => [Number(day.charged), Number(day.budget ?? 0)]));
   const step = (right - left) / Math.max(days.length, 7);
   const y = (/** @type {string | number} */ amount) => floor - ((floor - top) * Number(amount)) / most;
@@ -106,7 +107,7 @@ export function dayChart(days) {
     });
   return svg(
     "svg",
-    { class: "chart", viewBox: "0 0 1200 226", role: "img", "aria-label": "Charged by date" },
+    { class: "chart", viewBox: `0 0 ${width} 226`, role: "img", "aria-label": "Charged by date" },
     ...[0, 0.5, 1].flatMap((share) => [
       svg("line", { class: "rule", x1: left, x2: right, y1: y(share * most), y2: y(share * most) }),
       svg("text", { x: left - 8, y: y(share * most) + 4, "text-anchor": "end" }, `$${compact(share * most)}`),
@@ -114,7 +115,7 @@ export function dayChart(days) {
     ...days.flatMap((day, i) => [
       ...(day.budget ? [column(i, day.budget, "line blue dashed")] : []),
       column(i, day.charged, "solid amber"),
-      ...(i % Math.ceil(days.length / 7) === 0
+      ...(i % Math.ceil(Math.max(days.length, 7) / labels) === 0
         ? [svg("text", { x: left + (i + 0.5) * step, y: floor + 22, "text-anchor": "middle" }, day.day)]
         : []),
     ]),

@@ -10,6 +10,10 @@ final class BooksClock {
     /** The books' time moves every second. The first reply after a longer silence may still show the time before it. */
     private static final long SILENCE_NANOS = 3_000 * Terms.NANOS_PER_MILLI;
 
+    /** The first reports after an outage can move a stale time by about a second. */
+    private static final long LEAST_RUN_MILLIS = 1_500;
+
+    private long runFromMillis;
     private long toldMillis;
     private long toldNanos;
     private long sureMillis;
@@ -21,7 +25,9 @@ final class BooksClock {
         if (isAsked || wallMillis == toldMillis) {
             return;
         }
-        if (toldMillis != 0 && nowNanos - toldNanos <= SILENCE_NANOS) {
+        if (toldMillis == 0 || wallMillis < toldMillis || nowNanos - toldNanos > SILENCE_NANOS) {
+            runFromMillis = wallMillis;
+        } else if (wallMillis - runFromMillis >= LEAST_RUN_MILLIS) {
             sureMillis = wallMillis;
             sureNanos = nowNanos;
         }
