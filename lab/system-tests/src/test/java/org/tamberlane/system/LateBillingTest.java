@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalTime;
@@ -84,11 +85,28 @@ class LateBillingTest {
 
             assertThat(Http.bid(url(0, "slow"), request("poor", BANNER, ""))).isEmpty();
             assertThat(admin.spend("poor").heldLong()).isEqualTo(BID);
+            assertThat(new String(
+                            admin.client().get("/v1/campaigns/poor/funnel").readAllBytes(), StandardCharsets.UTF_8))
+                    .contains("$0.004 is for long billing windows")
+                    .containsPattern("\"held_long\" *: *\"0.004\"");
             assertThat(Http.bid(url(1, "slow"), request("nobody", BANNER, feedback(token, "79"))))
                     .isEmpty();
             Http.win(Http.awaitBid(url(0, "slow"), request("poor", BANNER, "")), "4");
             assertThat(admin.spend("poor").charged()).isEqualTo(BID);
             assertThat(admin.spend("poor").writtenOff()).isZero();
+
+            admin.patch("rich", "{\"status\": \"active\"}");
+            String metrics = cluster.leader().url() + "/metrics";
+            TestCluster.await("losses that wins follow to be doubted", ofSeconds(90), () -> {
+                JsonNode bid = Http.awaitBid(url(0, "final-losses"), request("rich", BANNER, ""));
+                Http.notice(bid.get("lurl").asText(), "102");
+                Http.win(bid, "1");
+                return Http.get(metrics)
+                        .body()
+                        .lines()
+                        .anyMatch(line ->
+                                line.matches("tamberlane_ledger_losses_doubted.exchange=\"final-losses\".* 1.0"));
+            });
         }
     }
 

@@ -1088,6 +1088,7 @@ components:
       unevaluatedProperties: false
       required: [campaign, day, state, summary, problems, unknown_regions, since, complete, won, recent]
       properties:
+        held_long: {$ref: "#/components/schemas/Dollars", description: "What is leased or bid today for billing windows longer than the win window"}
         campaign: {$ref: "#/components/schemas/Id"}
         day: {$ref: "#/components/schemas/Day"}
         state: {enum: [bidding, not_bidding, unknown], description: In the last few seconds}
@@ -1148,6 +1149,7 @@ components:
         budget: {$ref: "#/components/schemas/Dollars"}
         charged: {$ref: "#/components/schemas/Dollars"}
         awaiting_outcome: {$ref: "#/components/schemas/Dollars"}
+        held_long: {$ref: "#/components/schemas/Dollars", description: "What is leased or bid today for billing windows longer than the win window"}
         written_off: {$ref: "#/components/schemas/SignedDollars", description: What today's wins cost beyond their charges}
         leased: {type: object, description: By region, additionalProperties: {$ref: "#/components/schemas/Dollars"}}
         free: {$ref: "#/components/schemas/Dollars"}

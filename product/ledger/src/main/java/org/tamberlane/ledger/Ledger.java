@@ -128,6 +128,7 @@ public final class Ledger implements Service {
         Runnable setTurn = () -> node.links().takeTurns(leadsAny() ? LEADERS_TURN : Duration.ZERO);
         shards.forEach(shard -> shard.log().onNewLeader(setTurn));
         metrics.watch(shards, replica);
+        metrics.watchLosses(shards, node::fleet);
         var replicas = new Replicas(() -> NodeReport.of(node, Traffic.NONE), replica::reachablePeers, this::leaders);
         admin = new AdminApi(shards, node::fleet, replicas);
         admin.start();

@@ -6,15 +6,20 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.function.DoubleConsumer;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import org.tamberlane.books.report.EpochSpan;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.books.state.Timeline;
 import org.tamberlane.consensus.Replica;
+import org.tamberlane.escrow.bidder.Source;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.ledger.shard.HostedShard;
+import org.tamberlane.node.config.ExchangeConfig;
+import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.RegionConfig;
 
 /** A ledger node's metrics. No label grows with campaigns or traffic. */
 final class LedgerMetrics {
@@ -132,6 +137,28 @@ final class LedgerMetrics {
                 .help("How many other ledger nodes answer this one.")
                 .callback(gauge -> gauge.call(replica.reachablePeers().size()))
                 .register(registry);
+    }
+
+    void watchLosses(List<HostedShard> shards, Supplier<FleetConfig> fleet) {
+        GaugeWithCallback.builder()
+                .name(PREFIX + "losses_doubted")
+                .help("1 while an exchange's losses free no money, because wins have been following them.")
+                .labelNames("shard", "exchange", "region")
+                .callback(gauge -> shards.forEach(shard -> reportDoubted(shard, fleet.get(), gauge)))
+                .register(registry);
+    }
+
+    private static void reportDoubted(HostedShard shard, FleetConfig fleet, GaugeWithCallback.Callback gauge) {
+        List<Integer> doubted = shard.books().withBooks(books -> books.state().doubtedSources());
+        for (ExchangeConfig exchange : fleet.exchanges()) {
+            for (RegionConfig region : fleet.regions()) {
+                gauge.call(
+                        doubted.contains(Source.idOf(region.name(), exchange.name())) ? 1 : 0,
+                        String.valueOf(shard.books().shard()),
+                        exchange.name(),
+                        region.name());
+            }
+        }
     }
 
     private static void reportWrittenOff(HostedShard shard, CounterWithCallback.Callback counter) {

@@ -27,7 +27,9 @@ final class WindowCases {
     private final Market market;
     private final List<Slow> slow = new ArrayList<>();
     private final CentralCounter counter = new CentralCounter(new long[100]);
-    private final long[] countedNanoUsd = new long[100];
+    // Spend would differ by some percent through the luck of a few thousand wins, so bids are compared.
+    private final long[] counterBids = new long[100];
+    private final long[] fleetBids = new long[100];
 
     private WindowCases(Case.Size size, String startTime) {
         market = new Market(size.bidders(), startTime, size.seed());
@@ -76,7 +78,7 @@ final class WindowCases {
                     match(each);
                 }
             }
-            if (market.millis() % (3_600_000 * 3) == 0) {
+            if (market.millis() % (3_600_000 * 6) == 0) {
                 slow.forEach(each -> figures.putPercent(
                         "spent by %02d:00, %s".formatted(market.millis() / 3_600_000, each.line.kind),
                         each.line.spendNanoUsd,
@@ -88,7 +90,7 @@ final class WindowCases {
             figures.putPercent("budget delivered, " + line.kind, line.spendNanoUsd, line.budgetNanoUsd);
             if (line.matchesPerSecond == 0) {
                 figures.putPercent(
-                        "against the counter, " + line.kind, line.spendNanoUsd, countedNanoUsd[line.number()]);
+                        "against the counter, " + line.kind, fleetBids[line.number()], counterBids[line.number()]);
             }
         }
     }
@@ -104,9 +106,10 @@ final class WindowCases {
         long cost = wins ? line.priceNanoUsd : 0;
         if (counter.covers(line.number(), line.priceNanoUsd)) {
             counter.bid(line.number(), line.priceNanoUsd, market.millis() + millis, cost);
-            countedNanoUsd[line.number()] += cost;
+            counterBids[line.number()]++;
         }
         Bid bid = anyBidder().bid("c" + line.number(), "slow", 1, 0, true, WINDOW_SECONDS);
+        fleetBids[line.number()] += bid == null ? 0 : 1;
         if (bid != null && heard) {
             line.spendNanoUsd += cost;
             var notice = new Notice(wins ? Notice.Kind.WIN : Notice.Kind.FINAL_LOSS, bid, cost, 0);

@@ -132,7 +132,8 @@ public final class Admin {
                         Dollars.read(line.path("charged")),
                         Dollars.read(line.path("held")),
                         Dollars.read(line.path("written_off")),
-                        line.path("wins").asLong()))
+                        line.path("wins").asLong(),
+                        line.has("held_long") ? Dollars.read(line.path("held_long")) : 0))
                 .toList();
     }
 

@@ -108,9 +108,15 @@ public final class BidLoop {
                 exchange,
                 random.nextInt(200) == 0,
                 TMAX_MILLIS[random.nextInt(TMAX_MILLIS.length)]);
+        long window = History.statedWindow(call.id, call.campaign.id());
         String body = """
-                {"id":"%s","tmax":%d,"test":%d,"imp":[{"id":"1","banner":{"w":300,"h":250}}],\
-                "site":{"domain":"%s.example"}}""".formatted(call.id, call.tmaxMillis, call.test ? 1 : 0, call.campaign.id());
+                {"id":"%s","tmax":%d,"test":%d,"imp":[{"id":"1","banner":{"w":300,"h":250}%s}],\
+                "site":{"domain":"%s.example"}}""".formatted(
+                        call.id,
+                        call.tmaxMillis,
+                        call.test ? 1 : 0,
+                        window == 0 ? "" : ",\"exp\":" + window / History.SECOND,
+                        call.campaign.id());
         String text = "POST " + url.getRawPath() + "?" + url.getRawQuery() + " HTTP/1.1\r\nHost: localhost\r\n"
                 + "Content-Type: application/json\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
         try {

@@ -73,6 +73,12 @@ public final class Campaigns {
         add("even", 10, 0, false, "daily_budget");
         add(ZERO_FIRST + "daily", 4, random.nextInt(100, 600), false, "daily_budget");
         add(ZERO_FIRST + "total", 4, random.nextInt(600, 1500), false, "total_budget");
+        if (history.scenario() == Scenario.CRASHES) {
+            add(History.MIXED_WINDOWS + "daily", 4, random.nextInt(100, 600), false, "daily_budget");
+            add(History.MIXED_WINDOWS + "total", 4, random.nextInt(600, 1500), false, "total_budget");
+            Fault.of(Scenario.CRASHES)
+                    .forEach(fault -> add(History.MIXED_WINDOWS + fault.ordinal(), 2, 0, false, "daily_budget"));
+        }
         define(History.FLOODED, "\"daily_budget\":\"100000\"", 10_000);
     }
 

@@ -18,6 +18,7 @@ import org.tamberlane.promisecheck.history.History.Command;
 import org.tamberlane.promisecheck.history.History.Cut;
 import org.tamberlane.promisecheck.history.History.PriceEdit;
 import org.tamberlane.promisecheck.history.History.Spend;
+import org.tamberlane.promisecheck.history.Scenario;
 
 /** The budget cuts of one fault. They are drawn before it, to fall either side of the money then committed. */
 final class Cuts {
@@ -51,6 +52,9 @@ final class Cuts {
     /** Sends a pause, a daily cut, a total cut and a new price, each on its own, to these ledger nodes. */
     void singly(List<Node> ledgers) {
         single(ledgers, "pause-" + fault.ordinal(), 0, PAUSE);
+        if (history.scenario() == Scenario.CRASHES) {
+            single(ledgers, History.MIXED_WINDOWS + fault.ordinal(), 0, PAUSE);
+        }
         for (String kind : List.of("daily", "total")) {
             String id = "cut-" + kind + "-" + fault.ordinal();
             long budget = budgets.getOrDefault(id, 0L);

@@ -68,7 +68,9 @@ public final class Notices {
             long bid = bidCost();
             long price = random.nextLong(bid / 3, bid + 1);
             int draw = random.nextInt(1000);
-            if (!tasks.sleep(random.nextLong(random.nextInt(5) == 0 ? 9 * SECOND : SECOND / 2))) {
+            long window = History.statedWindow(request.id(), request.campaign());
+            if (!tasks.sleep(
+                    random.nextLong(window > 0 ? window - SECOND : random.nextInt(5) == 0 ? 9 * SECOND : SECOND / 2))) {
                 return;
             }
             if (request.test()) {

@@ -32,6 +32,10 @@ public record History(
     public static final long SECOND = 1_000_000;
     public static final long WIN_WINDOW = 10 * SECOND;
     public static final long HORIZON = 100 * SECOND;
+    /** The {@code exp} of half the requests for the campaigns whose ids start with {@link #MIXED_WINDOWS}. */
+    public static final long BILLING_WINDOW = 60 * SECOND;
+
+    public static final String MIXED_WINDOWS = "mixed-";
     /** The campaign of the {@link FloodWin}s and {@link LeftWin}s. It is not among the {@code campaigns}. */
     public static final String FLOODED = "flooded";
 
@@ -178,7 +182,8 @@ public record History(
             long charged,
             long held,
             long writtenOff,
-            long wins) {}
+            long wins,
+            long heldLong) {}
 
     /** A win with its corrections added in. {@code repricings} counts those that changed its cost. */
     public record WinLine(
@@ -190,4 +195,9 @@ public record History(
             long charged,
             long writtenOff,
             int repricings) {}
+
+    /** The {@code exp} that a request states, or zero. */
+    public static long statedWindow(String requestId, String campaign) {
+        return campaign.startsWith(MIXED_WINDOWS) && requestId.hashCode() % 2 == 0 ? BILLING_WINDOW : 0;
+    }
 }

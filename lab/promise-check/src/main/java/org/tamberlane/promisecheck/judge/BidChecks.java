@@ -77,13 +77,32 @@ final class BidChecks {
         return verdict.note("the last bid at an old price came after " + worst / 1000 + " ms");
     }
 
+    static Verdict billingWindows(Evidence evidence) {
+        var verdict =
+                new Verdict("2 A bid on an imp that bills late promises that long, and its timely win is charged");
+        for (Story story : evidence.stories) {
+            if (story.statedWindow() > 0) {
+                boolean timely = story.acknowledged() <= story.windowEnd()
+                        && !story.mayHaveLostFirst()
+                        && story.wins().allMatch(win -> win.status() == 204 && win.answered() <= story.windowEnd());
+                verdict.expect(
+                        story.bid().exp() >= story.statedWindow() && (!timely || story.charged() == story.owed()),
+                        story::toString);
+            }
+        }
+        return verdict;
+    }
+
     static Verdict expiry(Evidence evidence) {
         var verdict = new Verdict("2 A bidder with another win_window promises no more than the ledger's");
         for (Episode episode : evidence.episodes(Condition.OTHER_WINDOW).toList()) {
             for (Story story : evidence.stories) {
                 if (story.request().region().equals(episode.subject())
                         && episode.covers(story.request().writeBegan())) {
-                    verdict.expect(story.bid().exp() > 0 && story.bid().exp() <= History.WIN_WINDOW, story::toString);
+                    verdict.expect(
+                            story.bid().exp() > 0
+                                    && story.bid().exp() <= Math.max(History.WIN_WINDOW, story.statedWindow()),
+                            story::toString);
                 }
             }
         }

@@ -39,6 +39,9 @@ public final class Judge {
                 BidChecks.newPrices(evidence),
                 BudgetChecks.refusals(evidence),
                 BidChecks.silentWhenCutOff(evidence)));
+        if (history.scenario() == Scenario.CRASHES) {
+            verdicts.add(BidChecks.billingWindows(evidence));
+        }
         if (history.scenario() == Scenario.SPOOLS) {
             verdicts.add(BidChecks.expiry(evidence));
             verdicts.add(WinChecks.spooledPastHorizon(evidence));

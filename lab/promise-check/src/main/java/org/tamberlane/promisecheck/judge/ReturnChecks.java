@@ -6,6 +6,7 @@ import static org.tamberlane.promisecheck.history.History.WIN_WINDOW;
 
 import java.util.Set;
 import java.util.function.Predicate;
+import org.tamberlane.promisecheck.history.History;
 import org.tamberlane.promisecheck.history.History.Campaign;
 import org.tamberlane.promisecheck.history.History.Condition;
 import org.tamberlane.promisecheck.history.History.Cut;
@@ -94,7 +95,11 @@ final class ReturnChecks {
                     evidence.reads(cut.campaign()).stream().filter(judged).toList()) {
                 long waited = evidence.timeWithLedger(arrived, read.asked());
                 if (waited > due) {
-                    verdict.expect(read.held() == 0, () -> read + ", " + waited / 1000 + " ms after " + cut);
+                    boolean mayWait =
+                            cut.campaign().startsWith(History.MIXED_WINDOWS) && waited <= due + History.BILLING_WINDOW;
+                    verdict.expect(
+                            read.held() == (mayWait ? read.heldLong() : 0),
+                            () -> read + ", " + waited / 1000 + " ms after " + cut);
                 }
                 if (read.held() > 0) {
                     worst = Math.max(worst, waited);

@@ -36,7 +36,12 @@ record Story(Request request, Bid bid, List<Notice> notices, List<WinLine> lines
 
     /** The earliest moment at which its window can have ended. */
     long windowEnd() {
-        return request.writeBegan() + History.WIN_WINDOW;
+        return request.writeBegan() + Math.max(History.WIN_WINDOW, statedWindow());
+    }
+
+    /** Its horizon runs from the end of this. */
+    long statedWindow() {
+        return History.statedWindow(request.id(), request.campaign());
     }
 
     boolean mayHaveLostFirst() {

@@ -29,7 +29,8 @@ final class WinChecks {
         for (Story story : evidence.stories) {
             long bidAt = story.request().writeBegan();
             if (story.acknowledged() == Story.NEVER
-                    && story.notices(Kind.WIN).anyMatch(n -> n.status() == 503 && n.sent() - bidAt < HORIZON)) {
+                    && story.notices(Kind.WIN)
+                            .anyMatch(n -> n.status() == 503 && n.sent() - bidAt < HORIZON + story.statedWindow())) {
                 verdict.expect(story.lines().size() == 1, story::toString);
             }
         }
@@ -40,7 +41,7 @@ final class WinChecks {
         var verdict = new Verdict("3 A win that waited past the horizon is on record once, with its amount");
         for (Story story : evidence.stories) {
             List<Notice> wins = story.notices(Kind.WIN).toList();
-            long horizon = story.request().writeBegan() + HORIZON;
+            long horizon = story.request().writeBegan() + HORIZON + story.statedWindow();
             if (wins.size() == 1
                     && wins.getFirst().status() == 503
                     && wins.getFirst().sent() < horizon
@@ -93,9 +94,10 @@ final class WinChecks {
         boolean ours = notice.kind() != Kind.FORGED;
         return switch (notice.status()) {
             case 0 -> true;
-            case 204 -> ours && evidence.timeWithLedger(bidAt, notice.sent()) < HORIZON + 30 * SECOND;
+            case 204 ->
+                ours && evidence.timeWithLedger(bidAt, notice.sent()) < HORIZON + story.statedWindow() + 30 * SECOND;
             case 400, 403 -> !ours;
-            case 410 -> ours && notice.answered() - bidAt > HORIZON;
+            case 410 -> ours && notice.answered() - bidAt > HORIZON + story.statedWindow();
             case 503 -> ours;
             default -> false;
         };

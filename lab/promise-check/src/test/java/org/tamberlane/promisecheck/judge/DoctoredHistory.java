@@ -113,7 +113,7 @@ abstract class DoctoredHistory {
                     .toList();
             long charged = lines.stream().mapToLong(WinLine::charged).sum();
             long writtenOff = lines.stream().mapToLong(WinLine::writtenOff).sum();
-            history.finalSpend().add(new Spend(campaign, TODAY, 0, 0, 0, charged, 0, writtenOff, lines.size()));
+            history.finalSpend().add(new Spend(campaign, TODAY, 0, 0, 0, charged, 0, writtenOff, lines.size(), 0));
         }
         return Judge.judge(history);
     }
@@ -171,6 +171,6 @@ abstract class DoctoredHistory {
     }
 
     void read(String campaign, long second, long held, long wins) {
-        history.spendReads().add(new Spend(campaign, TODAY, second * SECOND, 0, held, 0, held, 0, wins));
+        history.spendReads().add(new Spend(campaign, TODAY, second * SECOND, 0, held, 0, held, 0, wins, 0));
     }
 }

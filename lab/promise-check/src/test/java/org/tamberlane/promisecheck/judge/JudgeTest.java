@@ -73,7 +73,7 @@ class JudgeTest extends DoctoredHistory {
 
     @Test
     void aWrongLimit() {
-        history.spendReads().add(new Spend("cut", TODAY, 0, 0, 0, 0, COST, 0, 0));
+        history.spendReads().add(new Spend("cut", TODAY, 0, 0, 0, 0, COST, 0, 0, 0));
         assertViolated("The limit");
     }
 

@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.books.wins.WinRow;
+import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.simulator.check.Tally.Figure;
@@ -17,12 +18,19 @@ final class WinChecks {
     /** What a stamp is ahead of its bid, and what the steps of ledger time may be off. */
     static final long HORIZON_MARGIN_MILLIS = 4_000;
 
+    /** Each shard judges a source's losses by itself. */
+    private record Source(int shard, int id) {
+        Source(Bid bid) {
+            this(bid.shard(), bid.source());
+        }
+    }
+
     private final SentBids bids;
     private final TakenWins taken;
     private final Tally tally;
     private final long horizonMillis;
-    private final Map<Integer, Integer> winsBySource = new HashMap<>();
-    private final Map<Integer, Integer> winsAfterLossBySource = new HashMap<>();
+    private final Map<Source, Integer> winsBySource = new HashMap<>();
+    private final Map<Source, Integer> winsAfterLossBySource = new HashMap<>();
 
     WinChecks(SentBids bids, TakenWins taken, Tally tally, long horizonMillis) {
         this.bids = bids;
@@ -73,8 +81,8 @@ final class WinChecks {
 
     /** Once 20 of a source's wins, and over 1%, have followed losses, its losses must free nothing. Later they may again. */
     private void lost(SentBid sent) {
-        int wins = winsBySource.getOrDefault(sent.bid.source(), 0);
-        int afterLoss = winsAfterLossBySource.getOrDefault(sent.bid.source(), 0);
+        int wins = winsBySource.getOrDefault(new Source(sent.bid), 0);
+        int afterLoss = winsAfterLossBySource.getOrDefault(new Source(sent.bid), 0);
         if (afterLoss < 20 || 100 * afterLoss <= wins || wins >= 10_000) {
             tally.add(Figure.FINAL_LOSSES, sent.lost ? 0 : 1);
             sent.lost = true;
@@ -147,8 +155,9 @@ final class WinChecks {
             throw new Violation("the late win of %s was written off, though free money covered it", sent.bid.id());
         }
         tally.add(Figure.WINS, 1);
-        winsBySource.merge(sent.bid.source(), 1, Integer::sum);
-        winsAfterLossBySource.merge(sent.bid.source(), row.timing() == WinRow.Timing.AFTER_LOSS ? 1 : 0, Integer::sum);
+        winsBySource.merge(new Source(sent.bid), 1, Integer::sum);
+        winsAfterLossBySource.merge(
+                new Source(sent.bid), row.timing() == WinRow.Timing.AFTER_LOSS ? 1 : 0, Integer::sum);
         tally.add(Figure.WINS_AFTER_LOSS, row.timing() == WinRow.Timing.AFTER_LOSS ? 1 : 0);
         tally.add(Figure.WINS_AFTER_WINDOW, row.timing() == WinRow.Timing.AFTER_WINDOW ? 1 : 0);
         tally.add(Figure.WINS_PAST_HORIZON, sent.horizonAgeMillis() > horizonMillis + HORIZON_MARGIN_MILLIS ? 1 : 0);

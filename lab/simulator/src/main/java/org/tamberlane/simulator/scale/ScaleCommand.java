@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.snapshot.Snapshot;
 import org.tamberlane.books.wins.WinRow;
+import org.tamberlane.escrow.Windows;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -26,6 +27,15 @@ public final class ScaleCommand implements Callable<Integer> {
     @Option(names = "--wins", paramLabel = "N", description = "Wins a second. Default: ${DEFAULT-VALUE}.")
     private int winsPerSecond = 20_000;
 
+    @Option(names = "--losses", paramLabel = "N", description = "Final losses a second. Default: none.")
+    private int lossesPerSecond;
+
+    @Option(
+            names = "--window-minutes",
+            paramLabel = "N",
+            description = "Every bid's billing window, for which the heap grows too. Default: the win window.")
+    private int windowMinutes;
+
     @Option(
             names = "--minutes",
             paramLabel = "N",
@@ -40,9 +50,18 @@ public final class ScaleCommand implements Callable<Integer> {
             throw new CommandLine.ParameterException(
                     spec.commandLine(), "--campaigns and --minutes must be at least 1, and --wins at least 50");
         }
+        if (lossesPerSecond < 0 || windowMinutes < 0 || windowMinutes > 1_440) {
+            throw new CommandLine.ParameterException(
+                    spec.commandLine(), "--losses must not be negative, and --window-minutes must be from 0 to 1440");
+        }
         PrintWriter out = spec.commandLine().getOut();
         var books = new Books();
-        var load = new ShardLoad(books, campaigns, winsPerSecond);
+        var load = new ShardLoad(
+                books,
+                campaigns,
+                winsPerSecond,
+                lossesPerSecond,
+                Windows.covering(60 * windowMinutes, 60 * windowMinutes));
         load.setUp();
         out.printf(Locale.ROOT, "%,d campaigns leased out: %,d MB of heap%n", campaigns, heapMegabytes());
         for (int minute = 1; minute <= minutes; minute++) {

@@ -24,6 +24,7 @@ import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Serving;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.LeaseMessage.Open;
 import org.tamberlane.escrow.message.LeaseMessage.Renewal;
@@ -33,7 +34,7 @@ import org.tamberlane.escrow.message.Report;
 
 /**
  * The log of one busy shard: eight brokers that each hold a slice of every campaign, and 600 bidders that win one bid
- * in ten, on a skewed choice of up to 20,000 campaigns.
+ * in ten, on a skewed choice of up to 20,000 campaigns. Where losses are told, every bid has a win or a loss.
  */
 final class ShardLoad {
     static final int ENTRIES_PER_SECOND = 50;
@@ -54,6 +55,8 @@ final class ShardLoad {
     private final int campaigns;
     private final int busyCampaigns;
     private final int winsPerEntry;
+    private final int lossesPerEntry;
+    private final int generation;
     private final RandomGenerator random = new SplittableRandom(1);
     private final long[][] usedNanoUsd;
     private final long[] nextBid = new long[BIDDERS];
@@ -61,7 +64,9 @@ final class ShardLoad {
     private long entries;
     private long stampMillis = Terms.PERMIT_MILLIS;
 
-    ShardLoad(Books books, int campaigns, int winsPerSecond) {
+    ShardLoad(Books books, int campaigns, int winsPerSecond, int lossesPerSecond, int window) {
+        this.lossesPerEntry = lossesPerSecond / ENTRIES_PER_SECOND;
+        this.generation = window == Windows.ORDINARY ? 1 : Windows.generation(window, 0);
         this.books = books;
         this.campaigns = campaigns;
         this.busyCampaigns = Math.min(campaigns, MOST_BUSY_CAMPAIGNS);
@@ -91,22 +96,23 @@ final class ShardLoad {
     byte[] nextEntry() {
         long now = books.state().timeline().ledgerMillis();
         int day = books.state().campaigns().getFirst().today().epochDay();
-        List<Notice> wins = new ArrayList<>(winsPerEntry);
-        for (int i = 0; i < winsPerEntry; i++) {
+        List<Notice> notices = new ArrayList<>(winsPerEntry + lossesPerEntry);
+        long epoch = books.state().timeline().terms().epoch();
+        for (int i = 0; i < winsPerEntry + lossesPerEntry; i++) {
             int bidder = random.nextInt(BIDDERS);
             int campaign = (int) (busyCampaigns * Math.pow(random.nextDouble(), 3));
-            int bids = random.nextInt(1, 2 * BIDS_PER_WIN);
+            int bids = lossesPerEntry > 0 ? 1 : random.nextInt(1, 2 * BIDS_PER_WIN);
             usedNanoUsd[bidder % BROKERS][campaign] += bids * BID_NANO_USD;
             nextBid[bidder] += bids;
             var bid = new Bid(
                     0,
                     campaign,
-                    1,
+                    generation,
                     day,
                     Terms.bidderLease(bidder % BROKERS + 1, bidder),
                     0,
                     nextBid[bidder],
-                    stampMillis,
+                    Windows.stampMillis(generation, stampMillis),
                     BID_NANO_USD,
                     1_000_000,
                     WALL_MILLIS + now,
@@ -114,9 +120,12 @@ final class ShardLoad {
                     "creative-1",
                     "8f14e45f-ceea-467f-a9d3-0123456789ab",
                     "1",
-                    books.state().timeline().terms().epoch(),
+                    epoch,
                     Bid.NO_SOURCE);
-            wins.add(new Notice(Notice.Kind.WIN, bid, random.nextLong(BID_NANO_USD), WALL_MILLIS + now));
+            notices.add(
+                    i < winsPerEntry
+                            ? new Notice(Notice.Kind.WIN, bid, random.nextLong(BID_NANO_USD), WALL_MILLIS + now)
+                            : new Notice(Notice.Kind.FINAL_LOSS, bid.forLoss(), 0, WALL_MILLIS + now));
         }
         int turns = ENTRIES_PER_REPORT / BROKERS;
         int[] reported = IntStream.iterate(
@@ -129,7 +138,7 @@ final class ShardLoad {
         }
         return CommandCodec.encode(List.of(
                 new TimeCommand.Step(now, 1_000 / ENTRIES_PER_SECOND),
-                new NoticeCommand.Settle("broker", new Notices(0, entries, wins)),
+                new NoticeCommand.Settle("broker", new Notices(0, entries, notices)),
                 renewal(broker, reported)));
     }
 
@@ -139,8 +148,12 @@ final class ShardLoad {
         for (int number : numbers) {
             long used = number < busyCampaigns ? usedNanoUsd[broker][number] : 0;
             long wanted = used + (number < busyCampaigns ? BUSY_NANOS : STANDING_NANO_USD);
-            reports.add(new Report(number, 1, used, 0, wanted, false, Long.MAX_VALUE));
-            allotments.add(new Allotment(number, 1, wanted, Long.MAX_VALUE));
+            if (generation != 1 && entries == 0) {
+                reports.add(new Report(number, 1, 0, 0, STANDING_NANO_USD, false, 0));
+                allotments.add(new Allotment(number, 1, STANDING_NANO_USD, Long.MAX_VALUE));
+            }
+            reports.add(new Report(number, generation, used, 0, wanted, false, Long.MAX_VALUE));
+            allotments.add(new Allotment(number, generation, wanted, Long.MAX_VALUE));
         }
         long sequence = ++renewals[broker];
         return new LeaseCommand.Renew(
@@ -170,7 +183,7 @@ final class ShardLoad {
                 offer,
                 "advertiser-" + number / 20,
                 Campaign.Status.ACTIVE,
-                Money.parse("2000000"),
+                Money.parse("200000000"),
                 null,
                 Campaign.Pacing.ASAP,
                 Campaign.UNVERSIONED);

@@ -35,6 +35,7 @@ final class Exchange implements Observer {
 
     private boolean sending = true;
     private boolean punctual;
+    private boolean unreliable;
     private int unansweredWins;
 
     Exchange(World world, Dice dice, Supplier<String> popularId) {
@@ -55,6 +56,11 @@ final class Exchange implements Observer {
 
     void mixWindows(List<Integer> seconds) {
         windows = seconds;
+    }
+
+    /** From now on, it reports every bid as finally lost at once, whether or not that wins. */
+    void reportFalseLosses() {
+        unreliable = true;
     }
 
     void start() {
@@ -79,6 +85,10 @@ final class Exchange implements Observer {
 
     @Override
     public void sent(String campaign, Bid bid, long windowMillis) {
+        if (unreliable) {
+            dice.pick(world.bidders())
+                    .take(new Notice(Notice.Kind.FINAL_LOSS, bid.forLoss(), 0, world.wallMillis()), _ -> {});
+        }
         boolean wins = dice.chance(winRate);
         if (wins) {
             // Without a price, a win costs the bid for each impression that was billed.

@@ -54,6 +54,9 @@ final class FaultScript extends Script {
         script.exchange.mixWindows(
                 List.of(script.dice.chance(0.8) ? 0 : longest, 5 * script.dice.count(3, 8), longest));
         script.longHoldMillis = ReturnChecks.longHoldMillis(1_000L * longest);
+        if (script.dice.chance(0.2)) {
+            script.exchange.reportFalseLosses();
+        }
         return script;
     }
 

@@ -110,8 +110,8 @@ final class LeaseMutants {
                         "a notice counts in the period of its stamp",
                         new Edit(
                                 "books/state/Periods",
-                                "long period = Timeline.periodOf(stampMillis)",
-                                "long period = Timeline.periodOf(timeline.ledgerMillis())")),
+                                "reservedNanoUsd) { long period = lapsingWith(accounts.generation(account), Timeline.periodOf(stampMillis))",
+                                "reservedNanoUsd) { long period = Timeline.periodOf(timeline.ledgerMillis())")),
                 new Mutant(
                         "a win after a loss resolves nothing", new Edit(CHARGES, LATE_CHARGE, resolveIf("afterLoss"))),
                 new Mutant(

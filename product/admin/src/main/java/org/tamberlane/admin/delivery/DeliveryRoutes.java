@@ -60,12 +60,17 @@ public record DeliveryRoutes(
                 view.get().regions(List.of(situation.stops())),
                 diagnosis.stoppedExchanges(),
                 bidders.stream().map(NodeReport::traffic).reduce(Traffic.NONE, Traffic::plus));
-        String heldBackBy = situation.money().total() < situation.money().budget()
-                ? "its total budget"
-                : campaign.pacing() == Campaign.Pacing.ASAP ? "the wait for money to reach the bidders" : "pacing";
+        String heldBackBy = situation.longHoldsAreFull()
+                ? "the limit on its money in long billing windows"
+                : situation.money().total() < situation.money().budget()
+                        ? "its total budget"
+                        : campaign.pacing() == Campaign.Pacing.ASAP
+                                ? "the wait for money to reach the bidders"
+                                : "pacing";
         Verdict verdict = Verdict.of(diagnosis.obstacles(), lately, around, heldBackBy);
         ObjectNode json =
                 heading(situation).put("state", Json.name(verdict.state())).put("summary", verdict.summary());
+        json.put("held_long", Money.format(situation.heldLongNanoUsd()));
         ArrayNode problems = json.putArray("problems");
         diagnosis
                 .obstacles()
@@ -95,6 +100,7 @@ public record DeliveryRoutes(
                 .put("charged", Money.format(standing.chargedNanoUsd()))
                 .put("written_off", Money.format(situation.writtenOffNanoUsd()))
                 .put("awaiting_outcome", Money.format(standing.awaitingNanoUsd()))
+                .put("held_long", Money.format(situation.heldLongNanoUsd()))
                 .put("free", Money.format(standing.freeNanoUsd()))
                 .put("refused", Money.format(standing.refused().nanoUsd()))
                 .put("refused_earlier", Money.format(standing.refused().earlierNanoUsd()))

@@ -16,6 +16,7 @@ import org.tamberlane.books.report.Standing;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
+import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.campaign.json.Json;
@@ -63,7 +64,7 @@ final class Diagnosis {
                 situation.awaitsRestoredBids(),
                 "restored",
                 "The ledger was restored, and its money waits for the wins of bids that were open then. That takes a win"
-                        + " window and up to 25 s more.");
+                        + " window and up to 25 s more, after any long billing window that it was bidding in.");
         check(
                 situation.awaitsTime(),
                 "unconfirmed_time",
@@ -177,7 +178,13 @@ final class Diagnosis {
                             ? new Obstacle(
                                     "wrong_date",
                                     "The rest of its budget was bid under another date, since a restore lost a change of its time zone.")
-                            : new Obstacle("budget_held", "The rest of its budget is held for bids that may yet win."));
+                            : new Obstacle(
+                                    "budget_held",
+                                    "The rest of its budget is held for bids that may yet win."
+                                            + (situation.heldLongNanoUsd() == 0
+                                                    ? ""
+                                                    : " Of that, $%s is for long billing windows, and comes back early only if the exchange reports its losses."
+                                                            .formatted(Money.format(situation.heldLongNanoUsd())))));
         }
     }
 

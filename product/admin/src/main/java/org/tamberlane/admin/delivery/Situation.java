@@ -10,6 +10,7 @@ import org.tamberlane.books.Books;
 import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.books.pacing.BiddingHours;
 import org.tamberlane.books.pacing.DayMoney;
+import org.tamberlane.books.pacing.LongHolds;
 import org.tamberlane.books.report.Standing;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.GroupBook;
@@ -25,6 +26,8 @@ record Situation(
         Standing standing,
         long ownFreeNanoUsd,
         BigInteger writtenOffNanoUsd,
+        long heldLongNanoUsd,
+        boolean longHoldsAreFull,
         long settingsKey,
         long priceNanoUsd,
         BiddingHours.Schedule allHours,
@@ -44,12 +47,18 @@ record Situation(
         }
         DayMoney money = DayMoney.of(book, books.state().timeline(), books.estimator());
         BiddingHours.Schedule allHours = BiddingHours.Schedule.ofAllHours(book);
+        long heldLong = book.heldLongNanoUsd(book.today());
         return Optional.of(new Situation(
                 book.packed(),
                 book.groups().stream().map(GroupBook::group).toList(),
                 books.reports().standing(id).orElseThrow(),
                 book.budget().ownFreeNanoUsd(),
                 books.reports().today(id).orElseThrow().totals().writtenOffNanoUsd(),
+                heldLong,
+                heldLong > 0
+                        && new LongHolds(books.estimator())
+                                        .roomNanoUsd(book, books.state().timeline())
+                                < book.terms().bidNanoUsd(),
                 Funnels.settingsKey(book),
                 book.listing().priceNanoUsd(),
                 allHours,

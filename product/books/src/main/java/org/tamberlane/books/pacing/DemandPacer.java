@@ -316,7 +316,8 @@ public final class DemandPacer implements Pacer {
             return Need.SOON;
         }
         share(book, urgentWants, room, room);
-        long forLarge = large == 0 ? 0 : shareWhole(book, largeRoom - Math.min(urgent, room), largeRoom);
+        long forLarge =
+                large == 0 ? 0 : shareWhole(book, largeRoom - Math.min(urgent, room), longRoom.getAsLong(), largeRoom);
         share(book, otherWants, room - urgent - forLarge, room);
 
         long now = state.timeline().ledgerMillis();
@@ -398,14 +399,17 @@ public final class DemandPacer implements Pacer {
     }
 
     /** Gives each large want at least its least amount or nothing, from a random one on. Returns how much that took. */
-    private long shareWhole(CampaignBook book, long amountNanoUsd, long roomNanoUsd) {
+    private long shareWhole(CampaignBook book, long amountNanoUsd, long longRoomNanoUsd, long roomNanoUsd) {
         List<LedgerAccount> accounts = book.accounts();
         Collections.rotate(accounts, random.nextInt(accounts.size()));
         long left = amountNanoUsd;
         for (LedgerAccount account : accounts) {
             LargeWant want = account.unmetLargeWant();
-            if (!want.isNone() && want.leastNanoUsd() <= left) {
-                long more = Math.clamp(left / liveLeases, want.leastNanoUsd(), want.mostNanoUsd());
+            long most = account.window() == Windows.ORDINARY
+                    ? left
+                    : Math.min(left, longRoomNanoUsd - (amountNanoUsd - left));
+            if (!want.isNone() && want.leastNanoUsd() <= most) {
+                long more = Math.clamp(most / liveLeases, want.leastNanoUsd(), want.mostNanoUsd());
                 allot(account, more, roomNanoUsd);
                 left -= more;
             }

@@ -10,31 +10,41 @@ import org.tamberlane.escrow.Windows;
  * Keeps bids in long billing windows from tying up the money that a campaign could spend on prompt inventory. They may
  * hold what that will not need today, and a little in any case. See journal/billing-windows.md.
  */
-final class LongHolds {
+public final class LongHolds {
     /** Of the day's money. All of it may be lost to the day. */
     private static final double LEAST_SHARE = 0.03;
     /** The rest of the day may bring so many times the present traffic. */
     private static final double MARGIN = 2;
 
+    /** Until its first prompt bids can have been reported, a campaign that has just opened is taken to have some. */
+    private static final long OPENING_MILLIS = 6_000;
+    /** So many long bids need not wait for that. */
+    private static final int OPENING_BIDS = 200;
+
     private final WinEstimator estimator;
 
-    LongHolds(WinEstimator estimator) {
+    public LongHolds(WinEstimator estimator) {
         this.estimator = estimator;
     }
 
     /** How much more a campaign's long windows may hold. */
-    long roomNanoUsd(CampaignBook book, Timeline timeline) {
+    public long roomNanoUsd(CampaignBook book, Timeline timeline) {
         Day today = book.today();
         double unspent = (double) (book.budget().grantableNanoUsd() + today.heldNanoUsd());
         long millisLeft = Math.min(today.endMillis(), book.terms().endMillis()) - timeline.wallMillis();
         double forPrompt =
                 promptRequestsWait(book) ? unspent : MARGIN * estimator.promptCostPerMilli(book) * (double) millisLeft;
-        if (forPrompt <= 0) {
-            return Long.MAX_VALUE;
-        }
+
         double least =
                 Math.max((double) book.terms().bidNanoUsd(), LEAST_SHARE * (unspent + (double) today.chargedNanoUsd()));
-        return Math.max(0, (long) Math.max(least, unspent - forPrompt) - book.heldLongNanoUsd(today));
+        boolean isOpening = Math.abs(timeline.wallMillis() - today.replannedMillis()) < OPENING_MILLIS;
+        if (forPrompt <= 0 && !isOpening) {
+            return Long.MAX_VALUE;
+        }
+        double most = Math.min(
+                unspent - forPrompt,
+                isOpening ? (double) OPENING_BIDS * (double) book.terms().bidNanoUsd() : unspent);
+        return Math.max(0, (long) Math.max(least, most) - book.heldLongNanoUsd(today));
     }
 
     /** In how many billing windows a campaign's holders keep money ready. */

@@ -9,7 +9,7 @@ import org.tamberlane.books.snapshot.Page;
 
 /**
  * A set of unsigned ints that lie close together. While it fills it is one plain bitmap, so a look-up waits for memory
- * once. It is compressed for good when it is told to, or when its numbers are too far apart.
+ * once. It is compressed for good when that saves memory and it is told to, or when its numbers are too far apart.
  */
 abstract class BidNumbers extends Page {
     private static final int WORD_SHIFT = 6;
@@ -68,12 +68,33 @@ abstract class BidNumbers extends Page {
         return had;
     }
 
-    final RoaringBitmap compress() {
+    final void compressIfSparse() {
+        if (isSparse(added, words.length)) {
+            compress();
+        }
+    }
+
+    /** Fills an empty set. */
+    final void load(RoaringBitmap numbers) {
+        int first = numbers.isEmpty() ? 0 : numbers.first() >>> WORD_SHIFT;
+        if (numbers.isEmpty() || isSparse(numbers.getLongCardinality(), (numbers.last() >>> WORD_SHIFT) - first + 1L)) {
+            compressed = numbers;
+        } else {
+            firstWord = first;
+            added = numbers.getCardinality();
+            words = BitSetUtil.toLongArray(RoaringBitmap.addOffset(numbers, -((long) first << WORD_SHIFT)));
+        }
+    }
+
+    /** A compressed number takes up to two bytes, so a thread's losses of one minute could grow tenfold. */
+    private static boolean isSparse(long numbers, long words) {
+        return Short.BYTES * numbers < Long.BYTES * words;
+    }
+
+    private void compress() {
         beforeChange();
-        RoaringBitmap bitmap = toBitmap();
-        compressed = bitmap;
+        compressed = toBitmap();
         words = LongArrays.EMPTY_ARRAY;
-        return bitmap;
     }
 
     /** It is the set's own once that is compressed. */

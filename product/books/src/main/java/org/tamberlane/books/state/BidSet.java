@@ -27,6 +27,14 @@ final class BidSet {
     private final @Nullable Minute[] recent = new Minute[8];
 
     private long firstPlainMinute;
+    private boolean hasRuns;
+
+    /** For losses, which come in runs. Wins must be stored as ever, since all releases archive their bytes alike. */
+    static BidSet ofRuns() {
+        var set = new BidSet();
+        set.hasRuns = true;
+        return set;
+    }
 
     /** A bidder thread's bids whose numbers have the same upper half. */
     record Bitmap(long lease, int thread, int block, RoaringBitmap numbers) {
@@ -41,8 +49,10 @@ final class BidSet {
         final long lease;
         final int thread;
         final int block;
+        final boolean hasRuns;
 
-        Part(long minute, long lease, int thread, int block) {
+        Part(long minute, long lease, int thread, int block, boolean hasRuns) {
+            this.hasRuns = hasRuns;
             this.minute = minute;
             this.lease = lease;
             this.thread = thread;
@@ -52,6 +62,12 @@ final class BidSet {
         @Override
         protected void write(WireWriter out) {
             RoaringBitmap bitmap = toBitmap();
+            if (hasRuns) {
+                // By way of the plain form, so that equal sets give equal bytes.
+                bitmap = bitmap.clone();
+                bitmap.removeRunCompression();
+                bitmap.runOptimize();
+            }
             ByteBuffer bytes = ByteBuffer.allocate(bitmap.serializedSizeInBytes());
             bitmap.serialize(bytes);
             out.number(minute).number(lease).number(thread).number(block).bytes(bytes.array());
@@ -166,7 +182,9 @@ final class BidSet {
     void compressBefore(long stampMillis) {
         long minute = stampMillis / MINUTE_MILLIS;
         if (minute > firstPlainMinute) {
-            byMinute.subMap(firstPlainMinute, minute).values().forEach(each -> each.parts.forEach(Part::compress));
+            byMinute.subMap(firstPlainMinute, minute)
+                    .values()
+                    .forEach(each -> each.parts.forEach(Part::compressIfSparse));
             firstPlainMinute = minute;
         }
     }
@@ -181,7 +199,10 @@ final class BidSet {
     void read(SnapshotReader snapshot, int pages, boolean keep) throws IOException {
         for (int left = pages; left > 0; left--) {
             WireReader in = snapshot.next();
-            open(in.amount(), in.amount(), in.index(), in.index()).compress().deserialize(ByteBuffer.wrap(in.bytes()));
+            Part part = open(in.amount(), in.amount(), in.index(), in.index());
+            var numbers = new RoaringBitmap();
+            numbers.deserialize(ByteBuffer.wrap(in.bytes()));
+            part.load(numbers);
             if (!keep) {
                 byMinute.clear();
             }
@@ -212,6 +233,7 @@ final class BidSet {
     }
 
     private Part open(long minute, long lease, int thread, int block) {
-        return byMinute.computeIfAbsent(minute, _ -> new Minute(minute)).add(new Part(minute, lease, thread, block));
+        return byMinute.computeIfAbsent(minute, _ -> new Minute(minute))
+                .add(new Part(minute, lease, thread, block, hasRuns));
     }
 }

@@ -20,7 +20,7 @@ final class LossTrust {
     /** Both counts are halved at so many wins, so that old evidence fades. */
     private static final int MOST_WINS = 10_000;
 
-    final BidSet doubted = new BidSet();
+    final BidSet doubted = BidSet.ofRuns();
 
     private final Timeline timeline;
     /** Only those that have had a win after a loss of late. */

@@ -17,7 +17,7 @@ import org.tamberlane.escrow.wire.WireWriter;
 /** Tells what each notice is: a loss, a first win, a further notice of one, or one to refuse. */
 final class Outcomes {
     final BidSet won = new BidSet();
-    final BidSet lost = new BidSet();
+    final BidSet lost = BidSet.ofRuns();
 
     final CorrectableWins correctable = new CorrectableWins();
     final RecentWins recent = new RecentWins();

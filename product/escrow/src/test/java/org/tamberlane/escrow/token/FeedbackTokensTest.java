@@ -3,6 +3,8 @@ package org.tamberlane.escrow.token;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,21 @@ class FeedbackTokensTest {
     @Test
     void aBidThatDoesNotFitHasNoToken() {
         assertThat(signer.sign(bid().setAmounts(1L << 54, 0), "google")).isNull();
+    }
+
+    @Test
+    void signingAndVerifyingLeaveNoGarbage() {
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        NoticeFields bid = bid();
+        long bytes = 0;
+        for (int pass = 0; pass < 2; pass++) {
+            bytes = -threads.getCurrentThreadAllocatedBytes();
+            for (int i = 0; i < 20_000; i++) {
+                reader.verify(signer.sign(bid, "google"), 0, "google", _ -> EPOCH, 5);
+            }
+            bytes += threads.getCurrentThreadAllocatedBytes();
+        }
+        assertThat(bytes).isLessThan(20_000);
     }
 
     private NoticeFields bid() {

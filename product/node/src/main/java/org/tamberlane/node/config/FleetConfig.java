@@ -14,7 +14,7 @@ import org.tamberlane.command.UserError;
 /**
  * The fleet file, checked and with its defaults filled in. Every node reads the same one.
  *
- * @param horizon how long after its bid a notice is still taken
+ * @param horizon how long after its bid, or after its long billing window, a notice is still taken
  * @param winRetention how long the win log keeps a win
  * @param adminHttps if present, ledger nodes serve HTTPS in place of HTTP
  * @param bidHttps if present, bidders serve HTTPS on their bid port
