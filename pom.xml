@@ -22,6 +22,7 @@
     <module>product/node</module>
     <module>product/status</module>
     <module>product/consensus</module>
+    <module>product/profiles</module>
     <module>product/admin</module>
     <module>product/ledger</module>
     <module>product/broker</module>

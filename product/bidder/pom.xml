@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>org.tamberlane</groupId>
+      <artifactId>tamberlane-profiles</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.tamberlane</groupId>
       <artifactId>tamberlane-auction</artifactId>
       <version>${project.version}</version>
     </dependency>

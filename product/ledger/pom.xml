@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>org.tamberlane</groupId>
+      <artifactId>tamberlane-profiles</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.tamberlane</groupId>
       <artifactId>tamberlane-admin</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -60,6 +60,7 @@ public final class TestCluster implements AutoCloseable {
                 .winWindow(Duration.ofSeconds(10))
                 .bidderThreads(1)
                 .javaOptions(Role.BIDDER, JAVA_OPTIONS)
+                .javaOptions(Role.PROFILES, JAVA_OPTIONS)
                 .javaOptions(Role.BROKER, JAVA_OPTIONS)
                 .javaOptions(Role.LEDGER, JAVA_OPTIONS + FREQUENT_SNAPSHOTS);
     }

@@ -43,6 +43,8 @@ import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.admin.shard.Seen;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.admin.users.StoreBoard;
+import org.tamberlane.admin.users.UserRoutes;
 import org.tamberlane.books.shares.ShareSurvey;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.node.config.FleetConfig;
@@ -64,6 +66,7 @@ public final class AdminApi implements WebServer.Handler {
     private final List<Route> routes;
     private final Router router;
     private final OtherNodes otherNodes;
+    private final StoreBoard stores = new StoreBoard();
     private final FleetBoard board = new FleetBoard();
     private final Funnels funnels;
     private final Supplier<FleetConfig> fleet;
@@ -109,6 +112,7 @@ public final class AdminApi implements WebServer.Handler {
                         new ModelRoutes(shards, stalls, gates).routes(),
                         new SpendRoutes(shards).routes(),
                         new WinRoutes(shards).routes(),
+                        new UserRoutes(shards.all().getFirst(), stores, fleet).routes(),
                         new ChangeRoutes(shards).routes(),
                         new BiddingRoutes(shards, switches, stalls, fleet).routes(),
                         new NodeRoutes(shards, board, view, replicas.leaders(), fleet).routes(),
@@ -134,6 +138,10 @@ public final class AdminApi implements WebServer.Handler {
     /** Serves more routes under the same tokens and headers, with limits of their own. */
     public WebServer.Handler serve(List<Route> more) {
         return new Router(more, () -> fleet.get().adminTokens(), new Admission(), seen::forCall)::handle;
+    }
+
+    public StoreBoard stores() {
+        return stores;
     }
 
     /** Takes a broker's status, and never blocks. */

@@ -670,6 +670,71 @@ paths:
           content:
             application/yaml: {schema: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/audiences:
+    get:
+      summary: List the audiences
+      x-role: read
+      responses:
+        "200":
+          description: All of them
+          content:
+            application/json:
+              schema: {type: object, required: [audiences], properties: {audiences: {type: array, items: {$ref: "#/components/schemas/Audience"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/audiences/{id}:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    get:
+      summary: Read an audience
+      x-role: read
+      responses:
+        "200":
+          description: The audience
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Audience"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Remove an audience; campaigns that block it stop bidding for known users
+      x-role: write
+      responses:
+        "200":
+          description: It is gone
+          content:
+            application/json:
+              schema: {type: object, required: [id, deleted]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/audiences/{id}/members:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    put:
+      summary: Create an audience or replace its members; if any line is invalid, nothing changes
+      x-role: write
+      parameters:
+        - {name: ttl, in: query, description: "Empties it after this long, such as 30d", schema: {type: string}}
+      requestBody:
+        content:
+          text/plain: {schema: {type: string, description: One id a line}}
+      responses:
+        "200":
+          description: The list is saved
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Audience"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/users/{id}:
+    parameters:
+      - {name: id, in: path, required: true, description: The id as requests or lists give it, schema: {type: string}}
+    delete:
+      summary: Erase a user's counts and places in audiences, in every region
+      x-role: write
+      responses:
+        "200":
+          description: The erasure is saved, whether or not anything was known
+          content:
+            application/json:
+              schema: {type: object, required: [erased]}
+        default: {$ref: "#/components/responses/Problem"}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer}
@@ -828,6 +893,8 @@ components:
         order: {$ref: "#/components/schemas/Id", description: "An order of its advertiser, which can be set once"}
         name: {type: string, maxLength: 255}
         labels: {$ref: "#/components/schemas/Labels"}
+        frequency_caps: {$ref: "#/components/schemas/FrequencyCaps"}
+        unknown_users: {enum: [skip, bid], default: skip, description: What its caps and blocked audiences do with a request that has no usable id}
         status: {$ref: "#/components/schemas/Status", default: active}
         daily_budget: {$ref: "#/components/schemas/GivenDollars"}
         total_budget: {$ref: "#/components/schemas/GivenDollars"}
@@ -862,6 +929,7 @@ components:
         version: {type: integer, minimum: 0, description: "In a write, the version that was read"}
         name: {type: string, maxLength: 255}
         labels: {$ref: "#/components/schemas/Labels"}
+        frequency_caps: {$ref: "#/components/schemas/FrequencyCaps"}
         status: {$ref: "#/components/schemas/Status", default: active}
         daily_budget: {$ref: "#/components/schemas/GivenDollars"}
         total_budget: {$ref: "#/components/schemas/GivenDollars"}
@@ -875,6 +943,7 @@ components:
         version: {type: integer, minimum: 0, description: "In a write, the version that was read"}
         name: {type: string, maxLength: 255}
         labels: {$ref: "#/components/schemas/Labels"}
+        frequency_caps: {$ref: "#/components/schemas/FrequencyCaps"}
         status: {$ref: "#/components/schemas/Status", default: active}
         daily_budget: {$ref: "#/components/schemas/GivenDollars"}
         total_budget: {$ref: "#/components/schemas/GivenDollars"}
@@ -911,6 +980,8 @@ components:
         blocked_categories: {$ref: "#/components/schemas/Names"}
         segments: {$ref: "#/components/schemas/Segments"}
         blocked_segments: {$ref: "#/components/schemas/Segments"}
+        audiences: {type: array, maxItems: 100, items: {type: string}, description: Not in a bid modifier}
+        blocked_audiences: {type: array, maxItems: 100, items: {type: string}, description: Not in a bid modifier}
         exchanges: {$ref: "#/components/schemas/Names"}
         deals: {$ref: "#/components/schemas/Names"}
         hours_of_week: {type: array, items: {type: integer, minimum: 0, maximum: 167}}
@@ -1072,13 +1143,38 @@ components:
         written_off: {$ref: "#/components/schemas/SignedDollars"}
         flags: {type: array, items: {type: string}}
         cursor: {type: string, description: "Pass it as after, at any node, to go on from the next line"}
+    FrequencyCaps:
+      type: array
+      maxItems: 8
+      items:
+        type: object
+        additionalProperties: false
+        required: [impressions, per]
+        properties:
+          impressions: {type: integer, minimum: 1, maximum: 1000}
+          per: {type: string, pattern: "^[0-9]+[smhd]$", description: A rolling time from 10s to 30d}
+    Audience:
+      type: object
+      additionalProperties: false
+      required: [id, members, ready, uploaded_at, waiting_for]
+      properties:
+        id: {type: string}
+        members: {$ref: "#/components/schemas/Count"}
+        ready: {type: boolean, description: Whether this list is in force in every region that has a profiles node}
+        uploaded_at: {$ref: "#/components/schemas/Time"}
+        waiting_for: {type: array, items: {type: string}, description: The regions where it is not}
+        expires_in_seconds: {$ref: "#/components/schemas/Count"}
+        warning: {type: string}
     Stages:
       type: object
       description: Impressions. matched is the sum of the rest, of which only bid is exact
-      required: [matched, inactive, outbid, paced, out_of_money, bid]
+      required: [matched, inactive, unknown_user, no_profile, capped, outbid, paced, out_of_money, bid]
       properties:
         matched: {$ref: "#/components/schemas/Count"}
         inactive: {$ref: "#/components/schemas/Count"}
+        unknown_user: {$ref: "#/components/schemas/Count"}
+        no_profile: {$ref: "#/components/schemas/Count"}
+        capped: {$ref: "#/components/schemas/Count"}
         outbid: {$ref: "#/components/schemas/Count"}
         paced: {$ref: "#/components/schemas/Count"}
         out_of_money: {$ref: "#/components/schemas/Count"}
@@ -1104,7 +1200,7 @@ components:
             properties:
               code:
                 enum: [paused, archived, not_started, ended, outside_hours, shown_too_late, budget_too_small, total_budget_spent,
-                  daily_budget_spent, budget_written_off, budget_held, wrong_date, restored, unconfirmed_time, unusable_list, all_blocked, unknown_exchanges, stopped, no_bidders,
+                  daily_budget_spent, budget_written_off, budget_held, wrong_date, restored, unconfirmed_time, unusable_list, all_blocked, unknown_exchanges, no_profiles, unknown_audience, stopped, no_bidders,
                   order_paused, order_archived, order_not_started, order_ended, order_daily_budget_spent, order_total_budget_spent, order_budget_held, order_other_time_zone,
                   advertiser_paused, advertiser_archived, advertiser_daily_budget_spent, advertiser_total_budget_spent, advertiser_budget_held, advertiser_other_time_zone]
               detail: {type: string}

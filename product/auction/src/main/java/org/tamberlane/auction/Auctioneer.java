@@ -13,9 +13,11 @@ import org.tamberlane.auction.request.Feedback;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.request.RequestDecoder;
+import org.tamberlane.auction.request.User;
 import org.tamberlane.auction.response.AdView;
 import org.tamberlane.auction.rules.Ad;
 import org.tamberlane.auction.rules.Opportunity;
+import org.tamberlane.auction.rules.ProfileRules;
 import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.auction.text.MalformedRequest;
 import org.tamberlane.auction.text.Output;
@@ -55,6 +57,7 @@ public final class Auctioneer {
     private long adBytes;
 
     private boolean requestIsValid;
+    private boolean needsProfile;
     private String problem = "";
     private NoBidReason noBidReason = NoBidReason.NO_FUNDED_MATCH;
 
@@ -92,6 +95,18 @@ public final class Auctioneer {
         return request.feedback;
     }
 
+    public void useProfiles(User.Profiles profiles) {
+        request.context.user.profiles = profiles;
+    }
+
+    /**
+     * Whether {@link #bid} gave up because a match needs a profile that the store has not been asked for. What it reserved must
+     * then be given back.
+     */
+    public boolean needsProfile() {
+        return needsProfile;
+    }
+
     /** Why the last body was refused. */
     public String problem() {
         return problem;
@@ -109,6 +124,7 @@ public final class Auctioneer {
         }
         bidCount = 0;
         adBytes = 0;
+        needsProfile = false;
         NoBidReason refusal = opportunity.open(exchange, index.traits, buyer.rates(), wallMillis)
                 ? refusalOfRequest(index)
                 : NoBidReason.CURRENCY;
@@ -125,7 +141,7 @@ public final class Auctioneer {
         work.start();
         losers.start();
         long postings = candidates.start(index, fundedSlots);
-        for (int i = 0; i < request.imps.size(); i++) {
+        for (int i = 0; i < request.imps.size() && !needsProfile; i++) {
             opportunity.select(i);
             NoBidReason reason = work.isOutOfTime() ? NoBidReason.TOO_COSTLY : refusalOfImp();
             if (reason == null) {
@@ -137,7 +153,14 @@ public final class Auctioneer {
                 noBidReason = reason;
             }
         }
-        losers.count(index, postings, fundedSlots);
+        if (needsProfile) {
+            bidCount = 0;
+        } else {
+            losers.count(index, postings, fundedSlots);
+        }
+        for (int i = 0; i < bidCount; i++) {
+            buyer.countMatches(bids[i].slot(), MatchOutcome.BID, 1);
+        }
         if (bidCount == 0) {
             candidates.finish();
             ad.finish();
@@ -214,6 +237,20 @@ public final class Auctioneer {
         work.add(opportunity.listed / 4);
         ranking.startImp();
         while (ranking.next(bid.fit)) {
+            User user = request.context.user;
+            ProfileRules.Verdict verdict = ProfileRules.judge(bid.page(), bid.row(), opportunity);
+            if (verdict == ProfileRules.Verdict.NEEDS_PROFILE) {
+                needsProfile = true;
+                return NoBidReason.NO_PROFILE;
+            }
+            if (verdict != ProfileRules.Verdict.PASSES && verdict != ProfileRules.Verdict.COUNTS) {
+                work.add(user.entries() / 4);
+                NoBidReason refusal =
+                        verdict == ProfileRules.Verdict.NO_PROFILE ? NoBidReason.NO_PROFILE : NoBidReason.USER;
+                reason = refusal.compareTo(reason) > 0 ? refusal : reason;
+                continue;
+            }
+            bid.setUser(verdict == ProfileRules.Verdict.COUNTS ? user.hash() : 0);
             bid.workOutCost(imp);
             bid.workOutWindow(buyer);
             if (bid.windowSeconds() > buyer.longestWindowSeconds()) {
@@ -232,7 +269,9 @@ public final class Auctioneer {
                 opportunity.pods.take(bid.page(), bid.fit.ad);
                 adBytes += bytes;
                 work.add(bytes / BYTES_PER_WORK);
-                buyer.countMatches(bid.slot(), MatchOutcome.BID, 1);
+                if (verdict == ProfileRules.Verdict.COUNTS) {
+                    ProfileRules.countBid(bid.page(), bid.row(), user);
+                }
                 losers.noteAuction(imp, bid.slot());
                 return null;
             }

@@ -47,6 +47,7 @@ public final class Bid {
     private final Output.Plain creativeId = new Output.Plain();
     private @Nullable Reservation reservation;
     private int imp;
+    private long user;
     private long multiplierMillionths;
     private long costNanoUsd;
     private int winWindowSeconds;
@@ -96,6 +97,15 @@ public final class Bid {
     void setReservation(Reservation made, int heldSeconds) {
         winWindowSeconds = heldSeconds;
         reservation = made;
+    }
+
+    void setUser(long hash) {
+        user = hash;
+    }
+
+    /** The hash of the user whose frequency caps its win counts against, or zero. */
+    public long user() {
+        return user;
     }
 
     public Reservation reservation() {

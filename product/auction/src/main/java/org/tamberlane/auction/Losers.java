@@ -8,8 +8,11 @@ import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.Candidates;
 import org.tamberlane.auction.index.Slots;
 import org.tamberlane.auction.index.Work;
+import org.tamberlane.auction.rules.Audience;
+import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Fit;
 import org.tamberlane.auction.rules.Opportunity;
+import org.tamberlane.auction.rules.ProfileRules;
 
 /**
  * Counts for the funnel the campaigns that matched an imp and did not bid. It does so for a sample of the imps, after
@@ -75,6 +78,7 @@ final class Losers {
         int stride =
                 HashCommon.nextPowerOfTwo((int) Math.min(Math.ceilDiv(postings, SAMPLED_POSTINGS), index.slotLimit()));
         sampleSlots(index.slotLimit(), stride);
+        opportunity.request.context.user.supposeMember();
         candidates.start(index, sampledSlots);
         int refused = refusedSlots.size();
         Arrays.sort(refusedSlots.elements(), 0, refused);
@@ -88,11 +92,28 @@ final class Losers {
                     boolean outbid = winner != NO_WINNER
                             && Slots.has(fundedSlots, fit.slot)
                             && Arrays.binarySearch(refusedSlots.elements(), 0, refused, fit.slot) < 0;
-                    buyer.countMatches(fit.slot, outbid ? MatchOutcome.OUTBID : MatchOutcome.NO_MONEY, weight);
+                    count(index, outbid ? MatchOutcome.OUTBID : MatchOutcome.NO_MONEY, weight);
                 }
             }
         }
         candidates.finish();
+    }
+
+    /** A user who is blocked, or who was not looked up for a campaign with audiences, makes no match. */
+    private void count(CampaignIndex index, MatchOutcome otherwise, int weight) {
+        long[] page = index.page(fit.address);
+        int row = CampaignIndex.row(fit.address);
+        MatchOutcome outcome = switch (ProfileRules.judge(page, row, opportunity)) {
+            case PASSES, COUNTS -> otherwise;
+            case NEEDS_PROFILE -> CampaignRules.find(Audience.AUDIENCES, page, row) < 0 ? otherwise : null;
+            case BLOCKED -> null;
+            case CAPPED -> MatchOutcome.CAPPED;
+            case UNKNOWN_USER -> MatchOutcome.UNKNOWN_USER;
+            case NO_PROFILE -> MatchOutcome.NO_PROFILE;
+        };
+        if (outcome != null) {
+            buyer.countMatches(fit.slot, outcome, weight);
+        }
     }
 
     /** Takes one slot in every {@code stride}, a power of two, from a random one on. */

@@ -23,6 +23,10 @@ public enum NoBidReason {
     BILLING_ID,
     /** No campaign in the funded bitmap fits the imp and meets its floor. */
     NO_FUNDED_MATCH,
+    /** Campaigns matched, but their frequency caps or blocked audiences kept them from this user, or from an unknown one. */
+    USER,
+    /** Campaigns matched, but needed the user's profile, and the store gave none in time that could be believed. */
+    NO_PROFILE,
     /** Campaigns matched, but none could reserve the cost. */
     NO_MONEY,
     /** Matching it took longer than a request may, or than this one had left. */

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
+import org.tamberlane.campaign.UserRules;
 import org.tamberlane.campaign.json.CampaignJson;
 
 /** Lists block what was meant, however a campaign or a request spells it. */
@@ -267,7 +268,8 @@ class BlockListTest {
                 none,
                 none,
                 none,
-                List.of());
+                List.of(),
+                UserRules.NONE);
         return new Market().put(List.of(offer.withDetails(targeting, offer.creatives())));
     }
 }

@@ -23,6 +23,7 @@ import org.tamberlane.bidder.route.Router;
 import org.tamberlane.bidder.settings.CurrentSettings;
 import org.tamberlane.bidder.settings.KeyNotes;
 import org.tamberlane.bidder.settings.Settings;
+import org.tamberlane.bidder.user.StoreConnection;
 import org.tamberlane.command.UserError;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.http.HttpListener;
@@ -74,8 +75,10 @@ final class Bidder implements Service {
         auctionLog = startAuctionLog(node, campaigns, meters);
         uplink = new Uplink(node.self(), node.fleet(), node.links(), campaigns::listenerFor, keys::hear);
         var matches = new MatchCounts(node.fleet().shards());
-        var parts = new BidderParts(region, campaigns, uplink.wallets(), uplink.sources(), matches);
         var isReady = new AtomicBoolean();
+        var store = new StoreConnection();
+        store.follow(node);
+        var parts = new BidderParts(region, campaigns, uplink.wallets(), uplink.sources(), matches, store);
         var threads = new AtomicInteger();
         try {
             listener = HttpListener.start(listenerSettings(node), answers -> {
@@ -88,6 +91,10 @@ final class Bidder implements Service {
         }
         new BidderReadiness(node.fleet(), uplink, this::isLoaded, warmUp, listener).addTo(node, isReady);
         addGauges(meters);
+        meters.gauge(
+                "profile_store",
+                "1 while the region's store of users answers, and is up to date.",
+                () -> store.isSound() ? 1 : 0);
         meters.watchFingerprints(() -> node.fleet().signing().keys());
         Reporter.startForBidder(node, matches, uplink::sendStatus);
         warmUp.goOnUntil(this::isLoaded, campaigns::tidy);

@@ -10,6 +10,7 @@ import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
+import org.tamberlane.campaign.UserRules;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.DefinitionMessage.FetchDefinitions;
@@ -77,7 +78,8 @@ class MovedHoursTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of(12));
+                List.of(12),
+                UserRules.NONE);
         var offer = new Offer(Story.ID, new Money(cpmDollars * Story.DOLLAR), zone, null, null, hours, List.of());
         story.put(new Campaign(
                 offer,

@@ -1,6 +1,7 @@
 package org.tamberlane.campaign;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param startTime the first moment of an order's flight
  * @param endTime the first moment after it
  * @param version as a campaign's
+ * @param caps these count the wins of all its members together
  */
 public record Group(
         GroupId id,
@@ -22,7 +24,8 @@ public record Group(
         @Nullable Instant startTime,
         @Nullable Instant endTime,
         Naming naming,
-        long version) {
+        long version,
+        List<FrequencyCap> caps) {
 
     /** One that limits nothing. */
     public static Group unlimited(GroupId id, String advertiser) {
@@ -36,25 +39,46 @@ public record Group(
                 null,
                 null,
                 Naming.NONE,
-                Campaign.UNVERSIONED);
+                Campaign.UNVERSIONED,
+                List.of());
     }
 
     public Group withLimits(Campaign.Status newStatus, @Nullable Money daily, @Nullable Money total) {
-        return new Group(id, advertiser, newStatus, daily, total, zoneName, startTime, endTime, naming, version);
+        return new Group(id, advertiser, newStatus, daily, total, zoneName, startTime, endTime, naming, version, caps);
     }
 
     public Group withTimes(String zone, @Nullable Instant start, @Nullable Instant end) {
-        return new Group(id, advertiser, status, dailyBudget, totalBudget, zone, start, end, naming, version);
+        return new Group(id, advertiser, status, dailyBudget, totalBudget, zone, start, end, naming, version, caps);
     }
 
     public Group withNaming(Naming newNaming) {
         return new Group(
-                id, advertiser, status, dailyBudget, totalBudget, zoneName, startTime, endTime, newNaming, version);
+                id,
+                advertiser,
+                status,
+                dailyBudget,
+                totalBudget,
+                zoneName,
+                startTime,
+                endTime,
+                newNaming,
+                version,
+                caps);
     }
 
     public Group withVersion(long newVersion) {
         return new Group(
-                id, advertiser, status, dailyBudget, totalBudget, zoneName, startTime, endTime, naming, newVersion);
+                id,
+                advertiser,
+                status,
+                dailyBudget,
+                totalBudget,
+                zoneName,
+                startTime,
+                endTime,
+                naming,
+                newVersion,
+                caps);
     }
 
     /** Whether the two differ in nothing but their versions. */
@@ -69,7 +93,9 @@ public record Group(
 
     /** Whether the two add the same to their members' offers. */
     public boolean sameForBidders(Group other) {
-        return Objects.equals(startTime, other.startTime) && Objects.equals(endTime, other.endTime);
+        return Objects.equals(startTime, other.startTime)
+                && Objects.equals(endTime, other.endTime)
+                && caps.equals(other.caps);
     }
 
     /** Whether it adds anything to them. */

@@ -11,6 +11,7 @@ import java.util.List;
  * @param categories content categories of the site or app
  * @param segments each a {@link Segment#entry}, as are the blocked ones
  * @param hoursOfWeek hours in the campaign's zone, from 0 (Monday 00:00 to 01:00) to 167
+ * @param users its audiences, and the frequency caps that JSON shows beside the targeting
  */
 public record Targeting(
         List<String> countries,
@@ -27,11 +28,46 @@ public record Targeting(
         List<String> blockedSegments,
         List<String> exchanges,
         List<String> deals,
-        List<Integer> hoursOfWeek) {
+        List<Integer> hoursOfWeek,
+        UserRules users) {
 
     public static final Targeting EVERYTHING = new Targeting(
-            List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(),
-            List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            UserRules.NONE);
+
+    public Targeting withUsers(UserRules rules) {
+        return new Targeting(
+                countries,
+                blockedCountries,
+                regions,
+                cities,
+                deviceTypes,
+                operatingSystems,
+                properties,
+                blockedProperties,
+                categories,
+                blockedCategories,
+                segments,
+                blockedSegments,
+                exchanges,
+                deals,
+                hoursOfWeek,
+                rules);
+    }
 
     /** The device types of AdCOM, in the order of their codes. */
     public enum DeviceType {

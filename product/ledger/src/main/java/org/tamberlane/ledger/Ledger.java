@@ -40,6 +40,7 @@ import org.tamberlane.ledger.shard.HostedShard;
 import org.tamberlane.ledger.shard.ShardBooks;
 import org.tamberlane.ledger.shard.ShardEndpoint;
 import org.tamberlane.ledger.shard.ShardLeader;
+import org.tamberlane.ledger.users.UserFeed;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.Service;
 import org.tamberlane.node.config.FleetConfig;
@@ -133,7 +134,12 @@ public final class Ledger implements Service {
         admin = new AdminApi(shards, node::fleet, replicas);
         admin.start();
         upgrade = new FormatUpgrade(self.name(), shards, peers, admin::liveNodes);
-        node.links().listen(self.listenOn(self.linkPort()), self.name(), StatusFrame.divert(admin::hear, inbound));
+        node.links()
+                .listen(
+                        self.listenOn(self.linkPort()),
+                        self.name(),
+                        new UserFeed(shards, node::fleet, admin.stores())
+                                .before(StatusFrame.divert(admin::hear, inbound)));
         node.http().mount("/", admin);
         var routes = new LedgerRoutes(self.name(), shards, replica::reachablePeers, upgrade::run).routes();
         node.http().mount(LedgerRoutes.PATH, admin.serve(routes));

@@ -12,7 +12,10 @@ public final class MatchCounts {
     public enum End {
         BID,
         OUTBID,
-        UNFUNDED
+        UNFUNDED,
+        CAPPED,
+        UNKNOWN_USER,
+        NO_PROFILE
     }
 
     private static final int ENDS = End.values().length;
@@ -51,6 +54,9 @@ public final class MatchCounts {
         add(matches.shard(), matches.campaign(), End.BID, matches.bid());
         add(matches.shard(), matches.campaign(), End.OUTBID, matches.outbid());
         add(matches.shard(), matches.campaign(), End.UNFUNDED, matches.unfunded());
+        add(matches.shard(), matches.campaign(), End.CAPPED, matches.capped());
+        add(matches.shard(), matches.campaign(), End.UNKNOWN_USER, matches.unknownUser());
+        add(matches.shard(), matches.campaign(), End.NO_PROFILE, matches.noProfile());
     }
 
     /** Takes all that has been added, in order of shard. */
@@ -59,13 +65,20 @@ public final class MatchCounts {
         for (int index = 0; index < pages.length(); index++) {
             AtomicLongArray page = pages.get(index);
             for (int at = 0; page != null && at < page.length(); at += ENDS) {
-                if ((page.get(at) | page.get(at + 1) | page.get(at + 2)) != 0) {
+                long any = 0;
+                for (int end = 0; end < ENDS; end++) {
+                    any |= page.get(at + end);
+                }
+                if (any != 0) {
                     taken.add(new Matches(
                             index / PAGES_A_SHARD,
                             index % PAGES_A_SHARD * PAGE_CAMPAIGNS + at / ENDS,
                             page.getAndSet(at + End.BID.ordinal(), 0),
                             page.getAndSet(at + End.OUTBID.ordinal(), 0),
-                            page.getAndSet(at + End.UNFUNDED.ordinal(), 0)));
+                            page.getAndSet(at + End.UNFUNDED.ordinal(), 0),
+                            page.getAndSet(at + End.CAPPED.ordinal(), 0),
+                            page.getAndSet(at + End.UNKNOWN_USER.ordinal(), 0),
+                            page.getAndSet(at + End.NO_PROFILE.ordinal(), 0)));
                 }
             }
         }

@@ -1,5 +1,6 @@
 package org.tamberlane.status;
 
+import java.util.stream.LongStream;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -9,12 +10,34 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param outbid another of our campaigns bid more
  * @param unfunded the bidder had no money for it
  */
-public record Matches(int shard, int campaign, long bid, long outbid, long unfunded) {
+public record Matches(
+        int shard, int campaign, long bid, long outbid, long unfunded, long capped, long unknownUser, long noProfile) {
+    public Matches(int shard, int campaign, long bid, long outbid, long unfunded) {
+        this(shard, campaign, bid, outbid, unfunded, 0, 0, 0);
+    }
+
+    long largest() {
+        return LongStream.of(bid, outbid, unfunded, capped, unknownUser, noProfile)
+                .max()
+                .orElseThrow();
+    }
+
     void write(WireWriter out) {
         out.number(shard).number(campaign).number(bid).number(outbid).number(unfunded);
+        if ((capped | unknownUser | noProfile) != 0) {
+            out.number(capped).number(unknownUser).number(noProfile);
+        }
     }
 
     static Matches read(WireReader in) {
-        return new Matches(in.index(), in.index(), in.amount(), in.amount(), in.amount());
+        return new Matches(
+                in.index(),
+                in.index(),
+                in.amount(),
+                in.amount(),
+                in.amount(),
+                in.more() ? in.amount() : 0,
+                in.more() ? in.amount() : 0,
+                in.more() ? in.amount() : 0);
     }
 }

@@ -28,8 +28,7 @@ final class StatusLimits {
                 .limit(sender == Role.BIDDER ? 1 : Long.MAX_VALUE)
                 .toList();
         List<Matches> matches = frame.matches().stream()
-                .filter(each -> each.campaign() < MOST_CAMPAIGNS
-                        && Math.max(each.bid(), Math.max(each.outbid(), each.unfunded())) <= LARGEST_COUNT)
+                .filter(each -> each.campaign() < MOST_CAMPAIGNS && each.largest() <= LARGEST_COUNT)
                 .toList();
         return new StatusFrame(nodes, matches);
     }

@@ -25,6 +25,7 @@ import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.PackedCampaign;
+import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.campaign.meaning.Flaws;
 
@@ -134,10 +135,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
             if (stored != null
                     && stored.offer().length > Lane.SMALL_BYTES
                     && call.ticket().lane() == Lane.EDIT) {
-                boolean unpacks = json.has("targeting")
-                        || json.has("creatives")
-                        || json.has("seats")
-                        || json.has("bid_modifiers");
+                boolean unpacks = CampaignJson.needsDetails(json);
                 long bytes = stored.offer().length;
                 call.ticket()
                         .moveTo(

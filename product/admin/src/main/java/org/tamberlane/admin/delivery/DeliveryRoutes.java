@@ -51,6 +51,11 @@ public record DeliveryRoutes(
         }
         List<BudgetLeft> budgets = BudgetLeft.over(situation, shards);
         var diagnosis = new Diagnosis(situation, budgets, campaign, fleet.get(), bidders);
+        diagnosis.checkAudiences(
+                campaign.offer().targeting().users(),
+                id -> shards.all()
+                        .getFirst()
+                        .read(books -> books.state().users().audience(id).isPresent()));
         BiddingHours hours = hours(situation);
         Funnels.Lately lately = funnels.lately(funnel, situation.settingsKey());
         if (lately.secondsSinceBid() > Verdict.PRESENT_SECONDS) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.pacing.BiddingHours;
@@ -19,6 +20,7 @@ import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
+import org.tamberlane.campaign.UserRules;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.campaign.meaning.PropertyNames;
 import org.tamberlane.escrow.message.Stops;
@@ -91,6 +93,19 @@ final class Diagnosis {
     /** Those of its exchanges that the stop switch has stopped. */
     List<String> stoppedExchanges() {
         return stoppedExchanges;
+    }
+
+    void checkAudiences(UserRules rules, Predicate<String> exists) {
+        List<String> missing =
+                rules.blockedAudiences().stream().filter(exists.negate()).toList();
+        check(
+                !missing.isEmpty(),
+                "unknown_audience",
+                "It blocks audiences that have not been uploaded: " + String.join(", ", missing) + ".");
+        check(
+                !rules.audiences().isEmpty() && rules.audiences().stream().noneMatch(exists),
+                "unknown_audience",
+                "None of its audiences has been uploaded.");
     }
 
     /** For a campaign that has stopped bidding, with nothing else in its way. */
@@ -206,6 +221,14 @@ final class Diagnosis {
         boolean stopped = fleet.regions().stream()
                 .allMatch(region -> exchanges.stream().allMatch(exchange -> stops.stops(region.name(), exchange)));
         check(!exchanges.isEmpty() && stopped, "stopped", "The stop switch has stopped bidding wherever it could bid.");
+        UserRules users = targeting.users();
+        check(
+                users.needsProfile()
+                        && fleet.profiles().isEmpty()
+                        && (users.unknownUsers() == UserRules.Unknown.SKIP
+                                || !users.audiences().isEmpty()),
+                "no_profiles",
+                "It has frequency caps or audiences, and the fleet file lists no profiles node.");
         check(liveBidders.isEmpty(), NO_BIDDERS, "No bidder is reporting to this ledger node.");
     }
 

@@ -41,7 +41,7 @@ public final class Funnels {
     // and then what it knows of the campaign's settings.
     private static final int DAY = 0;
     private static final int MINUTE = 1;
-    private static final int STAGES = 5;
+    private static final int STAGES = 8;
     private static final int TODAY = 2;
     private static final int THIS_MINUTE = TODAY + STAGES;
     private static final int LAST_MINUTE = THIS_MINUTE + STAGES;
@@ -121,10 +121,10 @@ public final class Funnels {
     Lately lately(Funnel funnel, long settingsKey) {
         long now = seconds.get();
         Stages grew = funnel.grewAt();
-        long missedAt = Math.max(grew.outbid(), Math.max(grew.paced(), grew.outOfMoney()));
+        long missedAt = grew.largestMiss();
         long matchedAt = Math.max(missedAt, grew.bid());
-        Stages lastMiss =
-                new Stages(0, 1, 1, 1, 0).with(grew, (miss, grewAt) -> grewAt > 0 && grewAt == missedAt ? miss : 0);
+        Stages lastMiss = new Stages(0, 1, 1, 1, 0, 1, 1, 1)
+                .with(grew, (miss, grewAt) -> grewAt > 0 && grewAt == missedAt ? miss : 0);
         return new Lately(
                 funnel.recent().with(funnel.grewAt(), (count, grewAt) -> now - grewAt <= growingSeconds ? count : 0),
                 grew.bid() > 0 ? now - grew.bid() : NEVER,
@@ -188,17 +188,45 @@ public final class Funnels {
     }
 
     private static Stages stagesAt(long[] row, int at) {
-        return new Stages(row[at], row[at + 1], row[at + 2], row[at + 3], row[at + 4]);
+        return new Stages(
+                row[at], row[at + 1], row[at + 2], row[at + 3], row[at + 4], row[at + 5], row[at + 6], row[at + 7]);
     }
 
     private static long[] stages(Matches matches, CampaignBook book) {
         if (matches.unfunded() == 0
                 || book.terms().status() != Campaign.Status.ACTIVE
                 || book.groups().stream().anyMatch(each -> each.group().status() != Campaign.Status.ACTIVE)) {
-            return new long[] {matches.unfunded(), matches.outbid(), 0, 0, matches.bid()};
+            return new long[] {
+                matches.unfunded(),
+                matches.outbid(),
+                0,
+                0,
+                matches.bid(),
+                matches.capped(),
+                matches.unknownUser(),
+                matches.noProfile()
+            };
         }
         return book.budget().grantableNanoUsd() < book.terms().bidNanoUsd()
-                ? new long[] {0, matches.outbid(), 0, matches.unfunded(), matches.bid()}
-                : new long[] {0, matches.outbid(), matches.unfunded(), 0, matches.bid()};
+                ? new long[] {
+                    0,
+                    matches.outbid(),
+                    0,
+                    matches.unfunded(),
+                    matches.bid(),
+                    matches.capped(),
+                    matches.unknownUser(),
+                    matches.noProfile()
+                }
+                : new long[] {
+                    0,
+                    matches.outbid(),
+                    matches.unfunded(),
+                    0,
+                    matches.bid(),
+                    matches.capped(),
+                    matches.unknownUser(),
+                    matches.noProfile()
+                };
     }
 }

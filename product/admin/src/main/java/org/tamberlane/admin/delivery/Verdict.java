@@ -1,8 +1,8 @@
 package org.tamberlane.admin.delivery;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,7 +37,8 @@ record Verdict(State state, String summary) {
     static final long PRESENT_SECONDS = 5;
 
     /** The no-bids that came of comparing a request with the campaigns. */
-    private static final Set<String> MATCHING_REASONS = Set.of("no_funded_match", "no_money", "format");
+    private static final Set<String> MATCHING_REASONS =
+            Set.of("no_funded_match", "no_money", "format", "user", "no_profile");
 
     /** @param heldBackBy what keeps money from the bidders while its daily budget has room */
     static Verdict of(List<Obstacle> obstacles, Funnels.Lately lately, Fleet fleet, String heldBackBy) {
@@ -75,16 +76,31 @@ record Verdict(State state, String summary) {
     }
 
     private static long most(Stages stages) {
-        return Collections.max(List.of(stages.bid(), stages.outbid(), stages.paced(), stages.outOfMoney()));
+        return Math.max(stages.bid(), stages.largestMiss());
     }
 
     private static String whyFewBids(Stages stages, String heldBackBy) {
         if (most(stages) == stages.outbid()) {
             return "most of its matches go to our campaigns that bid more.";
         }
+        Optional<String> ofUser = fateByUser(stages);
+        if (ofUser.isPresent()) {
+            return "most of its matches " + ofUser.get() + ".";
+        }
         return most(stages) == stages.paced()
                 ? heldBackBy + " holds most of its matches back."
                 : "its budget was fully committed for most of its matches.";
+    }
+
+    private static Optional<String> fateByUser(Stages stages) {
+        if (most(stages) == stages.noProfile()) {
+            return Optional.of(
+                    "got no profile from the region's store of users, which may be silent, stale or being rebuilt");
+        }
+        if (most(stages) == stages.capped()) {
+            return Optional.of("met a frequency cap");
+        }
+        return most(stages) == stages.unknownUser() ? Optional.of("had no usable user id") : Optional.empty();
     }
 
     /** Its targeting is blamed only if nothing else keeps requests from it. */
@@ -124,7 +140,9 @@ record Verdict(State state, String summary) {
             Stages miss = lately.lastMiss();
             String fate = miss.outbid() > 0
                     ? "went to one of our campaigns that bids more"
-                    : miss.paced() > 0 ? "was held back by " + heldBackBy : "found its budget fully committed";
+                    : miss.paced() > 0
+                            ? "was held back by " + heldBackBy
+                            : fateByUser(miss).orElse("found its budget fully committed");
             return "It is not bidding: its last sampled match, %d s ago, %s."
                     .formatted(lately.secondsSinceMiss(), fate);
         }

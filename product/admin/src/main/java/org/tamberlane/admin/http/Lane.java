@@ -22,6 +22,8 @@ public enum Lane {
     EDIT_ANSWER("answers to edits of large campaigns", 4, 128),
     /** Edits that send or change long lists. */
     UPLOAD("large edits", 4, 192),
+    /** Each holds eight bytes for every id. */
+    AUDIENCE("uploads of audiences", 2, 0),
     BULK("bulk edits", 8, 384);
 
     /** A body or a stored campaign of more bytes than this is large. */

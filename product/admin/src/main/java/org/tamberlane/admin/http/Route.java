@@ -82,6 +82,7 @@ public record Route(
             return null;
         }
         String id = requestPath.substring(open, end);
-        return id.contains("/") ? null : id;
+        // Only a user's id, which may be base64, can hold a slash.
+        return id.contains("/") && !path.startsWith("/v1/users/") ? null : id;
     }
 }

@@ -141,7 +141,11 @@ public final class Router {
         try {
             return Problem.of(e);
         } catch (RuntimeException bug) {
-            LOG.error("{} {} failed", request.method(), request.uri().getRawPath(), bug);
+            LOG.error(
+                    "{} {} failed",
+                    request.method(),
+                    request.uri().getRawPath().replaceFirst("^/v1/users/.*", "/v1/users/{id}"),
+                    bug);
             return new Problem(Status.INTERNAL_ERROR, "the call failed; this node's log has the cause");
         }
     }

@@ -171,6 +171,9 @@ function funnelCard(funnel, { time_zone: timeZone, pacing }) {
   const stages = [
     ["Matched", funnel.matched, "blue"],
     ...(funnel.inactive > 0 ? [["While paused", funnel.inactive, "grey"]] : []),
+    ...(funnel.unknown_user > 0 ? [["No usable user id", funnel.unknown_user, "grey"]] : []),
+    ...(funnel.no_profile > 0 ? [["No profile from the store", funnel.no_profile, "bad"]] : []),
+    ...(funnel.capped > 0 ? [["At a frequency cap", funnel.capped, "grey"]] : []),
     ["Outbid by our other campaigns", funnel.outbid, "grey"],
     [pacing === "asap" ? "Waiting for money" : "Paced", funnel.paced, "grey"],
     ["Out of money", funnel.out_of_money, "bad"],

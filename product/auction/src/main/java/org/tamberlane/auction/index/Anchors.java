@@ -78,10 +78,13 @@ final class Anchors {
         }
     }
 
-    /** Of the narrowest other list that is short enough. Countries are in the {@link Signature} already. */
+    /** Of the narrowest other list that is short enough. Countries are in the {@link Signature} already, and audiences would make every request work out its user. */
     long fingerprints() {
         for (int list = (sort == PAIRS ? Audience.SEGMENTS : sort) + 1; list < NO_LIST; list++) {
-            if (list != Audience.COUNTRIES && lists[list] != NONE && length(list) <= Fingerprints.PER_WORD) {
+            if (list != Audience.COUNTRIES
+                    && list != Audience.AUDIENCES
+                    && lists[list] != NONE
+                    && length(list) <= Fingerprints.PER_WORD) {
                 return Fingerprints.of(words, lists[list] + 1, length(list));
             }
         }

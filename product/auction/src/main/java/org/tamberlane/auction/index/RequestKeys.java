@@ -12,7 +12,7 @@ import org.tamberlane.auction.rules.Opportunity;
 
 /** A request as the index sees it: the keys to look up for all its imps. Reused by one thread. */
 final class RequestKeys {
-    private static final int ALL_LISTS = (1 << Anchors.NO_LIST) - 1;
+    private static final int FINGERPRINTED = (1 << Anchors.NO_LIST) - 1 - (1 << Audience.AUDIENCES);
 
     private final Opportunity opportunity;
     private final LongArrayList keys = new LongArrayList();
@@ -55,7 +55,7 @@ final class RequestKeys {
     boolean pass(long word) {
         if (!fingerprintsMarked) {
             allKeys.clear();
-            addOthers(ALL_LISTS, allKeys);
+            addOthers(FINGERPRINTED, allKeys);
             fingerprints.mark(allKeys);
             fingerprintsMarked = true;
         }
@@ -76,6 +76,9 @@ final class RequestKeys {
             for (int s = 0; s < segments.size(); s++) {
                 to.add(Anchors.pair(properties.get(p), segments.get(s)));
             }
+        }
+        if (has(sorts, Audience.AUDIENCES)) {
+            add(context.user.memberships(), to);
         }
         if (has(sorts, Audience.CITIES)) {
             add(context.place().city, to);

@@ -132,11 +132,16 @@ public final class Field {
     public static final int BUYER_CREATIVE_ID = 118;
     public static final int EXCLUDED_CREATIVES = 119;
     public static final int PUBRENDER = 120;
+    public static final int BUYERUID = 121;
+    public static final int EIDS = 122;
+    public static final int IFA = 123;
+    public static final int SOURCE = 124;
+    public static final int UIDS = 125;
 
-    public static final int BID_FEEDBACK = 121;
-    public static final int CREATIVE_STATUS_CODE = 122;
-    public static final int EVENT_NOTIFICATION_TOKEN = 123;
-    public static final int PAYLOAD = 124;
+    public static final int BID_FEEDBACK = 126;
+    public static final int CREATIVE_STATUS_CODE = 127;
+    public static final int EVENT_NOTIFICATION_TOKEN = 128;
+    public static final int PAYLOAD = 129;
 
     private Field() {}
 

@@ -17,6 +17,8 @@ public final class Context {
     /** After {@link #applyPrivacy}, empty where their use is forbidden. */
     public final Segments segments = new Segments();
 
+    public final User user = new User(this);
+
     public long operatingSystem;
 
     /** 0 if unknown. */
@@ -36,7 +38,7 @@ public final class Context {
     /** The site's domain, or else the app's bundle, as it was sent. */
     public final Text propertyName = new Text();
 
-    private PrivacyTerms terms = PrivacyTerms.DEFAULT;
+    PrivacyTerms terms = PrivacyTerms.DEFAULT;
     private boolean privacyDecided;
     private boolean personalDataAllowed;
 
@@ -57,6 +59,7 @@ public final class Context {
     public void applyPrivacy(PrivacyTerms exchangeTerms) {
         terms = exchangeTerms;
         privacyDecided = false;
+        user.forget();
         if (!segments.ids.isEmpty() && !allowsPersonalData()) {
             segments.clear();
         }
@@ -68,7 +71,7 @@ public final class Context {
     }
 
     /** Decodes the privacy strings, which most requests never need. */
-    private boolean allowsPersonalData() {
+    boolean allowsPersonalData() {
         if (!privacyDecided) {
             personalDataAllowed = policy.allows(terms, devicePlace.country, homePlace.country);
             privacyDecided = true;

@@ -22,15 +22,16 @@ public final class Audience {
     public static final int DEALS = 0;
     public static final int PROPERTIES = 1;
     public static final int SEGMENTS = 2;
-    public static final int CITIES = 3;
-    public static final int REGIONS = 4;
-    public static final int CATEGORIES = 5;
-    public static final int COUNTRIES = 6;
-    public static final int OPERATING_SYSTEMS = 7;
-    public static final int EXCHANGES = 8;
+    public static final int AUDIENCES = 3;
+    public static final int CITIES = 4;
+    public static final int REGIONS = 5;
+    public static final int CATEGORIES = 6;
+    public static final int COUNTRIES = 7;
+    public static final int OPERATING_SYSTEMS = 8;
+    public static final int EXCHANGES = 9;
 
-    private static final int DEVICES = 9;
-    public static final int HOURS = 10;
+    private static final int DEVICES = 10;
+    public static final int HOURS = 11;
     static final int BLOCKED_COUNTRIES = 12;
     static final int BLOCKED_CATEGORIES = 13;
     static final int BLOCKED_SEGMENTS = 14;
@@ -73,6 +74,7 @@ public final class Audience {
             out.keys(BLOCKED_SEGMENTS, Kind.SEGMENT, targeting.blockedSegments());
         }
         out.keys(BLOCKED_PROPERTIES, Kind.PROPERTY, targeting.blockedProperties(), PropertyNames::blocked);
+        ProfileRules.write(offer, out);
     }
 
     private static void writeBlockedCategories(List<String> entries, Clauses out) {
@@ -113,7 +115,8 @@ public final class Audience {
             to = Clauses.end(words, clause);
             boolean holds = switch (Clauses.code(words[clause])) {
                 case DEALS -> true; // Matched along with their terms, for each creative.
-                case Seats.CODE -> true;
+                case Seats.CODE, ProfileRules.CODE -> true;
+                case AUDIENCES -> context.user.memberships().containsAny(words, from, to);
                 case PROPERTIES -> context.properties.containsAny(words, from, to);
                 case SEGMENTS -> context.segments.ids.containsAny(words, from, to);
                 case PROVIDERS_SEGMENTS -> context.segments.withProviders().containsAny(words, from, to);

@@ -18,9 +18,11 @@ import org.tamberlane.bidder.metrics.Decline;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.url.NoticeUrls;
+import org.tamberlane.bidder.user.LookUps;
 import org.tamberlane.campaign.Rates;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wallet.Permit;
+import org.tamberlane.http.Postponed;
 import org.tamberlane.http.Responder;
 import org.tamberlane.http.framing.Answer;
 import org.tamberlane.http.framing.BodyType;
@@ -41,6 +43,7 @@ public final class BidEndpoint {
     private final BidderParts parts;
     private final Reservations reservations;
     private final Auctioneer auctioneer;
+    private final LookUps lookUps;
     private final JsonDecoder decoder = new JsonDecoder();
     private final JsonEncoder encoder = new JsonEncoder();
     private final ProtobufValues protobuf = new ProtobufValues();
@@ -53,6 +56,7 @@ public final class BidEndpoint {
 
     private boolean isJson;
     private @Nullable AuctionLines log;
+    private boolean postponed;
     private int tags;
     private int settled;
 
@@ -61,6 +65,8 @@ public final class BidEndpoint {
         this.parts = parts;
         reservations = new Reservations(parts, thread);
         auctioneer = new Auctioneer(reservations, ThreadLocalRandom.current().nextLong());
+        lookUps = new LookUps(parts.store());
+        auctioneer.useProfiles(lookUps);
     }
 
     /** Returns the losses that the request reported, if it was read. */
@@ -68,7 +74,7 @@ public final class BidEndpoint {
             Request request, Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters)
             throws RefusedException {
         Feedback feedback = null;
-        if (responder.shedIfOverloaded(exchange.longestWaitNanos())) {
+        if (!lookUps.isResuming() && responder.shedIfOverloaded(exchange.longestWaitNanos())) {
             meters.countNoBid(Decline.OVERLOAD);
         } else if (read(request, meters)) {
             if (optsOut(request)) {
@@ -80,8 +86,17 @@ public final class BidEndpoint {
             meters.countMalformed();
             responder.send(Answer.error(400, auctioneer.problem()));
         }
+        if (postponed) {
+            postponed = false;
+            return null;
+        }
         meters.observe(responder.arrivalNanos(), System.nanoTime());
         return feedback;
+    }
+
+    /** Goes on with the requests that waited for profiles, and returns the most nanoseconds until it must be called again. */
+    public long tend(Postponed requests) {
+        return lookUps.tend(requests);
     }
 
     private boolean read(Request request, ExchangeMeters meters) throws RefusedException {
@@ -115,6 +130,7 @@ public final class BidEndpoint {
             return;
         }
         long wallMillis = System.currentTimeMillis();
+        lookUps.start(deadlineNanos);
         switch (reservations.open(exchange, urls, deadlineNanos, nowNanos)) {
             case NO_PERMIT -> decline(Decline.NO_PERMIT, exchange, responder, meters);
             case WINS_BEHIND -> decline(Decline.WINS_BEHIND, exchange, responder, meters);
@@ -127,6 +143,12 @@ public final class BidEndpoint {
     private void bid(Responder responder, Exchange exchange, ExchangeMeters meters, long wallMillis) {
         try {
             int bids = auctioneer.bid(parts.campaigns().index(), exchange.auction(), wallMillis);
+            if (auctioneer.needsProfile()) {
+                postponed = lookUps.postpone(responder);
+                if (postponed) {
+                    return;
+                }
+            }
             if (bids == 0) {
                 meters.countNoBid(auctioneer.noBidReason());
                 logNoBid(auctioneer.noBidReason(), exchange);
@@ -140,7 +162,7 @@ public final class BidEndpoint {
             Output<?> body = auctioneer.writeResponse(isJson ? encoder : protobufEncoder, exchange.auction());
             responder.sendBefore(reservations.sendByNanos(), body.bytes(), body.length(), tagResponse(bids, meters));
         } finally {
-            reservations.settle(reservations.take(), false); // Left only if the auction threw.
+            reservations.settle(reservations.take(), false); // Left only if the auction threw, or needs a profile.
         }
     }
 

@@ -34,6 +34,7 @@ final class BidTokens {
                 .setBid(permit.lease(), thread, number, permit.stampMillis(row), source.id())
                 .setAmounts(bid.test() ? 0 : bid.costNanoUsd(), bid.multiplierMillionths())
                 .set(BidField.TIME, bid.wallMillis());
+        token.set(BidField.USER, bid.user());
         Output<?> creative = bid.creativeId();
         token.creativeText().set(creative.bytes(), 0, creative.length());
         view(exchange.auction().nameText(), token.exchangeText());

@@ -285,6 +285,9 @@ final class Reservations implements Buyer {
     public void countMatches(int slot, MatchOutcome outcome, int impressions) {
         MatchCounts.End end = switch (outcome) {
             case BID -> MatchCounts.End.BID;
+            case CAPPED -> MatchCounts.End.CAPPED;
+            case UNKNOWN_USER -> MatchCounts.End.UNKNOWN_USER;
+            case NO_PROFILE -> MatchCounts.End.NO_PROFILE;
             case OUTBID -> MatchCounts.End.OUTBID;
             case NO_MONEY -> MatchCounts.End.UNFUNDED;
         };

@@ -39,6 +39,7 @@ import org.tamberlane.bidder.route.Router;
 import org.tamberlane.bidder.settings.CurrentSettings;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.settings.Settings;
+import org.tamberlane.bidder.user.StoreConnection;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.escrow.message.Stops;
@@ -197,8 +198,13 @@ public final class Rehearsal {
                 "http://rehearsal.invalid",
                 Map.of("0", key.getBytes(UTF_8)),
                 "0");
-        var parts =
-                new BidderParts("rehearsal", campaigns, List.of(money.wallet()), money.sources(), new MatchCounts(1));
+        var parts = new BidderParts(
+                "rehearsal",
+                campaigns,
+                List.of(money.wallet()),
+                money.sources(),
+                new MatchCounts(1),
+                new StoreConnection());
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return HttpListener.start(
                 new ListenerSettings(

@@ -21,6 +21,7 @@ import org.tamberlane.bidder.url.NoticeUrls;
 import org.tamberlane.bidder.url.Target;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.http.Answers;
+import org.tamberlane.http.Postponed;
 import org.tamberlane.http.RequestHandler;
 import org.tamberlane.http.Responder;
 import org.tamberlane.http.framing.Answer;
@@ -138,6 +139,11 @@ public final class Router implements RequestHandler {
     @Override
     public boolean hasRoom() {
         return notices.hasRoom();
+    }
+
+    @Override
+    public long tend(Postponed postponed) {
+        return bids.tend(postponed);
     }
 
     @Override

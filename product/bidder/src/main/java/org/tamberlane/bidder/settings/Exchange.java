@@ -73,7 +73,7 @@ public final class Exchange {
                             PriceUnit.valueOf(config.priceUnit().name()),
                             cipher,
                             config.verificationMacro()),
-                    new PrivacyTerms(tcfVendorId, config.statesGdpr()),
+                    new PrivacyTerms(tcfVendorId, config.statesGdpr(), config.eidSources()),
                     new OwnCodes(config.categoryMap()),
                     config.rules());
             return new Exchange(

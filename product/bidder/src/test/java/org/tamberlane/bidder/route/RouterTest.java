@@ -26,6 +26,7 @@ import org.tamberlane.bidder.metrics.Meters;
 import org.tamberlane.bidder.rehearsal.PlayMoney;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.settings.Settings;
+import org.tamberlane.bidder.user.StoreConnection;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.wire.Format;
@@ -59,7 +60,13 @@ class RouterTest {
     private final Router router = new Router(
             () -> settings,
             new BidEndpoint(
-                    new BidderParts("east", campaigns, List.of(money.wallet()), money.sources(), new MatchCounts(1)),
+                    new BidderParts(
+                            "east",
+                            campaigns,
+                            List.of(money.wallet()),
+                            money.sources(),
+                            new MatchCounts(1),
+                            new StoreConnection()),
                     0),
             List.of(),
             (_, _) -> {},

@@ -37,10 +37,18 @@ public enum CommandType {
     SET_RATES,
     PUT_MODEL,
     NOTE_DELAYS,
-    DELETE_CAMPAIGN;
+    DELETE_CAMPAIGN,
+    ADD_MEMBERS,
+    SET_AUDIENCE,
+    REMOVE_AUDIENCE,
+    ERASE;
 
     Command read(WireReader in, int format) {
         return switch (this) {
+            case ADD_MEMBERS -> new UserCommand.AddMembers(Members.read(in));
+            case SET_AUDIENCE -> UserCommand.SetAudience.read(in);
+            case REMOVE_AUDIENCE -> new UserCommand.RemoveAudience(in.text(), in.number());
+            case ERASE -> new UserCommand.Erase(in.list(Erasure::read));
             case STEP -> TimeCommand.Step.read(in);
             case WALL_TIME -> TimeCommand.WallTime.read(in);
             case CONFIRM_TIME -> TimeCommand.ConfirmTime.read(in);

@@ -122,7 +122,7 @@ public final class CampaignBook extends Page {
     }
 
     /** The definition as bidders get it. */
-    Definition published() {
+    public Definition published() {
         byte[] offer = definition.offer();
         offer = keepsOldHours() ? CampaignCodec.withZone(offer, hoursZone().name()) : offer;
         for (GroupBook each : groups()) {

@@ -13,6 +13,7 @@ import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Group;
@@ -36,6 +37,9 @@ public final class CommandCheck {
     /** Empty if the command may be applied. */
     public static Optional<String> whyRefused(Command command, ShardState state) {
         return switch (command) {
+            case UserCommand _
+            when state.timeline().formatToWrite() < Format.USERS ->
+                Optional.of("audiences and erasures need `ledger upgrade`");
             case TimeCommand.WallTime time -> whyNoTime(time.wallMillis());
             case EpochCommand.Restore restore -> whyNoTime(restore.wallMillis());
             case EditCommand.Edit edit

@@ -18,6 +18,7 @@ import org.tamberlane.books.command.PacerCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.Turn;
+import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.history.History;
 import org.tamberlane.books.history.HistoryLog;
@@ -26,6 +27,7 @@ import org.tamberlane.books.report.EpochSpan;
 import org.tamberlane.books.report.Refusals;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.books.report.Usage;
+import org.tamberlane.books.users.UserBook;
 import org.tamberlane.books.wins.WinSink;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.DefinitionMessage.Definitions;
@@ -63,6 +65,7 @@ public final class ShardState {
     final EditOrder editOrder = new EditOrder(timeline);
     final Marks campaignMarks = new Marks(editOrder);
     final Marks groupMarks = new Marks(editOrder);
+    final UserBook users = new UserBook();
     final Uploads uploads = new Uploads(timeline);
     final ModelTable models = new ModelTable(timeline, editOrder, uploads);
     final Switches switches = new Switches(timeline, recentEdits, editOrder);
@@ -90,6 +93,7 @@ public final class ShardState {
     public Result apply(Command any, WinSink winLog) {
         return switch (any) {
             case TimeCommand command -> time.apply(command);
+            case UserCommand command -> users.apply(command, timeline.ledgerMillis());
             case LeaseCommand command -> apply(command);
             case PacerCommand command -> apply(command);
             case NoticeCommand command -> notices.apply(command, winLog);
@@ -131,6 +135,10 @@ public final class ShardState {
     public void observe(BidObserver observer) {
         campaigns.accounts.observer = observer;
         campaigns.all().forEach(book -> book.accounts.forEach(campaigns.accounts::showOpenBids));
+    }
+
+    public UserBook users() {
+        return users;
     }
 
     public History history() {

@@ -63,6 +63,9 @@ public final class SnapshotLayout {
             header.number(state.models.addPagesTo(pages));
             state.timeline.delayNotes.write(header);
         }
+        if (state.timeline.format() >= Format.USERS) {
+            state.users.write(header, pages);
+        }
         if (state.timeline.format() >= Format.RANDOM_EPOCHS) {
             header.number(state.epochs.upgradeMark);
         }
@@ -156,6 +159,9 @@ public final class SnapshotLayout {
             state.uploads.read(snapshot, header.index());
             state.models.read(snapshot, header.index());
             state.timeline.delayNotes.read(header);
+        }
+        if (state.timeline.format() >= Format.USERS) {
+            state.users.read(header, snapshot, keepPages);
         }
         if (state.timeline.format() >= Format.RANDOM_EPOCHS) {
             state.epochs.upgradeMark = header.amount();

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.history.History;
+import org.tamberlane.books.users.UserBook;
 import org.tamberlane.escrow.wire.Format;
 
 /** Applies the commands that move a shard's clocks, and does what falls due. */
@@ -21,6 +22,7 @@ final class TimeHandler {
     private final Leases leases;
     private final KeptMoney kept;
     private final Outcomes outcomes;
+    private final UserBook users;
 
     TimeHandler(ShardState state) {
         timeline = state.timeline;
@@ -31,6 +33,7 @@ final class TimeHandler {
         leases = state.leases;
         kept = state.kept;
         outcomes = state.outcomes;
+        users = state.users;
     }
 
     Result apply(TimeCommand command) {
@@ -64,6 +67,7 @@ final class TimeHandler {
                 timeline.medianClock.step(millis, timeline.format());
             }
             advance(millis);
+            users.expire(timeline.ledgerMillis());
             campaigns.calendar.advance(Math.min(millis, MOST_CALENDAR_MILLIS) * Calendar.CAMPAIGNS_PER_MILLI);
             if (timeline.format() >= Format.RECORDS) {
                 history.age(millis, timeline.settings().historyDays());

@@ -18,6 +18,7 @@ import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Pricing;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.campaign.Targeting.DeviceType;
+import org.tamberlane.campaign.UserRules;
 
 /**
  * Campaigns and offers as bytes, for the log, snapshots and the feed to bidders. Equal values give equal bytes. Decoding
@@ -38,6 +39,7 @@ public final class CampaignCodec {
     private static final int MODIFIERS = 23;
     private static final int ORDER = 40;
     private static final int NAMING = 41;
+    private static final int USERS = 60;
     private static final int SEATS = 46;
 
     private CampaignCodec() {}
@@ -124,6 +126,19 @@ public final class CampaignCodec {
         return in.getInts();
     }
 
+    /** The same, for what it asks of users. */
+    public static UserRules decodeUserRules(byte[] offer) {
+        return atUserRules(offer).getAdded(USERS, UserRules.NONE, UserRulesCodec::get);
+    }
+
+    private static ByteSource atUserRules(byte[] offer) {
+        var in = new ByteSource(offer);
+        getOutline(in);
+        in.skip(source -> getTargeting(source, _ -> List.of()));
+        in.skip(ByteSource::getInts);
+        return in;
+    }
+
     /** How many of an encoded offer's first bytes {@link #decodeOutline} needs. */
     public static int outlineLength(byte[] offer) {
         var in = new ByteSource(offer);
@@ -147,7 +162,17 @@ public final class CampaignCodec {
 
     /** The same offer, encoded, with what one of its groups adds for bidders. */
     public static byte[] within(byte[] offer, Group group) {
-        return replaceOutline(offer, decodeOutline(offer).within(group.startTime(), group.endTime()));
+        byte[] inFlight = replaceOutline(offer, decodeOutline(offer).within(group.startTime(), group.endTime()));
+        if (group.caps().isEmpty()) {
+            return inFlight;
+        }
+        ByteSource in = atUserRules(inFlight);
+        var out = new ByteSink(inFlight.length + USUAL_SETTINGS_BYTES);
+        out.putEncoded(Arrays.copyOf(inFlight, in.position()), 0);
+        UserRules rules = in.getAdded(USERS, UserRules.NONE, UserRulesCodec::get);
+        out.putAdded(USERS, rules.within(group), UserRules.NONE, UserRulesCodec::put);
+        out.putEncoded(inFlight, in.position());
+        return out.toBytes();
     }
 
     /** An encoded offer's targeting and creatives, under another outline. */
@@ -256,6 +281,7 @@ public final class CampaignCodec {
         out.putTexts(targeting.exchanges());
         out.putTexts(targeting.deals());
         out.putInts(targeting.hoursOfWeek());
+        out.putAdded(USERS, targeting.users(), UserRules.NONE, UserRulesCodec::put);
     }
 
     private static Targeting getTargeting(ByteSource in) {
@@ -278,6 +304,7 @@ public final class CampaignCodec {
                 in.getTexts(),
                 in.getTexts(),
                 in.getTexts(),
-                getHours.apply(in));
+                getHours.apply(in),
+                in.getAdded(USERS, UserRules.NONE, UserRulesCodec::get));
     }
 }

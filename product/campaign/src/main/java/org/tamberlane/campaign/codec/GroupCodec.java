@@ -25,6 +25,7 @@ public final class GroupCodec {
         out.putOptional(group.endTime(), CampaignCodec::putTime);
         putNaming(out, group.naming());
         out.putLong(group.version());
+        UserRulesCodec.putCaps(out, group.caps());
         return out.toBytes();
     }
 
@@ -40,7 +41,8 @@ public final class GroupCodec {
                 in.getOptional(CampaignCodec::getTime),
                 in.getOptional(CampaignCodec::getTime),
                 getNaming(in),
-                in.getLong());
+                in.getLong(),
+                UserRulesCodec.getCaps(in));
         CampaignCodec.checkEnd(in, bytes);
         return group;
     }

@@ -74,7 +74,11 @@ record Column(String field, Kind kind, boolean optional) {
             new Column("seats", Kind.JSON, true),
             new Column("order", Kind.ID, true),
             new Column("name", Kind.TEXT, true),
-            LABELS);
+            LABELS,
+            textList("audiences"),
+            textList("blocked_audiences"),
+            new Column("frequency_caps", Kind.JSON, true),
+            new Column("unknown_users", Kind.WORD, true));
 
     private static final Pattern PUNCTUATION = Pattern.compile("[\\h._-]");
     private static final Map<String, Column> BY_HEADING = byHeading();

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Campaign.Pacing;
@@ -52,10 +53,7 @@ public final class CampaignJson {
         if (onlyBrakes(stored, patch)) {
             return stored.withOutline(new Value(patch, "").object(fields -> withBrakes(stored.outline(), fields)));
         }
-        if (!patch.has("targeting")
-                && !patch.has("creatives")
-                && !patch.has(PricingJson.MODIFIERS)
-                && !patch.has("seats")) {
+        if (!needsDetails(patch)) {
             return stored.withOutline(new Value(Json.merge(write(stored.outline()), patch), "")
                     .object(fields -> campaign(fields, outline(fields), stored)));
         }
@@ -64,6 +62,13 @@ public final class CampaignJson {
             base = base.withOffer(base.offer().withDetails(base.offer().targeting(), List.of()));
         }
         return PackedCampaign.of(read(Json.merge(write(base), patch), stored));
+    }
+
+    /** Whether a patch can be applied only to the unpacked campaign. */
+    public static boolean needsDetails(ObjectNode patch) {
+        return Stream.of(
+                        "targeting", "creatives", "seats", PricingJson.MODIFIERS, CapsJson.CAPS, CapsJson.UNKNOWN_USERS)
+                .anyMatch(patch::has);
     }
 
     public static ObjectNode write(Campaign campaign) {
@@ -92,6 +97,7 @@ public final class CampaignJson {
         PricingJson.write(offer.pricing(), json);
         offer.seats()
                 .forEach((exchange, seat) -> json.withObjectProperty("seats").put(exchange, seat));
+        CapsJson.write(offer.targeting().users(), json);
         TargetingJson.write(offer.targeting(), json.putObject("targeting"));
         ArrayNode creatives = json.putArray("creatives");
         offer.creatives().forEach(creative -> CreativeWriter.write(creative, creatives.addObject()));
@@ -145,7 +151,12 @@ public final class CampaignJson {
     private static Offer offer(Fields fields) {
         return withoutDetails(fields)
                 .withDetails(
-                        fields.optional("targeting", Targeting.EVERYTHING, value -> value.object(TargetingJson::read)),
+                        CapsJson.addTo(
+                                fields.optional(
+                                        "targeting",
+                                        Targeting.EVERYTHING,
+                                        value -> value.object(TargetingJson::readWithAudiences)),
+                                fields),
                         creatives(fields))
                 .withModifiers(PricingJson.readModifiers(fields))
                 .withSeats(fields.optional(

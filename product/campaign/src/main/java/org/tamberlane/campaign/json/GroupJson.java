@@ -43,6 +43,7 @@ public final class GroupJson {
         json.put("time_zone", group.zoneName());
         putIfSet(json, "start_time", group.startTime());
         putIfSet(json, "end_time", group.endTime());
+        CapsJson.write(group.caps(), json);
         return json;
     }
 
@@ -77,6 +78,7 @@ public final class GroupJson {
                 start,
                 isOrder ? CampaignJson.end(fields, zone, start) : null,
                 naming(fields),
-                fields.optional("version", Campaign.UNVERSIONED, value -> value.wholeNumber(0, Long.MAX_VALUE)));
+                fields.optional("version", Campaign.UNVERSIONED, value -> value.wholeNumber(0, Long.MAX_VALUE)),
+                CapsJson.read(fields));
     }
 }

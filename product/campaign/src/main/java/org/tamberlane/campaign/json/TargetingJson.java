@@ -8,14 +8,26 @@ import java.util.Map;
 import org.tamberlane.campaign.Segment;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.campaign.Targeting.DeviceType;
+import org.tamberlane.campaign.UserRules;
 
 /** A campaign's {@code targeting}. Empty lists are left out when writing. */
 public final class TargetingJson {
     private static final int MAX_ENTRIES = 100_000;
+    private static final int MAX_AUDIENCES = 100;
     private static final int LAST_HOUR_OF_WEEK = 7 * 24 - 1;
     private static final Map<String, String> ALPHA_3_BY_CODE = countryCodes();
 
     private TargetingJson() {}
+
+    /** Only a campaign's own targeting may name audiences. */
+    static Targeting readWithAudiences(Fields fields) {
+        return read(fields)
+                .withUsers(new UserRules(
+                        fields.list("audiences", MAX_AUDIENCES, Value::id),
+                        fields.list("blocked_audiences", MAX_AUDIENCES, Value::id),
+                        List.of(),
+                        UserRules.Unknown.SKIP));
+    }
 
     static Targeting read(Fields fields) {
         return new Targeting(
@@ -33,7 +45,8 @@ public final class TargetingJson {
                 fields.list("blocked_segments", MAX_ENTRIES, TargetingJson::segment),
                 fields.list("exchanges", MAX_ENTRIES, Value::line),
                 fields.list("deals", MAX_ENTRIES, Value::line),
-                fields.list("hours_of_week", MAX_ENTRIES, value -> value.integer(0, LAST_HOUR_OF_WEEK)));
+                fields.list("hours_of_week", MAX_ENTRIES, value -> value.integer(0, LAST_HOUR_OF_WEEK)),
+                UserRules.NONE);
     }
 
     static void write(Targeting targeting, ObjectNode json) {
@@ -55,6 +68,8 @@ public final class TargetingJson {
         putList(json, "exchanges", targeting.exchanges());
         putList(json, "deals", targeting.deals());
         putList(json, "hours_of_week", targeting.hoursOfWeek());
+        putList(json, "audiences", targeting.users().audiences());
+        putList(json, "blocked_audiences", targeting.users().blockedAudiences());
     }
 
     /** Writes integers as numbers and all else as text, unless the list is empty. */

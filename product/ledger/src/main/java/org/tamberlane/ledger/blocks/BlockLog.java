@@ -4,6 +4,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,10 +20,14 @@ import org.slf4j.LoggerFactory;
 public final class BlockLog implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(BlockLog.class);
     private static final Duration RETRY = Duration.ofMillis(200);
+    private static final int MOST_REMEMBERED = 4_096;
 
     private final Segments segments;
     private final Copies copies;
     private final Consumer<Throwable> onFailure;
+    /** Where some scans' first blocks start, so that a reader who follows the log need not read its last file anew each time. */
+    private final NavigableSet<Long> scanned = new ConcurrentSkipListSet<>();
+
     private volatile long endOffset;
     /** Everything before this is believed to be on disk. It trails the end only while blocks are being fetched. */
     private volatile long wholeOffset;
@@ -49,6 +56,7 @@ public final class BlockLog implements Closeable {
         // After a start, only the last file can be short: files are filled in order and synced before a snapshot.
         long trusted = moved && endOffset > 0 ? endOffset : segments.boundaryAtOrBefore(moved ? 0 : offset - 1);
         moved = true;
+        scanned.clear();
         wholeOffset = Math.min(trusted, offset);
         endOffset = offset;
         filler = Thread.ofPlatform().name("block-log-fill").daemon().start(this::fill);
@@ -85,13 +93,17 @@ public final class BlockLog implements Closeable {
 
     /** Visits the blocks still kept that end after {@code from}, up to {@code to}, which was once the end offset. */
     public void scan(long from, long to, BlockVisitor visitor) throws IOException, InterruptedException {
-        for (long offset = segments.boundaryAtOrBefore(from); offset < to; ) {
+        long known = Objects.requireNonNullElse(scanned.floor(from), 0L);
+        for (long offset = Math.max(segments.boundaryAtOrBefore(from), known); offset < to; ) {
             List<Block> blocks = segments.read(offset);
             if (blocks.isEmpty()) {
                 blocks = repair(offset);
             }
             for (Block block : blocks) {
                 if (block.endOffset() > from && block.offset() < to) {
+                    if (block.offset() <= from) {
+                        remember(block.offset());
+                    }
                     visitor.visit(block);
                 }
             }
@@ -139,6 +151,13 @@ public final class BlockLog implements Closeable {
             Thread.sleep(RETRY);
         }
         throw new IOException(segments.folder() + " has no block at offset " + offset);
+    }
+
+    private void remember(long boundary) {
+        if (scanned.size() >= MOST_REMEMBERED) {
+            scanned.clear();
+        }
+        scanned.add(boundary);
     }
 
     private void fill() {

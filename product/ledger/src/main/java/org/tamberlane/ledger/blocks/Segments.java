@@ -153,13 +153,20 @@ public final class Segments implements Closeable {
 
     /** Deletes the files in which every block is older than {@code timeMillis}, except the newest file. */
     void expireBefore(long timeMillis) throws IOException {
-        for (Long next = starts.higher(firstOffset()); next != null; next = starts.higher(next)) {
+        dropBefore(boundaryBefore(timeMillis));
+    }
+
+    /** The start of the last file before which every block is older than this. */
+    public long boundaryBefore(long timeMillis) throws IOException {
+        long boundary = firstOffset();
+        for (Long next = starts.higher(boundary); next != null; next = starts.higher(next)) {
             List<Block> blocks = read(next);
             if (blocks.isEmpty() || blocks.getFirst().timeMillis() >= timeMillis) {
-                return;
+                break;
             }
-            dropBefore(next);
+            boundary = next;
         }
+        return boundary;
     }
 
     /** Gives up the blocks before {@code offset}, where one starts, and deletes the files that hold no others. */

@@ -12,6 +12,7 @@ import org.tamberlane.campaign.ExchangeRules;
  * @param keys any one of them admits a request, in the {@code key} query parameter or in {@code keyHeader}
  * @param expectsNotices false if it is to keep all its bids when no wins come
  * @param statesGdpr whether it sends {@code gdpr: 1} wherever the GDPR applies
+ * @param eidSources the sources in {@code user.eids} whose ids are used, in lower case
  * @param bidExt a JSON object, written as the {@code ext} of each bid
  * @param priceMacro written as it is into notice URLs, such as {@code ${AUCTION_PRICE}}
  * @param verificationMacro written into notice URLs too, for the exchange to mark its scanner's calls
@@ -27,6 +28,7 @@ public record ExchangeConfig(
         boolean finalLosses,
         boolean expectsNotices,
         boolean statesGdpr,
+        List<String> eidSources,
         @Nullable String seat,
         @Nullable String bidExt,
         String priceMacro,

@@ -3,6 +3,7 @@ package org.tamberlane.node.config;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.tamberlane.campaign.Currencies;
 import org.tamberlane.campaign.ExchangeRules;
@@ -26,6 +27,7 @@ final class ExchangeReader {
                 "final_losses",
                 "expects_notices",
                 "states_gdpr",
+                "eid_sources",
                 "seat",
                 "bid_ext",
                 "price_macro",
@@ -61,6 +63,8 @@ final class ExchangeReader {
                 exchange.get("final_losses").or(false, Setting::flag),
                 exchange.get("expects_notices").or(true, Setting::flag),
                 exchange.get("states_gdpr").or(false, Setting::flag),
+                exchange.get("eid_sources")
+                        .or(List.of(), all -> all.list(each -> each.text().toLowerCase(Locale.ROOT))),
                 exchange.get("seat").optional(Setting::text),
                 exchange.get("bid_ext").optional(ExchangeReader::jsonObject),
                 exchange.get("price_macro").or("${AUCTION_PRICE}", s -> macro(s, "${AUCTION_PRICE}")),

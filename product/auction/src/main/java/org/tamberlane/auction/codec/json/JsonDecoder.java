@@ -21,6 +21,7 @@ public final class JsonDecoder implements RequestDecoder {
     private final Effort effort;
     private final ImpReader imps;
     private final PageReader page;
+    private final UserIdReader userIds;
 
     /** For JSON. */
     public JsonDecoder() {
@@ -32,6 +33,7 @@ public final class JsonDecoder implements RequestDecoder {
         effort = in.effort;
         imps = new ImpReader(effort);
         page = new PageReader(in);
+        userIds = new UserIdReader(in);
     }
 
     @Override
@@ -42,6 +44,8 @@ public final class JsonDecoder implements RequestDecoder {
         request.clear();
         page.clear();
         request.context.page.setSource(page);
+        userIds.clear();
+        request.context.user.setIds(userIds);
         effort.allow(Limits.EFFORT);
         try {
             in.open(body, offset, length);
@@ -69,7 +73,10 @@ public final class JsonDecoder implements RequestDecoder {
                     ContextReader.read(field, in, request.context);
                     page.add(position);
                 }
-                case Field.DEVICE, Field.USER, Field.REGS -> ContextReader.read(field, in, request.context);
+                case Field.DEVICE, Field.USER, Field.REGS -> {
+                    userIds.note(field);
+                    ContextReader.read(field, in, request.context);
+                }
                 case Field.TMAX -> readTmax(request);
                 case Field.TEST -> readTest(request);
                 case Field.AT -> readAuctionType(request);

@@ -1,0 +1,111 @@
+package org.tamberlane.admin.users;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.regex.Pattern;
+import org.tamberlane.admin.http.Problem;
+import org.tamberlane.escrow.token.UserHasher;
+
+/** Reads a list of users' ids, one a line, as editors and spreadsheets save it. No error quotes an id, since errors get logged. */
+final class IdFile {
+    static final int MOST_IDS = 20_000_000;
+
+    private static final int LONGEST_LINE = 1_024;
+    private static final Pattern HEADING =
+            Pattern.compile("(?i)((user|device|mobile|advertising|buyer|cookie)[ _-]?)*u?ids?|ifa|idfa|[ag]aid|maid");
+
+    private final UserHasher hasher;
+    private final int mostIds;
+    private final LongArrayList users = new LongArrayList();
+    private long lines;
+
+    private IdFile(UserHasher hasher, int mostIds) {
+        this.hasher = hasher;
+        this.mostIds = mostIds;
+    }
+
+    /** Their hashes, sorted and each once. Ids that are all zeros are left out. */
+    static LongArrayList read(InputStream body, UserHasher hasher, int mostIds) throws IOException {
+        var file = new IdFile(hasher, mostIds);
+        Reader text = decode(new BufferedInputStream(body));
+        var line = new StringBuilder();
+        var chars = new char[1 << 13];
+        char last = 0;
+        for (int count; (count = text.read(chars)) > 0; ) {
+            for (int i = 0; i < count; last = chars[i++]) {
+                if (chars[i] == '\r' || (chars[i] == '\n' && last != '\r')) {
+                    file.add(line.toString());
+                    line.setLength(0);
+                } else if (chars[i] != '\n' && line.append(chars[i]).length() > LONGEST_LINE) {
+                    file.lines++;
+                    throw file.tooLong();
+                }
+            }
+        }
+        file.add(line.toString());
+        return file.sorted();
+    }
+
+    /** Windows saves "Unicode text" as UTF-16, behind a mark. */
+    private static Reader decode(BufferedInputStream in) throws IOException {
+        in.mark(1);
+        boolean isWide = in.read() >= 0xFE;
+        in.reset();
+        return new InputStreamReader(in, isWide ? StandardCharsets.UTF_16 : UTF_8);
+    }
+
+    private void add(String line) {
+        lines++;
+        String id = (line.startsWith("\uFEFF") ? line.substring(1) : line).strip();
+        if (id.length() >= 2 && id.startsWith("\"") && id.endsWith("\"")) {
+            id = id.substring(1, id.length() - 1).strip();
+        }
+        if (lines == 1 && HEADING.matcher(id).matches()) {
+            return;
+        }
+        if (id.length() > UserHasher.MOST_ID_BYTES) {
+            throw tooLong();
+        }
+        for (int i = 0; i < id.length(); i++) {
+            char each = id.charAt(i);
+            if (each <= ' ' || each > '~' || each == ',' || each == ';' || each == '"') {
+                throw refusal(
+                        Problem.Status.BAD_REQUEST,
+                        "is not one id: it has a space, comma, semicolon or quote, or a character that is not printable ASCII");
+            }
+        }
+        long user = hasher.hash(id);
+        if (user != UserHasher.NO_USER && users.add(user) && users.size() > mostIds) {
+            throw refusal(Problem.Status.TOO_LARGE, "is past the limit of %,d ids in a list".formatted(mostIds));
+        }
+    }
+
+    private LongArrayList sorted() {
+        long[] all = users.elements();
+        Arrays.sort(all, 0, users.size());
+        int distinct = 0;
+        for (int i = 0; i < users.size(); i++) {
+            if (distinct == 0 || all[i] != all[distinct - 1]) {
+                all[distinct++] = all[i];
+            }
+        }
+        users.size(distinct);
+        return users;
+    }
+
+    private Problem tooLong() {
+        return refusal(Problem.Status.BAD_REQUEST, "is longer than " + UserHasher.MOST_ID_BYTES + " characters");
+    }
+
+    private Problem refusal(Problem.Status status, String reason) {
+        return new Problem(status, "line " + lines + " " + reason + "; nothing was changed").with("line", lines);
+    }
+}

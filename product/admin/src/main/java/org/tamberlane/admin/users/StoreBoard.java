@@ -1,0 +1,27 @@
+package org.tamberlane.admin.users;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** How far each region's store of users has come, as its profiles node tells every ledger node. */
+public final class StoreBoard {
+    private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
+    private record Heard(long epoch, long nextSerial, long nanos) {}
+
+    private final Map<String, Heard> heardByRegion = new ConcurrentHashMap<>();
+
+    /** The lists before {@code nextSerial} are in force there. */
+    public void hear(String region, long epoch, long nextSerial) {
+        heardByRegion.put(region, new Heard(epoch, nextSerial, System.nanoTime()));
+    }
+
+    boolean has(String region, long epoch, long serial) {
+        Heard heard = heardByRegion.get(region);
+        return heard != null
+                && heard.epoch == epoch
+                && serial < heard.nextSerial
+                && System.nanoTime() - heard.nanos < SILENCE_NANOS;
+    }
+}

@@ -1,0 +1,52 @@
+package org.tamberlane.admin.users;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+import org.tamberlane.admin.http.Problem;
+import org.tamberlane.escrow.token.UserHasher;
+
+class IdFileTest {
+    private static final String ID = "6d92078a-8246-4ba4-ae5b-76104861e7dc";
+
+    private final UserHasher hasher = new UserHasher("key");
+
+    @Test
+    void filesAsPeopleSaveThemLoadAlike() throws IOException {
+        List<byte[]> files = List.of(
+                (ID + "\nb\n").getBytes(UTF_8),
+                ("\uFEFFDevice ID\r\n\"" + ID.toUpperCase(Locale.ROOT) + "\"\r\n\r\n b\t\r\nb").getBytes(UTF_8),
+                ("b\r00000000-0000-0000-0000-000000000000\r" + ID).getBytes(UTF_8),
+                ("\uFEFFb\r\n" + ID).getBytes(StandardCharsets.UTF_16LE),
+                ("b\n" + ID).getBytes(StandardCharsets.UTF_16));
+        for (byte[] file : files) {
+            assertThat(read(file)).isSorted().containsExactlyInAnyOrder(hasher.hash(ID), hasher.hash("b"));
+        }
+    }
+
+    @Test
+    void aBadFileIsRefusedWithItsLineAndWithoutItsId() {
+        for (String line :
+                List.of("secret,1", "secret\t1", "secret\u00e9", "secret".repeat(50), "secret".repeat(500))) {
+            assertThatThrownBy(() -> read(("a\r\n\r\n" + line + "\nb").getBytes(UTF_8)))
+                    .isInstanceOfSatisfying(
+                            Problem.class,
+                            problem -> assertThat(problem.detail())
+                                    .startsWith("line 3 ")
+                                    .doesNotContain("secret"));
+        }
+        assertThatThrownBy(() -> read("a\nb\nc\nd\ne".getBytes(UTF_8)))
+                .hasMessageContaining("line 4 is past the limit");
+    }
+
+    private long[] read(byte[] file) throws IOException {
+        return IdFile.read(new ByteArrayInputStream(file), hasher, 3).toLongArray();
+    }
+}

@@ -1,0 +1,105 @@
+package org.tamberlane.auction.rules;
+
+import org.tamberlane.auction.request.User;
+import org.tamberlane.campaign.FrequencyCap;
+import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.Profile;
+import org.tamberlane.campaign.UserRules;
+
+/**
+ * A campaign's rules that need the user's profile. They are judged last, so that a request waits for the store only if its best
+ * match needs it. The clause has two words for each cap, and then the blocked audiences.
+ */
+public final class ProfileRules {
+    public enum Verdict {
+        PASSES,
+        /** The same, and its win counts against a cap. */
+        COUNTS,
+        NEEDS_PROFILE,
+        CAPPED,
+        BLOCKED,
+        UNKNOWN_USER,
+        NO_PROFILE
+    }
+
+    static final int CODE = 60;
+
+    // The operand has these flags, and above them the number of caps.
+    private static final int BIDS_ON_UNKNOWN = 1;
+    private static final int HAS_AUDIENCES = 2;
+    private static final int FLAG_BITS = 2;
+
+    private ProfileRules() {}
+
+    static void write(Offer offer, Clauses out) {
+        UserRules rules = offer.targeting().users();
+        if (!rules.needsProfile()) {
+            return;
+        }
+        int flags = rules.unknownUsers() == UserRules.Unknown.BID ? BIDS_ON_UNKNOWN : 0;
+        if (!rules.audiences().isEmpty()) {
+            flags |= HAS_AUDIENCES;
+            int audiences = out.open(Audience.AUDIENCES, 0);
+            out.add(User.ANY_AUDIENCE);
+            rules.audiences().forEach(id -> out.add(Profile.keyOf(id)));
+            out.closeSorted(audiences);
+        }
+        int clause = out.open(CODE, rules.caps().size() << FLAG_BITS | flags);
+        for (FrequencyCap cap : rules.caps()) {
+            out.add(cap.key(offer.id()));
+            out.add(Clauses.pack(cap.impressions(), (int) cap.duration().toSeconds()));
+        }
+        rules.blockedAudiences().forEach(id -> out.add(Profile.keyOf(id)));
+        out.close(clause);
+    }
+
+    /** For a campaign that has matched. */
+    public static Verdict judge(long[] words, int row, Opportunity opportunity) {
+        int clause = CampaignRules.find(CODE, words, row);
+        if (clause < 0) {
+            return Verdict.PASSES;
+        }
+        return switch (opportunity.request.context.user.status()) {
+            case NO_ID ->
+                (Clauses.operand(words[clause]) & BIDS_ON_UNKNOWN) != 0 ? Verdict.PASSES : Verdict.UNKNOWN_USER;
+            case NOT_ASKED -> Verdict.NEEDS_PROFILE;
+            case UNAVAILABLE -> Verdict.NO_PROFILE;
+            case KNOWN -> judgeKnown(words, clause, opportunity.request.context.user, opportunity.wallMillis);
+        };
+    }
+
+    /** Counts a bid against the response's later imps. The caps of one owner share a key, and stand together. */
+    public static void countBid(long[] words, int row, User user) {
+        int clause = CampaignRules.find(CODE, words, row);
+        for (int cap = clause + 1; cap < capsEnd(words, clause); cap += 2) {
+            if (cap == clause + 1 || words[cap] != words[cap - 2]) {
+                user.countBid(words[cap]);
+            }
+        }
+    }
+
+    private static Verdict judgeKnown(long[] words, int clause, User user, long wallMillis) {
+        if ((Clauses.operand(words[clause]) & HAS_AUDIENCES) != 0 && !user.showsAudiences()) {
+            return Verdict.NO_PROFILE;
+        }
+        for (int blocked = capsEnd(words, clause); blocked < Clauses.end(words, clause); blocked++) {
+            if (!user.shows(words[blocked])) {
+                return Verdict.NO_PROFILE;
+            }
+            if (user.memberships().contains(words[blocked])) {
+                return Verdict.BLOCKED;
+            }
+        }
+        for (int cap = clause + 1; cap < capsEnd(words, clause); cap += 2) {
+            if (user.impressions(words[cap], wallMillis - 1_000L * Clauses.low(words[cap + 1]))
+                    >= Clauses.high(words[cap + 1])) {
+                return Verdict.CAPPED;
+            }
+        }
+        return capsEnd(words, clause) > clause + 1 ? Verdict.COUNTS : Verdict.PASSES;
+    }
+
+    private static int capsEnd(long[] words, int clause) {
+        return clause + 1 + 2 * (Clauses.operand(words[clause]) >> FLAG_BITS);
+    }
+}

@@ -1,0 +1,157 @@
+package org.tamberlane.auction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.tamberlane.auction.privacy.PrivacyTerms;
+import org.tamberlane.auction.request.User;
+import org.tamberlane.campaign.FrequencyCap;
+import org.tamberlane.campaign.Profile;
+
+class ProfileRulesTest {
+    private static final String ANN = "'device':{'ifa':'ann'}";
+    private static final String TWICE = "'frequency_caps':[{'impressions':2,'per':'1h'},{'impressions':3,'per':'1d'}]";
+
+    private final Market market = new Market().add("plain", "1", "", Market.BANNER);
+    private final List<String> askedIds = new ArrayList<>();
+    private final ByteBuffer profile = ByteBuffer.allocate(Profile.MOST_ENTRIES * Profile.ENTRY_BYTES);
+    private User.Status status = User.Status.KNOWN;
+
+    @BeforeEach
+    void useStore() {
+        market.exchange =
+                market.exchange.withPrivacy(new PrivacyTerms(0, true, List.of("first.example", "second.example")));
+        var audiences = new User.Audiences() {
+            @Override
+            public boolean has(long audience) {
+                return audience != Profile.keyOf("missing");
+            }
+
+            @Override
+            public long audienceOf(long list) {
+                return list;
+            }
+        };
+        market.auctioneer.useProfiles((id, _, user) -> {
+            askedIds.add(id.toString());
+            if (!id.is("0")) {
+                user.identify(7, status);
+                user.setProfile(Arrays.copyOf(profile.array(), profile.position()), audiences);
+            }
+        });
+    }
+
+    @Test
+    void eachCapCountsTheWinsOfItsOwnTime() {
+        market.add("c", "2", TWICE, Market.BANNER);
+        won("c", 86_400);
+        won("c", 3_600);
+        won("c", 3_599);
+        won("other", 1);
+        assertThat(answer(ANN)).isEqualTo("c");
+        won("c", 86_399);
+        assertThat(answer(ANN)).isEqualTo("plain");
+    }
+
+    @Test
+    void theBidsOfOneResponseShareACap() {
+        market.add("c", "2", TWICE, Market.BANNER);
+        String imps = Stream.of(1, 2, 3)
+                .map(id -> "{'id':'%d',%s}".formatted(id, Market.BANNER_IMP))
+                .collect(Collectors.joining(","));
+        for (int i = 0; i < 2; i++) {
+            assertThat(market.answer("{'id':'r','imp':[" + imps + "]," + ANN + "}"))
+                    .isEqualTo("c c plain");
+        }
+    }
+
+    @Test
+    void aRequestWaitsOnlyIfItsBestMatchNeedsTheProfile() {
+        status = User.Status.NOT_ASKED;
+        assertThat(answer(ANN)).isEqualTo("plain");
+        assertThat(askedIds).isEmpty();
+        market.add("cheap", "0.5", TWICE, Market.BANNER)
+                .add("video", "9", "'targeting':{'audiences':['a']}", Market.VIDEO);
+        assertThat(answer(ANN)).isEqualTo("plain");
+
+        market.add("dear", "2", "'targeting':{'audiences':['a']}", Market.BANNER)
+                .asked
+                .clear();
+        assertThat(answer(ANN)).isEqualTo("NO_PROFILE");
+        assertThat(market.auctioneer.needsProfile()).isTrue();
+        assertThat(market.asked).isEmpty();
+    }
+
+    @Test
+    void aMissingProfileIsNotAnUnknownUser() {
+        market.add("c", "2", TWICE + ",'unknown_users':'bid'", Market.BANNER).add("skips", "3", TWICE, Market.BANNER);
+        status = User.Status.UNAVAILABLE;
+        assertThat(answer("'device':{'ifa':'ann','lmt':1}")).isEqualTo("c");
+        assertThat(answer(ANN + ",'regs':{'gdpr':1}")).isEqualTo("c");
+        assertThat(askedIds).isEmpty();
+        assertThat(answer(ANN)).isEqualTo("plain");
+    }
+
+    @Test
+    void aProfileThatMayHaveLostEntriesPassesNoRule() {
+        market.add("c", "2", TWICE, Market.BANNER);
+        IntStream.range(0, Profile.MOST_ENTRIES).forEach(age -> won("other", age));
+        assertThat(answer(ANN)).isEqualTo("plain");
+    }
+
+    @Test
+    void audiencesAreTargetedAndBlocked() {
+        market.add(
+                        "for",
+                        "4",
+                        "'targeting':{'audiences':['missing','a'],'blocked_audiences':['b']},'unknown_users':'bid'",
+                        Market.BANNER)
+                .add("against", "3", "'targeting':{'blocked_audiences':['a']}", Market.BANNER)
+                .add("unjudged", "5", "'targeting':{'blocked_audiences':['missing']}", Market.BANNER);
+        assertThat(answer("")).isEqualTo("plain");
+        assertThat(answer(ANN)).isEqualTo("against");
+        profile.putLong(Profile.keyOf("a")).putLong(0);
+        assertThat(answer(ANN)).isEqualTo("for");
+        profile.putLong(Profile.keyOf("b")).putLong(0);
+        assertThat(answer(ANN)).isEqualTo("plain");
+    }
+
+    @Test
+    void idsAreTakenInOrderOfPreference() {
+        market.add("c", "2", TWICE, Market.BANNER);
+        String eids =
+                "'eids':[{'uids':[{'id':'two'}],'source':'second.example'},{'source':'FIRST.example','uids':[{'id':'one'},{'id':'x'}]},"
+                        + "{'source':'third.example','uids':[{'id':'three'}]}]";
+        for (String ids : List.of(
+                ANN + ",'user':{'buyeruid':'b'}",
+                "'device':{'ifa':'0'},'user':{'buyeruid':'b'," + eids + "}",
+                "'user':{" + eids + "}",
+                "'user':{'ext':{" + eids + "}}")) {
+            assertThat(answer(ids)).isEqualTo("c");
+        }
+        for (String ids : List.of(
+                "'user':{'id':'theirs','eids':[{'source':'third.example','uids':[{'id':'three'}]},7,{'uids':{}}]}",
+                "'device':{'ifa':{'a':1}},'user':{'buyeruid':null,'eids':'x'}",
+                "'device':7,'user':[]")) {
+            assertThat(answer(ids)).isEqualTo("plain");
+        }
+        assertThat(askedIds).containsExactly("ann", "0", "b", "one", "one");
+    }
+
+    private void won(String campaign, int secondsAgo) {
+        profile.putLong(Profile.head(new FrequencyCap(1, "1h", "").key(campaign), 24))
+                .putLong(Profile.tail(market.now.minusSeconds(secondsAgo).toEpochMilli(), 1));
+    }
+
+    private String answer(String fields) {
+        return market.answer(Market.BANNER_IMP, fields);
+    }
+}

@@ -1,0 +1,178 @@
+package org.tamberlane.bidder.user;
+
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.auction.request.User;
+import org.tamberlane.node.Node;
+import org.tamberlane.node.config.Address;
+import org.tamberlane.node.config.BidderConfig;
+import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.StoreConfig;
+import org.tamberlane.profiles.feed.Catalog;
+import org.tamberlane.profiles.store.OwnStoreReader;
+import org.tamberlane.profiles.store.Seal;
+import org.tamberlane.profiles.store.StoreReader;
+import org.tamberlane.profiles.store.Valkey;
+
+/** A bidder's one connection to its region's store of users. It follows the fleet file, and probes the store while it is open. */
+public final class StoreConnection {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreConnection.class);
+    private static final Duration PROBE_GAP = Duration.ofMillis(100);
+
+    /** Code that is still interpreted would outlast a request's wait, so the first probes come at once. */
+    private static final int WARMING_PROBES = 1_000;
+
+    private volatile @Nullable String key;
+    private volatile @Nullable StoreReader reader;
+    private volatile long soundUntilNanos = System.nanoTime();
+
+    // Buckets change their seals one by one, so two catalogs may be in force.
+    private volatile @Nullable Lists lists;
+    private volatile @Nullable Lists listsBefore;
+    private volatile boolean fetchesCatalog;
+
+    /** Where the store is. It is the node itself if no other is named. */
+    private record Place(
+            String node, Address address, @Nullable StoreConfig store) {}
+
+    private record Lists(long digest, Long2LongOpenHashMap audienceByList, LongOpenHashSet audiences)
+            implements User.Audiences {
+        static Lists of(Catalog catalog) {
+            var lists = new Lists(catalog.digest(), new Long2LongOpenHashMap(), new LongOpenHashSet());
+            for (Catalog.Item item : catalog.items()) {
+                lists.audienceByList.put(item.list(), item.audience());
+                lists.audiences.add(item.audience());
+            }
+            return lists;
+        }
+
+        @Override
+        public boolean has(long audience) {
+            return audiences.contains(audience);
+        }
+
+        @Override
+        public long audienceOf(long list) {
+            return audienceByList.get(list);
+        }
+    }
+
+    /** One with no store, until it {@link #follow}s a fleet file. */
+    public StoreConnection() {}
+
+    StoreConnection(String key, StoreReader reader) {
+        this.key = key;
+        this.reader = reader;
+    }
+
+    public void follow(Node<BidderConfig> node) {
+        Thread.ofPlatform()
+                .daemon()
+                .name("store-probe")
+                .uncaughtExceptionHandler((_, cause) -> Node.crash(cause))
+                .start(() -> {
+                    for (String trouble = ""; ; LockSupport.parkNanos(StoreReader.PATIENCE.toNanos())) {
+                        try {
+                            placeOf(node).ifPresent(place -> keepOpen(place, node));
+                        } catch (RuntimeException e) {
+                            String reason = e.getMessage()
+                                    + (e.getCause() == null
+                                            ? ""
+                                            : ": " + e.getCause().getMessage());
+                            if (!reason.equals(trouble)) {
+                                LOG.warn("The store of users can't be opened: {}", reason);
+                            }
+                            trouble = reason;
+                        }
+                    }
+                });
+    }
+
+    /** Whether it has lately given a sealed answer. If not, no request waits for it. */
+    public boolean isSound() {
+        return soundUntilNanos - System.nanoTime() > 0;
+    }
+
+    /** Under which ids are hashed. */
+    @Nullable
+    String key() {
+        return key;
+    }
+
+    @Nullable
+    StoreReader reader() {
+        return reader;
+    }
+
+    /** Null if that catalog has yet to be fetched. */
+    User.@Nullable Audiences audiencesUnder(Seal seal) {
+        Lists known = lists;
+        if (known == null || known.digest != seal.catalogDigest()) {
+            known = listsBefore;
+        }
+        return known != null && known.digest == seal.catalogDigest() ? known : null;
+    }
+
+    /** On the reader's thread. */
+    void heard(@Nullable Seal seal, StoreReader from) {
+        if (seal == null) {
+            return;
+        }
+        soundUntilNanos = System.nanoTime() + StoreReader.PATIENCE.toNanos();
+        if (audiencesUnder(seal) == null && !fetchesCatalog) {
+            fetchesCatalog = true;
+            var _ = from.catalog()
+                    .thenAccept(bytes -> {
+                        Lists fetched = Lists.of(Catalog.decode(bytes));
+                        if (!fetched.equals(lists)) {
+                            listsBefore = lists;
+                            lists = fetched;
+                        }
+                    })
+                    .whenComplete((_, _) -> fetchesCatalog = false);
+        }
+    }
+
+    /** Returns when the fleet file names another. */
+    private void keepOpen(Place place, Node<BidderConfig> node) {
+        try (StoreReader opened = place.store == null
+                ? new OwnStoreReader(node.certificate(), place.address, place.node)
+                : new Valkey(place.store)) {
+            reader = opened;
+            for (int warming = WARMING_PROBES; placeOf(node).equals(Optional.of(place)); ) {
+                key = Objects.requireNonNull(node.fleet().userKey()).text();
+                long[] users = ThreadLocalRandom.current().longs(2).toArray();
+                CompletableFuture.completedFuture(users)
+                        .thenComposeAsync(
+                                some -> opened.lookUp(some, some.length, (_, _, seal) -> heard(seal, opened))
+                                        .handle((_, _) -> true),
+                                opened.thread())
+                        .join();
+                boolean warms = isSound() && warming > 0;
+                warming -= warms ? 1 : 0;
+                LockSupport.parkNanos(PROBE_GAP.toNanos() / (warms ? 100 : 1));
+            }
+        } finally {
+            reader = null;
+        }
+    }
+
+    private static Optional<Place> placeOf(Node<BidderConfig> node) {
+        FleetConfig fleet = node.fleet();
+        String region = node.self().region();
+        return fleet.profilesIn(region)
+                .map(feeder -> new Place(
+                        feeder.name(),
+                        fleet.route(node.self(), feeder.linkAddress()),
+                        fleet.region(region).profileStore()));
+    }
+}

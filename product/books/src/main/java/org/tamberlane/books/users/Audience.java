@@ -1,0 +1,38 @@
+package org.tamberlane.books.users;
+
+import org.tamberlane.campaign.Profile;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/**
+ * An audience and its present list.
+ *
+ * @param key stands for its id in stores and bidders
+ * @param serial rises with each list that is set, so stores load lists in this order
+ * @param expiresMillis in ledger time, or {@link #NEVER}
+ * @param fingerprint of the key under which its ids were hashed
+ */
+public record Audience(
+        String id, long key, long list, long serial, long uploadedWallMillis, long expiresMillis, long fingerprint) {
+    public static final long NEVER = Long.MAX_VALUE;
+
+    /** The list of an audience that has expired. It has no members. */
+    public static final long EXPIRED = 0;
+
+    Audience(String id, long list, long serial, long uploadedWallMillis, long expiresMillis, long fingerprint) {
+        this(id, Profile.keyOf(id), list, serial, uploadedWallMillis, expiresMillis, fingerprint);
+    }
+
+    void write(WireWriter out) {
+        out.text(id)
+                .number(list)
+                .number(serial)
+                .number(uploadedWallMillis)
+                .number(expiresMillis)
+                .number(fingerprint);
+    }
+
+    static Audience read(WireReader in) {
+        return new Audience(in.text(), in.number(), in.amount(), in.amount(), in.amount(), in.number());
+    }
+}

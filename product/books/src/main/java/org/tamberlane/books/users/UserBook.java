@@ -1,0 +1,224 @@
+package org.tamberlane.books.users;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.tamberlane.books.command.Erasure;
+import org.tamberlane.books.command.Members;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.UserCommand;
+import org.tamberlane.books.snapshot.Page;
+import org.tamberlane.books.snapshot.SnapshotReader;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/** What is known of users and can't be worked out from the win log: uploaded audiences, and erasures. */
+public final class UserBook {
+    public static final int MOST_AUDIENCES = 10_000;
+
+    /** Of all lists together, those still being uploaded included. Each takes 8 bytes of heap, and of every snapshot. */
+    public static final long MOST_MEMBERS = 60_000_000;
+
+    /** Far longer than a node waits for one commit. */
+    private static final long IDLE_UPLOAD_MILLIS = 60_000;
+
+    private final NavigableMap<String, Audience> audiences = new TreeMap<>();
+    private final Map<Long, NavigableMap<Integer, Part>> pagesByList = new TreeMap<>();
+
+    /** The lists that no audience has yet, with the ledger time of their last page. */
+    private final Map<Long, Long> uploads = new TreeMap<>();
+
+    private final Erasures erasures = new Erasures();
+    private long serial;
+    private long members;
+
+    /** No audience expires before this. */
+    private long nextExpiryMillis;
+
+    private static final class Part extends Page {
+        Members members;
+
+        Part(Members members) {
+            this.members = members;
+        }
+
+        @Override
+        protected void write(WireWriter out) {
+            Members.write(out, members);
+        }
+    }
+
+    /** What does not fit is left undone, and its writer sees that by reading. */
+    public Result apply(UserCommand command, long ledgerMillis) {
+        switch (command) {
+            case UserCommand.AddMembers(Members page) -> upload(page, ledgerMillis);
+            case UserCommand.SetAudience set -> set(set, ledgerMillis);
+            case UserCommand.RemoveAudience(String id, long list) -> {
+                Audience audience = audiences.get(id);
+                if (audience != null && audience.list() == list) {
+                    audiences.remove(id);
+                    drop(list);
+                }
+            }
+            case UserCommand.Erase(List<Erasure> all) -> all.forEach(this::erase);
+        }
+        return Result.DONE;
+    }
+
+    /** Lets go of expired lists, and of uploads that were given up. */
+    public void expire(long ledgerMillis) {
+        new TreeMap<>(uploads).forEach((list, lastMillis) -> {
+            if (ledgerMillis - lastMillis > IDLE_UPLOAD_MILLIS) {
+                drop(list);
+            }
+        });
+        if (ledgerMillis < nextExpiryMillis) {
+            return;
+        }
+        nextExpiryMillis = Audience.NEVER;
+        for (Audience each : List.copyOf(audiences.values())) {
+            if (each.expiresMillis() > ledgerMillis) {
+                nextExpiryMillis = Math.min(nextExpiryMillis, each.expiresMillis());
+            } else if (each.list() != Audience.EXPIRED) {
+                put(new Audience(
+                        each.id(),
+                        Audience.EXPIRED,
+                        ++serial,
+                        each.uploadedWallMillis(),
+                        each.expiresMillis(),
+                        each.fingerprint()));
+            }
+        }
+    }
+
+    /** By id. */
+    public List<Audience> audiences() {
+        return List.copyOf(audiences.values());
+    }
+
+    public Optional<Audience> audience(String id) {
+        return Optional.ofNullable(audiences.get(id));
+    }
+
+    public long members() {
+        return members;
+    }
+
+    public List<Members> pagesOf(long list) {
+        return partsOf(list).stream().map(part -> part.members).toList();
+    }
+
+    public long membersOf(long list) {
+        return partsOf(list).stream()
+                .mapToLong(part -> part.members.users().length)
+                .sum();
+    }
+
+    public Erasures erasures() {
+        return erasures;
+    }
+
+    public void write(WireWriter header, List<Page> pages) {
+        header.number(serial).records(audiences.values(), (out, audience) -> audience.write(out));
+        header.list(
+                uploads.entrySet(), (out, upload) -> out.number(upload.getKey()).number(upload.getValue()));
+        int before = pages.size();
+        pagesByList.values().forEach(list -> pages.addAll(list.values()));
+        header.number(pages.size() - before).number(erasures.addPagesTo(pages));
+    }
+
+    public void read(WireReader header, SnapshotReader snapshot, boolean keepPages) throws IOException {
+        serial = header.amount();
+        header.records(Audience::read).forEach(audience -> audiences.put(audience.id(), audience));
+        for (int left = header.index(); left > 0; left--) {
+            uploads.put(header.number(), header.amount());
+        }
+        for (int left = header.index(); left > 0; left--) {
+            Members page = Members.read(snapshot.next());
+            if (keepPages) {
+                add(page);
+            }
+        }
+        for (int left = header.index(); left > 0; left--) {
+            snapshot.next().list(Erasure::read).forEach(erasures::add);
+        }
+    }
+
+    private void upload(Members page, long ledgerMillis) {
+        boolean isSet = pagesByList.containsKey(page.list()) && !uploads.containsKey(page.list());
+        if (!isSet && members + page.users().length <= MOST_MEMBERS) {
+            uploads.put(page.list(), ledgerMillis);
+            add(page.keeping(user -> !erasures.covers(user, page.wallMillis())));
+        }
+    }
+
+    private void add(Members page) {
+        if (pagesByList.computeIfAbsent(page.list(), _ -> new TreeMap<>()).putIfAbsent(page.page(), new Part(page))
+                == null) {
+            members += page.users().length;
+        }
+    }
+
+    private void set(UserCommand.SetAudience set, long ledgerMillis) {
+        if (uploads.remove(set.list()) == null) {
+            return;
+        }
+        List<Members> pages = pagesOf(set.list());
+        if (pages.size() != set.pages() || (audiences.size() >= MOST_AUDIENCES && !audiences.containsKey(set.id()))) {
+            drop(set.list());
+            return;
+        }
+        long expiresMillis = set.ttlMillis() == 0 ? Audience.NEVER : ledgerMillis + set.ttlMillis();
+        nextExpiryMillis = Math.min(nextExpiryMillis, expiresMillis);
+        put(new Audience(
+                set.id(), set.list(), ++serial, pages.getFirst().wallMillis(), expiresMillis, set.fingerprint()));
+    }
+
+    private void put(Audience audience) {
+        Audience replaced = audiences.put(audience.id(), audience);
+        if (replaced != null) {
+            drop(replaced.list());
+        }
+    }
+
+    private void drop(long list) {
+        members -= membersOf(list);
+        pagesByList.remove(list);
+        uploads.remove(list);
+    }
+
+    private void erase(Erasure erasure) {
+        long user = erasure.user();
+        if (erasures.covers(user, erasure.wallMillis())) {
+            return;
+        }
+        erasures.add(erasure);
+        for (Map<Integer, Part> list : pagesByList.values()) {
+            for (Part part : list.values()) {
+                if (part.members.wallMillis() <= erasure.wallMillis() && has(part.members.users(), user)) {
+                    part.beforeChange();
+                    part.members = part.members.keeping(other -> other != user);
+                    members--;
+                }
+            }
+        }
+    }
+
+    /** The ends rule out all but one page of a list, in two cache misses. */
+    private static boolean has(long[] sorted, long user) {
+        return sorted.length > 0
+                && sorted[0] <= user
+                && user <= sorted[sorted.length - 1]
+                && Arrays.binarySearch(sorted, user) >= 0;
+    }
+
+    private Collection<Part> partsOf(long list) {
+        return pagesByList.getOrDefault(list, Collections.emptyNavigableMap()).values();
+    }
+}

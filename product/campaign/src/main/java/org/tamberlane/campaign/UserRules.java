@@ -1,0 +1,39 @@
+package org.tamberlane.campaign;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What a campaign asks of a user's {@link Profile}.
+ *
+ * @param unknownUsers what its caps and blocked audiences do with a request that has no usable id
+ */
+public record UserRules(
+        List<String> audiences, List<String> blockedAudiences, List<FrequencyCap> caps, Unknown unknownUsers) {
+    public static final UserRules NONE = new UserRules(List.of(), List.of(), List.of(), Unknown.SKIP);
+
+    /** The order is part of the format. */
+    public enum Unknown {
+        SKIP,
+        BID
+    }
+
+    public boolean needsProfile() {
+        return !audiences.isEmpty() || !blockedAudiences.isEmpty() || !caps.isEmpty();
+    }
+
+    public UserRules withCaps(List<FrequencyCap> newCaps, Unknown newUnknownUsers) {
+        return new UserRules(audiences, blockedAudiences, newCaps, newUnknownUsers);
+    }
+
+    /** With the caps of an order or advertiser after its own. */
+    public UserRules within(Group group) {
+        String name = group.id().kind().name() + " " + group.id().name();
+        return withCaps(
+                Stream.concat(
+                                caps.stream(),
+                                group.caps().stream().map(cap -> new FrequencyCap(cap.impressions(), cap.per(), name)))
+                        .toList(),
+                unknownUsers);
+    }
+}

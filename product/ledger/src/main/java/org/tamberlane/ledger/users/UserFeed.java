@@ -1,0 +1,210 @@
+package org.tamberlane.ledger.users;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.admin.users.StoreBoard;
+import org.tamberlane.books.Books;
+import org.tamberlane.books.command.Erasure;
+import org.tamberlane.books.command.Members;
+import org.tamberlane.books.command.UserCommand;
+import org.tamberlane.books.users.Audience;
+import org.tamberlane.books.users.UserBook;
+import org.tamberlane.escrow.flow.Lane;
+import org.tamberlane.escrow.token.UserHasher;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.ledger.shard.HostedShard;
+import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.Role;
+import org.tamberlane.node.config.Secret;
+import org.tamberlane.node.link.Link;
+import org.tamberlane.node.link.LinkListener;
+import org.tamberlane.profiles.feed.Ask;
+import org.tamberlane.profiles.feed.Batch;
+import org.tamberlane.profiles.feed.Catalog;
+import org.tamberlane.profiles.feed.Progress;
+
+/** Answers profiles nodes from this node's replicas. It keeps no place for them, so they can turn to any other at any time. */
+public final class UserFeed {
+    // A store takes each batch in well under a seal's life.
+    private static final int MOST_WINS = 32_768;
+    private static final int MOST_MEMBERS = 32_768;
+
+    private final Shards shards;
+    private final List<CappedWins> wins;
+    private final Supplier<FleetConfig> fleet;
+    private final StoreBoard board;
+
+    /** A node that asks from anywhere else has heard another replica since, which may be ahead of this one. */
+    private final Map<Link, Given> givenByLink = new ConcurrentHashMap<>();
+
+    private record Given(Progress progress, long catalogDigest) {}
+
+    public UserFeed(List<HostedShard> shards, Supplier<FleetConfig> fleet, StoreBoard board) {
+        this.shards = new Shards(List.copyOf(shards));
+        this.wins = shards.stream().map(CappedWins::new).toList();
+        this.fleet = fleet;
+        this.board = board;
+    }
+
+    /** A listener that serves the links of profiles nodes, and leaves all others to {@code rest}. */
+    public LinkListener before(LinkListener rest) {
+        return new LinkListener() {
+            @Override
+            public void opened(Link link) {
+                if (link.role() == Role.PROFILES) {
+                    givenByLink.put(link, new Given(Progress.NONE, 0));
+                } else {
+                    rest.opened(link);
+                }
+            }
+
+            @Override
+            public void received(Link link, byte[] frame) {
+                if (link.role() == Role.PROFILES) {
+                    hear(link, Ask.decode(frame));
+                } else {
+                    rest.received(link, frame);
+                }
+            }
+
+            @Override
+            public void closed(Link link) {
+                if (givenByLink.remove(link) == null) {
+                    rest.closed(link);
+                }
+            }
+        };
+    }
+
+    private void hear(Link link, Ask ask) {
+        if (ask.kind() == Ask.Kind.REPORT) {
+            fleet.get()
+                    .profilesIn(ask.region())
+                    .ifPresent(node -> board.hear(
+                            node.region(),
+                            ask.progress().epoch(),
+                            ask.progress().serial()));
+            return;
+        }
+        Thread.startVirtualThread(() -> {
+            Batch batch;
+            try {
+                batch = answer(ask, link);
+            } catch (IOException | RuntimeException e) {
+                batch = Batch.refusing(ask.id(), Objects.requireNonNullElse(e.getMessage(), e.toString()));
+            }
+            byte[] frame = batch.encode();
+            link.send(frame, Lane.CONTROL.orIfLarge(Lane.OTHER, frame.length), null);
+        });
+    }
+
+    private Batch answer(Ask ask, Link link) throws IOException {
+        Secret key = fleet.get().userKey();
+        Shard first = shards.all().getFirst();
+        if (key == null || first.read(books -> books.state().timeline().format()) < Format.USERS) {
+            throw new IOException(
+                    key == null
+                            ? "its fleet file has no user_key_file"
+                            : "the ledger is starting, or needs `ledger upgrade`");
+        }
+        if (!ask.remembered().isEmpty()) {
+            var _ = first.submit(new UserCommand.Erase(ask.remembered()));
+        }
+        if (ask.kind() == Ask.Kind.LATEST
+                || !new Given(ask.progress(), ask.catalogDigest()).equals(givenByLink.get(link))) {
+            shards.onEach(shard -> {
+                shard.catchUp();
+                return shard;
+            });
+        }
+        long epoch = first.read(books -> books.state().epochs().getLast().tag());
+        Progress from =
+                ask.progress().epoch() == epoch && ask.progress().winRows().size() == wins.size()
+                        ? ask.progress()
+                        : start(epoch);
+        List<CappedWins.Read> reads = new ArrayList<>();
+        for (CappedWins ofShard : wins) {
+            reads.add(ofShard.read(from.winRows().get(reads.size()), MOST_WINS));
+        }
+        long fingerprint = new UserHasher(key.text()).fingerprint();
+        Batch batch = first.read(books -> batch(ask, from, reads, books, fingerprint));
+        givenByLink.replace(
+                link,
+                new Given(
+                        batch.next(),
+                        batch.catalog() == null
+                                ? ask.catalogDigest()
+                                : batch.catalog().digest()));
+        return batch;
+    }
+
+    private Progress start(long epoch) throws IOException {
+        List<Long> rows = new ArrayList<>();
+        for (CappedWins ofShard : wins) {
+            rows.add(ofShard.firstRow());
+        }
+        return new Progress(epoch, rows, 0, 0, 0);
+    }
+
+    /** In one look at the books, so that no win or member in it is older than an erasure in it. */
+    private static Batch batch(Ask ask, Progress from, List<CappedWins.Read> reads, Books books, long fingerprint) {
+        UserBook users = books.state().users();
+        List<Audience> audiences = users.audiences().stream()
+                .filter(audience -> audience.fingerprint() == fingerprint)
+                .toList();
+        List<Members> members = new ArrayList<>();
+        long serial = from.serial();
+        int page = from.page();
+        int room = MOST_MEMBERS;
+        for (Audience audience : audiences.stream()
+                .filter(each -> each.serial() >= from.serial())
+                .sorted(Comparator.comparingLong(Audience::serial))
+                .toList()) {
+            List<Members> pages = users.pagesOf(audience.list());
+            page = audience.serial() == serial ? page : 0;
+            serial = audience.serial();
+            for (; page < pages.size() && room > 0; page++) {
+                members.add(pages.get(page));
+                room -= pages.get(page).users().length;
+            }
+            if (page < pages.size()) {
+                break;
+            }
+            serial++;
+            page = 0;
+        }
+        List<Erasure> erasures = users.erasures().after(from.erasures());
+        var next = new Progress(
+                from.epoch(),
+                reads.stream().map(CappedWins.Read::nextRow).toList(),
+                from.erasures() + erasures.size(),
+                serial,
+                page);
+        var catalog = new Catalog(audiences.stream()
+                .map(each -> new Catalog.Item(each.key(), each.list(), each.serial()))
+                .toList());
+        return new Batch(
+                ask.id(),
+                "",
+                next,
+                next.erasures() >= users.erasures().count() && reads.stream().allMatch(CappedWins.Read::reachedEnd),
+                books.state().timeline().wallMillis(),
+                fingerprint,
+                catalog.digest() == ask.catalogDigest() ? null : catalog,
+                erasures,
+                reads.stream()
+                        .flatMap(read -> read.wins().stream())
+                        .filter(win -> !users.erasures().covers(win.impression().user(), win.bidMillis()))
+                        .map(CappedWins.Win::impression)
+                        .toList(),
+                members);
+    }
+}

@@ -1,0 +1,122 @@
+package org.tamberlane.profiles;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.tamberlane.books.command.Erasure;
+import org.tamberlane.profiles.feed.Ask;
+import org.tamberlane.profiles.feed.Batch;
+import org.tamberlane.profiles.feed.Catalog;
+import org.tamberlane.profiles.feed.Progress;
+import org.tamberlane.profiles.store.Seal;
+import org.tamberlane.profiles.store.Store;
+
+/** Brings a store from wherever it stands up to the ledger, a batch at a time. After an exception, start another. */
+final class Feeder {
+    /** No profile is believed that could lack a win which was committed longer ago. */
+    static final Duration SEAL_LIFE = Duration.ofSeconds(2);
+
+    /** While there is more to load, the ledger's leaders are asked no more often. */
+    private static final Duration RENEWAL = Duration.ofMillis(200);
+
+    private static final int ERASURES_PER_COMMAND = 256;
+
+    /** The ledger. */
+    interface Source {
+        Batch ask(Ask ask) throws IOException, InterruptedException;
+
+        /** To every node. */
+        void report(Ask report);
+    }
+
+    private final String region;
+    private final Source ledger;
+    private final Store store;
+    private final ErasureFile erasures;
+    private Progress progress;
+    private Catalog inForce;
+    private Catalog ofLedger = Catalog.EMPTY;
+    private long sealedUntilNanos = System.nanoTime();
+    private long renewAtNanos = System.nanoTime();
+
+    Feeder(String region, Source ledger, Store store, ErasureFile erasures) throws IOException {
+        this.region = region;
+        this.ledger = ledger;
+        this.store = store;
+        this.erasures = erasures;
+        progress = store.progress();
+        inForce = store.catalog().loadedBefore(progress.serial(), Catalog.EMPTY);
+    }
+
+    long sealedUntilNanos() {
+        return sealedUntilNanos;
+    }
+
+    /** Applies one batch, and returns whether more is waiting. */
+    boolean feed() throws IOException, InterruptedException {
+        long askedNanos = System.nanoTime();
+        boolean renews = askedNanos - renewAtNanos >= 0;
+        if (renews && sealedUntilNanos - askedNanos > 0) {
+            ledger.report(ask(Ask.Kind.REPORT, List.of()));
+        }
+        Batch batch = ledger.ask(ask(renews ? Ask.Kind.LATEST : Ask.Kind.MORE, List.of()));
+        if (!erasures.isKnownTo(batch.next().epoch())) {
+            remind(batch.next().epoch());
+            return true;
+        }
+        erasures.add(batch.erasures());
+        ofLedger = Objects.requireNonNullElse(batch.catalog(), ofLedger);
+        apply(batch, renews, renews && batch.hasAllWins() ? askedNanos + SEAL_LIFE.toNanos() : sealedUntilNanos);
+        boolean hasMore = !batch.hasAllWins() || !inForce.equals(ofLedger);
+        if (renews || !hasMore) {
+            renewAtNanos = System.nanoTime() + (hasMore ? RENEWAL.toNanos() : 0);
+        }
+        return hasMore;
+    }
+
+    private void apply(Batch batch, boolean tidies, long untilNanos) throws IOException {
+        // Bidders go by the old catalog until this batch is written, so its lists stay until the next.
+        var listsInUse = new LongOpenHashSet();
+        Stream.concat(inForce.items().stream(), ofLedger.items().stream()).forEach(item -> listsInUse.add(item.list()));
+        var changes = new Changes(batch, tidies ? store.someUsers() : new long[0], listsInUse::contains);
+        long[] users = changes.users();
+        byte[][] profiles = store.read(users);
+        int changed = 0;
+        for (int i = 0; i < users.length; i++) {
+            byte[] profile = changes.applyTo(users[i], profiles[i]);
+            if (!Arrays.equals(profile, profiles[i])) {
+                users[changed] = users[i];
+                profiles[changed++] = profile;
+            }
+        }
+        Catalog catalog = ofLedger.loadedBefore(
+                batch.next().serial(), batch.next().epoch() == progress.epoch() ? inForce : Catalog.EMPTY);
+        var seal = new Seal(batch.fingerprint(), catalog.digest());
+        store.write(
+                Arrays.copyOf(users, changed),
+                Arrays.copyOf(profiles, changed),
+                new Store.State(batch.next(), catalog, seal, untilNanos));
+        progress = batch.next();
+        inForce = catalog;
+        sealedUntilNanos = untilNanos;
+    }
+
+    private void remind(long epoch) throws IOException, InterruptedException {
+        for (List<Erasure> some : erasures.all()
+                .gather(Gatherers.windowFixed(ERASURES_PER_COMMAND))
+                .toList()) {
+            ledger.ask(ask(Ask.Kind.LATEST, some));
+        }
+        erasures.markKnownTo(epoch);
+    }
+
+    private Ask ask(Ask.Kind kind, List<Erasure> remembered) {
+        return new Ask(ThreadLocalRandom.current().nextLong(), kind, region, progress, ofLedger.digest(), remembered);
+    }
+}

@@ -1,0 +1,95 @@
+package org.tamberlane.profiles;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tamberlane.node.Node;
+import org.tamberlane.node.Service;
+import org.tamberlane.node.config.ProfilesConfig;
+import org.tamberlane.node.config.StoreConfig;
+import org.tamberlane.node.link.Links;
+import org.tamberlane.profiles.store.OwnStore;
+import org.tamberlane.profiles.store.Store;
+import org.tamberlane.profiles.store.ValkeyStore;
+
+/** The profiles process. It is ready while its region's store is sealed. */
+final class ProfilesService implements Service {
+    private static final Logger LOG = LoggerFactory.getLogger(ProfilesService.class);
+    private static final Duration REST = Duration.ofMillis(150);
+    private static final Duration RETRY = Duration.ofMillis(250);
+    private static final String CATCHING_UP = "the store is catching up with the ledger";
+
+    private final Node<ProfilesConfig> node;
+    private final LedgerLinks ledger;
+    private final ErasureFile erasures;
+    private final OwnStore ownStore = new OwnStore();
+    private volatile long sealedUntilNanos = System.nanoTime();
+    private volatile String trouble = CATCHING_UP;
+
+    ProfilesService(Node<ProfilesConfig> node) throws IOException {
+        this.node = node;
+        ProfilesConfig self = node.self();
+        erasures = new ErasureFile(self.dataDir());
+        ledger = new LedgerLinks(node);
+        // On a thread of their own, look-ups never wait behind a batch.
+        new Links(node.certificate()).listen(self.listenOn(self.linkPort()), self.name(), ownStore);
+        node.readiness()
+                .add("store", () -> sealedUntilNanos - System.nanoTime() > 0 ? Optional.empty() : Optional.of(trouble));
+        Thread.ofPlatform()
+                .daemon()
+                .name("feed")
+                .uncaughtExceptionHandler((_, cause) -> Node.crash(cause))
+                .start(this::run);
+    }
+
+    /** It holds nothing that the ledger lacks. */
+    @Override
+    public void drain() {}
+
+    private void run() {
+        try {
+            while (true) {
+                try {
+                    feed(storeConfig());
+                } catch (IOException | RuntimeException e) {
+                    String reason = e.getCause() == null || e instanceof IOException
+                            ? String.valueOf(e.getMessage())
+                            : e.getMessage() + ": " + e.getCause().getMessage();
+                    if (!reason.equals(trouble)) {
+                        LOG.warn("The store is not being fed: {}", reason);
+                    }
+                    trouble = reason;
+                    Thread.sleep(RETRY);
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Returns when the fleet file names another store. */
+    private void feed(@Nullable StoreConfig config) throws IOException, InterruptedException {
+        try (Store store = config == null ? ownStore : new ValkeyStore(config)) {
+            var feeder = new Feeder(node.self().region(), ledger, store, erasures);
+            while (Objects.equals(config, storeConfig())) {
+                boolean hasMore = feeder.feed();
+                sealedUntilNanos = feeder.sealedUntilNanos();
+                if (!trouble.equals(CATCHING_UP)) {
+                    LOG.info("The store is being fed again");
+                    trouble = CATCHING_UP;
+                }
+                if (!hasMore) {
+                    Thread.sleep(REST);
+                }
+            }
+        }
+    }
+
+    private @Nullable StoreConfig storeConfig() {
+        return node.fleet().region(node.self().region()).profileStore();
+    }
+}

@@ -1,0 +1,79 @@
+package org.tamberlane.profiles.feed;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.command.Erasure;
+import org.tamberlane.books.command.Members;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/**
+ * A ledger node's answer to an {@link Ask}.
+ *
+ * @param refusal empty, or why it says nothing else
+ * @param hasAllWins whether it reaches the end of the erasures and of each win log
+ * @param wallMillis the books', which never leaps
+ * @param fingerprint of the key under which that node hashes ids
+ * @param catalog null if the sender has it
+ */
+public record Batch(
+        long id,
+        String refusal,
+        Progress next,
+        boolean hasAllWins,
+        long wallMillis,
+        long fingerprint,
+        @Nullable Catalog catalog,
+        List<Erasure> erasures,
+        List<Impression> impressions,
+        List<Members> members) {
+
+    /**
+     * A win as an entry of a profile.
+     *
+     * @param most how many entries with its key a profile needs
+     */
+    public record Impression(long user, long head, long tail, int most) {}
+
+    public static Batch refusing(long id, String reason) {
+        return new Batch(id, reason, Progress.NONE, false, 0, 0, null, List.of(), List.of(), List.of());
+    }
+
+    public byte[] encode() {
+        return new WireWriter()
+                .header(Format.USERS)
+                .number(id)
+                .text(refusal)
+                .record(next, Progress::write)
+                .flag(hasAllWins)
+                .number(wallMillis)
+                .number(fingerprint)
+                .optional(catalog, (out, all) -> out.bytes(all.encode()))
+                .list(erasures, Erasure::write)
+                .list(
+                        impressions,
+                        (out, each) -> out.number(each.user)
+                                .number(each.head)
+                                .number(each.tail)
+                                .number(each.most))
+                .list(members, Members::write)
+                .toBytes();
+    }
+
+    public static Batch decode(byte[] frame) {
+        var in = new WireReader(frame);
+        in.header("answer to a profiles node");
+        return new Batch(
+                in.number(),
+                in.text(),
+                in.record(Progress::read),
+                in.flag(),
+                in.amount(),
+                in.number(),
+                in.optional(field -> Catalog.decode(field.bytes())),
+                in.list(Erasure::read),
+                in.list(item -> new Impression(item.number(), item.number(), item.number(), item.index())),
+                in.list(Members::read));
+    }
+}

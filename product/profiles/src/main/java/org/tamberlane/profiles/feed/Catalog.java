@@ -1,0 +1,49 @@
+package org.tamberlane.profiles.feed;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/** Which list each audience has. */
+public record Catalog(List<Item> items) {
+    public static final Catalog EMPTY = new Catalog(List.of());
+
+    /** @param audience the key of its id */
+    public record Item(long audience, long list, long serial) {}
+
+    public long digest() {
+        return ByteBuffer.wrap(encode()).getLong();
+    }
+
+    /** This one's lists as far as they are loaded, and for the other audiences what the older one had. */
+    public Catalog loadedBefore(long serial, Catalog older) {
+        Map<Long, Item> olderItems = older.items.stream().collect(Collectors.toMap(Item::audience, item -> item));
+        return new Catalog(items.stream()
+                .map(item -> item.serial < serial ? item : olderItems.getOrDefault(item.audience, item))
+                .filter(item -> item.serial < serial)
+                .toList());
+    }
+
+    /** It starts with the digest of the rest. */
+    public byte[] encode() {
+        byte[] rest = new WireWriter()
+                .list(
+                        items,
+                        (out, item) ->
+                                out.number(item.audience).number(item.list).number(item.serial))
+                .toBytes();
+        return ByteBuffer.allocate(Long.BYTES + rest.length)
+                .putLong(UUID.nameUUIDFromBytes(rest).getLeastSignificantBits())
+                .put(rest)
+                .array();
+    }
+
+    public static Catalog decode(byte[] bytes) {
+        return new Catalog(new WireReader(bytes, Long.BYTES, bytes.length)
+                .list(in -> new Item(in.number(), in.number(), in.amount())));
+    }
+}

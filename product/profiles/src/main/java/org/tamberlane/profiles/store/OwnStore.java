@@ -1,0 +1,102 @@
+package org.tamberlane.profiles.store;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.tamberlane.escrow.flow.Lane;
+import org.tamberlane.escrow.wire.WireWriter;
+import org.tamberlane.node.link.Link;
+import org.tamberlane.node.link.LinkListener;
+import org.tamberlane.profiles.feed.Catalog;
+import org.tamberlane.profiles.feed.Progress;
+
+/** The store inside a profiles node. It is in memory only, so each start rebuilds it. {@link OwnStoreReader} is the other end. */
+public final class OwnStore implements Store, LinkListener {
+    /** So many that neither growing nor listing one keeps a look-up waiting. */
+    private static final int TABLES = 1 << 14;
+
+    private static final byte[] NOTHING = {};
+
+    /** Each is its own lock. */
+    private final List<Long2ObjectOpenHashMap<byte[]>> tables = Stream.generate(
+                    () -> new Long2ObjectOpenHashMap<byte[]>(0))
+            .limit(TABLES)
+            .toList();
+
+    private volatile State state = new State(Progress.NONE, Catalog.EMPTY, new Seal(0, 0), System.nanoTime());
+    private int nextListed;
+
+    @Override
+    public Progress progress() {
+        return state.progress();
+    }
+
+    @Override
+    public Catalog catalog() {
+        return state.catalog();
+    }
+
+    @Override
+    public byte[][] read(long[] users) {
+        return LongStream.of(users).mapToObj(this::profileOf).toArray(byte[][]::new);
+    }
+
+    @Override
+    public void write(long[] users, byte[][] profiles, State next) {
+        for (int i = 0; i < users.length; i++) {
+            Long2ObjectOpenHashMap<byte[]> table = tableOf(users[i]);
+            synchronized (table) {
+                if (profiles[i].length == 0) {
+                    table.remove(users[i]);
+                } else {
+                    table.put(users[i], profiles[i]);
+                }
+            }
+        }
+        state = next;
+    }
+
+    @Override
+    public long[] someUsers() {
+        var users = new LongArrayList();
+        for (int left = TABLES; left > 0 && users.size() < 1_000; left--) {
+            Long2ObjectOpenHashMap<byte[]> table = tableOf(nextListed++);
+            synchronized (table) {
+                users.addAll(table.keySet());
+            }
+        }
+        return users.toLongArray();
+    }
+
+    /** A question is a number and some users, or no users for the catalog. The answer starts with the same number. */
+    @Override
+    public void received(Link link, byte[] frame) {
+        ByteBuffer question = ByteBuffer.wrap(frame);
+        WireWriter answer = new WireWriter().number(question.getLong());
+        State now = state;
+        if (!question.hasRemaining()) {
+            answer.bytes(now.catalog().encode());
+        } else {
+            answer.bytes(
+                    now.sealedUntilNanos() - System.nanoTime() > 0 ? now.seal().encode() : NOTHING);
+        }
+        while (question.hasRemaining()) {
+            answer.bytes(profileOf(question.getLong()));
+        }
+        link.send(answer.toBytes(), Lane.CONTROL.orIfLarge(Lane.LARGE_CONTROL, answer.size()), null);
+    }
+
+    private byte[] profileOf(long user) {
+        Long2ObjectOpenHashMap<byte[]> table = tableOf(user);
+        synchronized (table) {
+            return table.getOrDefault(user, NOTHING);
+        }
+    }
+
+    private Long2ObjectOpenHashMap<byte[]> tableOf(long user) {
+        return tables.get((int) user & (TABLES - 1));
+    }
+}

@@ -1,0 +1,25 @@
+package org.tamberlane.profiles.store;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says that a store has every win but the last moments'. It runs out unless it is renewed, and no profile is believed without it.
+ *
+ * @param fingerprint of the key under which its users were hashed
+ * @param catalogDigest names the lists that its profiles are whole for
+ */
+public record Seal(long fingerprint, long catalogDigest) {
+    byte[] encode() {
+        return ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(fingerprint)
+                .putLong(catalogDigest)
+                .array();
+    }
+
+    /** Null for no bytes. */
+    static @Nullable Seal decode(byte[] bytes) {
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        return in.hasRemaining() ? new Seal(in.getLong(), in.getLong()) : null;
+    }
+}

@@ -1,0 +1,27 @@
+package org.tamberlane.profiles.store;
+
+import java.io.IOException;
+import org.tamberlane.profiles.feed.Catalog;
+import org.tamberlane.profiles.feed.Progress;
+
+/** A region's profiles, as the one thread that feeds them sees them. A user with no profile has one of no bytes. */
+public interface Store extends AutoCloseable {
+    /** @param sealedUntilNanos a {@code nanoTime}, which may have passed */
+    record State(Progress progress, Catalog catalog, Seal seal, long sealedUntilNanos) {}
+
+    /** What all of it has reached. */
+    Progress progress() throws IOException;
+
+    Catalog catalog() throws IOException;
+
+    byte[][] read(long[] users) throws IOException;
+
+    /** Throws if the store has lost or gained a write since it was opened. It must then be opened again. */
+    void write(long[] users, byte[][] profiles, State state) throws IOException;
+
+    /** The next thousand or so, going round for ever. */
+    long[] someUsers() throws IOException;
+
+    @Override
+    default void close() {}
+}

@@ -1,0 +1,28 @@
+package org.tamberlane.profiles.store;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/** A region's profiles, as a bidder sees them. No call blocks, and each ends within {@link #PATIENCE}. */
+public interface StoreReader extends AutoCloseable {
+    Duration PATIENCE = Duration.ofSeconds(1);
+
+    /** Hears of one user, with the seal as it stood at that moment. */
+    @FunctionalInterface
+    interface Finds {
+        void found(int place, byte[] profile, @Nullable Seal seal);
+    }
+
+    /** The thread on which the other methods must be called. */
+    ScheduledExecutorService thread();
+
+    CompletableFuture<?> lookUp(long[] users, int count, Finds finds);
+
+    /** Its bytes, or none. */
+    CompletableFuture<byte[]> catalog();
+
+    @Override
+    void close();
+}

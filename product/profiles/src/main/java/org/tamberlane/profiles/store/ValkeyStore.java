@@ -1,0 +1,220 @@
+package org.tamberlane.profiles.store;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.lettuce.core.KeyScanCursor;
+import io.lettuce.core.ScanArgs;
+import io.lettuce.core.ScanCursor;
+import io.lettuce.core.ScriptOutputType;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+import org.tamberlane.node.config.StoreConfig;
+import org.tamberlane.profiles.feed.Catalog;
+import org.tamberlane.profiles.feed.Progress;
+
+/**
+ * Feeds {@link Valkey}. Each write to a bucket replaces a random token, and needs the one before. So after a flush, a failover
+ * or a start from an old file, nothing is written and no seal is renewed until the feed has gone back to what the bucket has.
+ */
+public final class ValkeyStore implements Store {
+    private static final String TOKEN = "token";
+    private static final String PROGRESS = "fed";
+
+    /** A look-up waits for one command, which this keeps to a fraction of a millisecond. */
+    private static final int USERS_PER_COMMAND = 128;
+
+    private static final String WRITE = """
+            if (redis.call('GET', KEYS[1]) or '') ~= ARGV[#ARGV] then
+              return redis.error_reply('the store was emptied, failed over or written by another node')
+            end
+            for i, key in ipairs(KEYS) do
+              if ARGV[i] == '' then redis.call('DEL', key) else redis.call('SET', key, ARGV[i]) end
+            end
+            if #ARGV > #KEYS + 1 then redis.call('PEXPIREAT', KEYS[#KEYS], ARGV[#KEYS + 1]) end
+            local now = redis.call('TIME')
+            return now[1] * 1000 + math.floor(now[2] / 1000)
+            """;
+
+    /** Only seals expire, so the other policies evict no profile. */
+    private static final String CHECK = """
+            local info = redis.call('INFO', 'memory')
+            if info:find('maxmemory_policy:allkeys') and not info:find('\\nmaxmemory:0') then
+              return redis.error_reply('the store may evict profiles, which would lift caps; set maxmemory-policy to noeviction')
+            end
+            return 0
+            """;
+
+    private final Valkey valkey;
+    private final List<Bucket> buckets = new ArrayList<>();
+    private ScanCursor cursor = ScanCursor.INITIAL;
+    private int nextChecked;
+    private @Nullable Catalog written;
+
+    private final class Bucket {
+        final int number;
+        volatile byte[] token;
+
+        /** Its server's clock less ours, or a little less. Our wall clock and its own need not agree. */
+        volatile long clockLeadMillis;
+
+        Bucket(int number, byte[] token) {
+            this.number = number;
+            this.token = token;
+        }
+
+        /** A value after those of the keys is when the last key expires. */
+        CompletableFuture<Void> write(List<byte[]> keys, List<byte[]> values) {
+            byte[] next = UUID.randomUUID().toString().getBytes(US_ASCII);
+            keys.addFirst(valkey.key(number, TOKEN));
+            values.addFirst(next);
+            values.add(token);
+            token = next;
+            return valkey.commands
+                    .<Long>eval(
+                            WRITE, ScriptOutputType.INTEGER, keys.toArray(byte[][]::new), values.toArray(byte[][]::new))
+                    .toCompletableFuture()
+                    .thenAccept(serverMillis ->
+                            clockLeadMillis = serverMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        }
+
+        CompletableFuture<?> check() {
+            return valkey.commands
+                    .eval(CHECK, ScriptOutputType.INTEGER, valkey.key(number, TOKEN))
+                    .toCompletableFuture();
+        }
+    }
+
+    public ValkeyStore(StoreConfig config) throws IOException {
+        valkey = new Valkey(config);
+        try {
+            for (int number = 0; number < valkey.buckets(); number++) {
+                var bucket = new Bucket(number, await(valkey.get(number, TOKEN)));
+                await(bucket.check());
+                await(bucket.write(new ArrayList<>(), new ArrayList<>()));
+                buckets.add(bucket);
+            }
+        } catch (IOException | RuntimeException e) {
+            valkey.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public Progress progress() throws IOException {
+        List<Progress> each = new ArrayList<>();
+        for (Bucket bucket : buckets) {
+            byte[] bytes = await(valkey.get(bucket.number, PROGRESS));
+            each.add(bytes.length == 0 ? Progress.NONE : Progress.read(new WireReader(bytes)));
+        }
+        return each.stream().reduce(Progress::least).orElseThrow();
+    }
+
+    @Override
+    public Catalog catalog() throws IOException {
+        byte[] bytes = await(valkey.catalog());
+        return bytes.length == 0 ? Catalog.EMPTY : Catalog.decode(bytes);
+    }
+
+    @Override
+    public byte[][] read(long[] users) throws IOException {
+        var profiles = new byte[users.length][];
+        inSmallCommands(
+                users,
+                (_, places) -> valkey.lookUp(
+                        places.intStream().mapToLong(place -> users[place]).toArray(),
+                        places.size(),
+                        (i, profile, _) -> profiles[places.getInt(i)] = profile));
+        return profiles;
+    }
+
+    @Override
+    public void write(long[] users, byte[][] profiles, State state) throws IOException {
+        inSmallCommands(
+                users,
+                (bucket, places) -> bucket.write(
+                        new ArrayList<>(places.intStream()
+                                .mapToObj(place -> valkey.key(users[place]))
+                                .toList()),
+                        new ArrayList<>(places.intStream()
+                                .mapToObj(place -> profiles[place])
+                                .toList())));
+        await(CompletableFuture.allOf(
+                buckets.stream().map(bucket -> write(bucket, state)).toArray(CompletableFuture<?>[]::new)));
+        written = state.catalog();
+    }
+
+    @Override
+    public long[] someUsers() throws IOException {
+        nextChecked = (nextChecked + 1) % buckets.size();
+        await(buckets.get(nextChecked).check());
+        KeyScanCursor<byte[]> page =
+                await(valkey.commands.scan(cursor, ScanArgs.Builder.limit(500)).toCompletableFuture());
+        cursor = page.isFinished() ? ScanCursor.INITIAL : page;
+        return page.getKeys().stream().flatMapToLong(valkey::userOf).toArray();
+    }
+
+    @Override
+    public void close() {
+        valkey.close();
+    }
+
+    private CompletableFuture<?> write(Bucket bucket, State state) {
+        var progress = new WireWriter();
+        Progress.write(progress, state.progress());
+        long expiryMillis = TimeUnit.NANOSECONDS.toMillis(state.sealedUntilNanos()) + bucket.clockLeadMillis;
+        var keys =
+                new ArrayList<>(List.of(valkey.key(bucket.number, PROGRESS), valkey.key(bucket.number, Valkey.SEAL)));
+        var values = new ArrayList<>(List.of(
+                progress.toBytes(),
+                state.seal().encode(),
+                Long.toString(expiryMillis).getBytes(US_ASCII)));
+        if (bucket.number == 0 && !state.catalog().equals(written)) {
+            keys.addFirst(valkey.key(0, Valkey.CATALOG));
+            values.addFirst(state.catalog().encode());
+        }
+        return bucket.write(keys, values);
+    }
+
+    /** Few are under way at a time, since a server runs all that one connection has sent before it turns to a bidder's. */
+    private void inSmallCommands(long[] users, BiFunction<Bucket, IntList, CompletableFuture<?>> command)
+            throws IOException {
+        List<CompletableFuture<?>> underWay = new ArrayList<>();
+        int usersUnderWay = 0;
+        for (Map.Entry<Integer, IntArrayList> bucket :
+                valkey.placesByBucket(users, users.length).entrySet()) {
+            IntArrayList places = bucket.getValue();
+            for (int from = 0; from < places.size(); from += USERS_PER_COMMAND) {
+                IntList some = places.subList(from, Math.min(from + USERS_PER_COMMAND, places.size()));
+                underWay.add(command.apply(buckets.get(bucket.getKey()), some));
+                usersUnderWay += some.size();
+                if (usersUnderWay >= 2 * USERS_PER_COMMAND) {
+                    await(CompletableFuture.allOf(underWay.toArray(CompletableFuture<?>[]::new)));
+                    underWay.clear();
+                    usersUnderWay = 0;
+                }
+            }
+        }
+        await(CompletableFuture.allOf(underWay.toArray(CompletableFuture<?>[]::new)));
+    }
+
+    private static <T> T await(CompletableFuture<T> answer) throws IOException {
+        try {
+            return answer.join();
+        } catch (CompletionException e) {
+            throw new IOException(Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package org.tamberlane.profiles;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tamberlane.books.command.Erasure;
+import org.tamberlane.books.command.Members;
+import org.tamberlane.campaign.Profile;
+import org.tamberlane.profiles.feed.Batch;
+import org.tamberlane.profiles.feed.Catalog;
+import org.tamberlane.profiles.feed.Progress;
+
+class ChangesTest {
+    private static final long USER = 7;
+    private static final long NOW = 1_800_000_000_000L;
+    private static final long CAP = Profile.keyOf("cap");
+    private static final long LIST = Profile.keyOf("list");
+
+    private byte[] profile = {};
+
+    @Test
+    void aWinCountsOnceHoweverOftenItIsFedAndIsKeptForTheLongestCap() {
+        feed(List.of(), List.of(), win(5, 1, 48), win(5, 2, 24));
+        byte[] once = profile;
+        feed(List.of(), List.of(), win(5, 2, 24), win(5, 1, 24));
+
+        assertThat(profile).hasSize(2 * Profile.ENTRY_BYTES).isEqualTo(once);
+    }
+
+    @Test
+    void theNewestWinsAreKeptInWhateverOrderTheyCome() {
+        feed(List.of(), List.of(), win(1, 0, 24), win(4, 0, 24), win(2, 0, 24));
+        feed(List.of(), List.of(), win(9, 0, 24), win(3, 0, 24));
+
+        assertThat(agesInMinutes()).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void expiredWinsAndListsOutOfUseGo() {
+        feed(List.of(), List.of(page(LIST, 9_000), page(Profile.keyOf("old"), 1)), win(59, 0, 1), win(61, 0, 1));
+
+        assertThat(agesInMinutes()).containsExactly(59, 9_000);
+    }
+
+    @Test
+    void anErasureTakesOnlyWhatCameBeforeIt() {
+        feed(List.of(), List.of(page(LIST, 8)), win(6, 0, 24), win(4, 0, 24));
+        feed(List.of(new Erasure(USER, NOW - 5 * 60_000)), List.of());
+
+        assertThat(agesInMinutes()).containsExactly(4);
+    }
+
+    @Test
+    void theOldListHoldsUntilTheNewOneIsLoaded() {
+        var old = new Catalog(List.of(new Catalog.Item(1, 10, 1), new Catalog.Item(2, 20, 2)));
+        var next = new Catalog(List.of(new Catalog.Item(1, 11, 3), new Catalog.Item(3, 30, 4)));
+
+        assertThat(next.loadedBefore(3, old).items())
+                .containsExactly(old.items().getFirst());
+        assertThat(next.loadedBefore(1, old).items()).isEmpty();
+        assertThat(next.loadedBefore(5, old)).isEqualTo(next);
+    }
+
+    private static Batch.Impression win(long minutesAgo, int serial, int keptHours) {
+        return new Batch.Impression(
+                USER, Profile.head(CAP, keptHours), Profile.tail(NOW - minutesAgo * 60_000, serial), 3);
+    }
+
+    private static Members page(long list, long minutesAgo) {
+        return new Members(list, NOW - minutesAgo * 60_000, 0, new long[] {USER});
+    }
+
+    private void feed(List<Erasure> erasures, List<Members> members, Batch.Impression... wins) {
+        var batch = new Batch(1, "", Progress.NONE, true, NOW, 0, null, erasures, List.of(wins), members);
+        profile = new Changes(Batch.decode(batch.encode()), new long[] {USER}, list -> list == LIST)
+                .applyTo(USER, profile);
+    }
+
+    private long[] agesInMinutes() {
+        return IntStream.range(0, profile.length / Profile.ENTRY_BYTES)
+                .mapToLong(entry ->
+                        (NOW - Profile.wallMillis(Profile.tailAt(profile, entry * Profile.ENTRY_BYTES))) / 60_000)
+                .toArray();
+    }
+}
