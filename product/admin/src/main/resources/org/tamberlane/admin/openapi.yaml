@@ -313,6 +313,7 @@ paths:
           description: "`best` finds only the advertiser, or else the id, that `q` names in full, if there is one"
           schema: {enum: [best, part], default: best}
         - {name: status, in: query, schema: {$ref: "#/components/schemas/Status"}}
+        - {name: underspending, in: query, description: "Only those with a shortfall, among the 5,000 largest active budgets that are found", schema: {type: boolean}}
         - {name: sort, in: query, schema: {enum: [charged, budget, id], default: charged}}
         - {name: page, in: query, schema: {type: integer, minimum: 1, default: 1}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 50}}
@@ -1275,6 +1276,7 @@ components:
         found: {$ref: "#/components/schemas/Count"}
         matched: {enum: [advertiser, id, part], description: What the text was taken for}
         others: {$ref: "#/components/schemas/Count", description: How many more `match=part` would find}
+        unjudged: {type: integer, description: "Active campaigns that `underspending` left out for their smaller budgets"}
         budget: {$ref: "#/components/schemas/Dollars"}
         archived_budget: {$ref: "#/components/schemas/Dollars", description: The part of `budget` that is archived campaigns'}
         charged: {$ref: "#/components/schemas/Dollars"}

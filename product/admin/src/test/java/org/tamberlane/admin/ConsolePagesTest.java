@@ -180,6 +180,18 @@ class ConsolePagesTest extends BrowserTest {
         assertThat(api.get("/v1/bidding").json().get("stopped_regions")).isEmpty();
     }
 
+    @Test
+    void theListShowsWhichCampaignsWillUnderspend() {
+        api.put(campaign("resting").put("status", "paused"));
+        api.setWallTime(START.plusSeconds(3_600));
+        api.put(campaign("just-begun"));
+        open("read", "campaigns");
+        awaitText("main", "1 to 3 of 3");
+        control("[aria-label=underspending]").sendKeys("Will");
+        awaitText("main", "1 to 1 of 1");
+        awaitText("tbody", "sale");
+    }
+
     private void accept(String question) {
         var alert = wait.until(ExpectedConditions.alertIsPresent());
         assertThat(alert.getText()).isEqualTo(question);

@@ -14,7 +14,6 @@ import org.tamberlane.admin.campaigns.CampaignView;
 import org.tamberlane.admin.fleet.FleetBoard;
 import org.tamberlane.admin.fleet.FleetView;
 import org.tamberlane.admin.http.Call;
-import org.tamberlane.admin.http.HeavyWork;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.pacing.BiddingHours;
@@ -56,7 +55,7 @@ public record DeliveryRoutes(
                 id -> shards.all()
                         .getFirst()
                         .read(books -> books.state().users().audience(id).isPresent()));
-        BiddingHours hours = hours(situation);
+        BiddingHours hours = situation.hours();
         Funnels.Lately lately = funnels.lately(funnel, situation.settingsKey());
         if (lately.secondsSinceBid() > Verdict.PRESENT_SECONDS) {
             diagnosis.checkDelay(situation, hours);
@@ -119,7 +118,7 @@ public record DeliveryRoutes(
         }
         ObjectNode leased = json.putObject("leased");
         standing.leasedNanoUsdByRegion().forEach((region, nanoUsd) -> leased.put(region, Money.format(nanoUsd)));
-        BiddingHours hours = hours(situation);
+        BiddingHours hours = situation.hours();
         Shortfall.of(situation, hours).ifPresent(shortfall -> shortfall.writeTo(json));
         ArrayNode points = json.putArray("plan");
         long from = situation.money().openedMillis();
@@ -138,11 +137,6 @@ public record DeliveryRoutes(
 
     private Situation situation(Call call) {
         return call.readCampaign(shards, call.id(), books -> Situation.read(books, call.id()));
-    }
-
-    private static BiddingHours hours(Situation situation) {
-        return new BiddingHours(situation.delayed(
-                HeavyWork.READERS.get(() -> situation.allHours().inHoursOf(situation.packed()))));
     }
 
     private static ObjectNode heading(Situation situation) {

@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,6 +30,9 @@ import org.tamberlane.campaign.json.Json;
 public record SearchRoutes(Shards shards) {
     private static final int DEFAULT_PAGE = 50;
     private static final int MAX_PAGE = 1_000;
+
+    /** Judging a campaign means working out its plan, so only the largest budgets are. */
+    private static final int MOST_JUDGED = 5_000;
 
     private enum Sort {
         CHARGED,
@@ -69,7 +74,16 @@ public record SearchRoutes(Shards shards) {
     }
 
     public List<Route> routes() {
-        return List.of(Route.get("/v1/campaign-search", this::search, "q", "match", "status", "sort", "page", "limit")
+        return List.of(Route.get(
+                        "/v1/campaign-search",
+                        this::search,
+                        "q",
+                        "match",
+                        "status",
+                        "underspending",
+                        "sort",
+                        "page",
+                        "limit")
                 .scoped()
                 .in(Lane.SEARCH));
     }
@@ -103,6 +117,7 @@ public record SearchRoutes(Shards shards) {
                 others += rows.size();
             }
         }
+        long unjudged = call.query().flag("underspending") ? keepUnderspending(found) : 0;
         ObjectNode json = Json.MAPPER
                 .createObjectNode()
                 .put("found", found.size())
@@ -114,6 +129,7 @@ public record SearchRoutes(Shards shards) {
                             case PART, NONE -> "part";
                         })
                 .put("others", others)
+                .put("unjudged", unjudged)
                 .put("budget", sum(found, Row::budgetNanoUsd))
                 .put(
                         "archived_budget",
@@ -123,6 +139,30 @@ public record SearchRoutes(Shards shards) {
         ArrayNode page = json.putArray("campaigns");
         found.stream().sorted(order(sort)).skip(skipped).limit(limit).forEach(row -> write(row, page.addObject()));
         call.reply().json(200, json);
+    }
+
+    /** Returns how many active ones it left out unjudged. */
+    private long keepUnderspending(List<Row> rows) {
+        rows.removeIf(row -> row.terms().status() != Campaign.Status.ACTIVE);
+        long unjudged = Math.max(0, rows.size() - MOST_JUDGED);
+        List<String> ids = rows.stream()
+                .sorted(order(Sort.BUDGET))
+                .limit(MOST_JUDGED)
+                .map(row -> row.terms().id())
+                .toList();
+        Set<String> behind = new HashSet<>();
+        for (Shard shard : shards.all()) {
+            List<Situation> situations = new ArrayList<>();
+            Shards.readEach(
+                    shard,
+                    ids.stream().filter(id -> shards.of(id).equals(shard)).iterator(),
+                    (books, id) -> Situation.read(books, id).ifPresent(situations::add));
+            situations.stream()
+                    .filter(each -> Shortfall.of(each, each.hours()).isPresent())
+                    .forEach(each -> behind.add(each.campaign().id()));
+        }
+        rows.removeIf(row -> !behind.contains(row.terms().id()));
+        return unjudged;
     }
 
     private static List<Row> rows(Shard shard) {

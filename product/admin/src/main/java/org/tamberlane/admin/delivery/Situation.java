@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.http.HeavyWork;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.books.pacing.BiddingHours;
@@ -87,6 +88,10 @@ record Situation(
     BiddingHours.Schedule delayed(BiddingHours.Schedule schedule) {
         Instant end = campaign().offer().endTime();
         return schedule.delayedBy(delaySeconds(), end == null ? Long.MAX_VALUE : end.toEpochMilli());
+    }
+
+    BiddingHours hours() {
+        return new BiddingHours(delayed(HeavyWork.READERS.get(() -> allHours.inHoursOf(packed))));
     }
 
     long leasedNanoUsd() {

@@ -19,7 +19,15 @@ const HEADINGS = [
 ];
 
 const QUERY = "tamberlane-search";
-const FIRST_QUERY = { q: "", match: "best", status: "", sort: "charged", page: 1, limit: PAGE_ROWS };
+const FIRST_QUERY = {
+  q: "",
+  match: "best",
+  status: "",
+  underspending: "false",
+  sort: "charged",
+  page: 1,
+  limit: PAGE_ROWS,
+};
 
 /** @type {(root: HTMLElement, report: (work: Promise<void>) => void) => import("./main.js").Page} */
 export function campaignsPage(root, report) {
@@ -52,7 +60,7 @@ export function campaignsPage(root, report) {
       fill(rows, ...result.campaigns.map(row));
       actions.hidden = isReader();
       showScope(result);
-      showPager(result.found);
+      showPager(result.found, result.unjudged);
     }
   }
 
@@ -76,8 +84,8 @@ export function campaignsPage(root, report) {
     fill(scope, el("span", covered[matched]), others > 0 && more).hidden = text === "";
   }
 
-  /** @type {(found: number) => void} */
-  function showPager(found) {
+  /** @type {(found: number, unjudged: number) => void} */
+  function showPager(found, unjudged) {
     // The page on screen, so that a second click asks for the same one.
     const page = query.page;
     const last = Math.min(found, page * PAGE_ROWS);
@@ -92,11 +100,16 @@ export function campaignsPage(root, report) {
           ? "No campaign matches."
           : `${count((page - 1) * PAGE_ROWS + 1)} to ${count(last)} of ${count(found)}`,
       ),
+      unjudged > 0 &&
+        el(
+          "span.muted",
+          `${count(unjudged)} smaller budgets were not judged. Search for an advertiser to see its own.`,
+        ),
       el("div.row", turn("Previous", -1, page === 1), turn("Next", 1, last >= found)),
     );
   }
 
-  /** @type {(name: "status" | "sort", labels: Record<string, string>) => HTMLElement} */
+  /** @type {(name: "status" | "underspending" | "sort", labels: Record<string, string>) => HTMLElement} */
   function choice(name, labels) {
     const select = set(el("select", ...Object.entries(labels).map(([value, label]) => new Option(label, value))), {
       "aria-label": name,
@@ -123,6 +136,7 @@ export function campaignsPage(root, report) {
       "div.row",
       search,
       choice("status", { "": "Any status", active: "Active", paused: "Paused", archived: "Archived" }),
+      choice("underspending", { false: "Any outlook", true: "Will underspend" }),
       choice("sort", { charged: "Most charged", budget: "Largest budget", id: "By id" }),
       scope,
     ),
