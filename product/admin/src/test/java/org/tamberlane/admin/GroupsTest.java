@@ -201,6 +201,15 @@ class GroupsTest {
     }
 
     @Test
+    void aDeletedCampaignsZoneKeepsNoDailyBudgetOut() {
+        api.put(TestApi.campaign("a").put("time_zone", "Asia/Tokyo").put("status", "archived"))
+                .expect(201);
+        assertThat(api.call("DELETE", "/v1/campaigns/a", "").status()).isLessThan(300);
+
+        api.call("PUT", ACME, "{\"daily_budget\": 5}").expect(201);
+    }
+
+    @Test
     void listsHavePagesAndFilters() {
         api.call("PUT", "/v1/orders/autumn", "{\"advertiser\": \"other\"}").expect(201);
         api.call("PUT", ACME, "{}").expect(201);

@@ -3,12 +3,14 @@ package org.tamberlane.books;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.books.Story.DOLLAR;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.Story.Holder;
@@ -18,6 +20,7 @@ import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.leader.EmbargoPlan;
 import org.tamberlane.books.shares.ShareRound;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Group;
@@ -124,6 +127,17 @@ class GroupTest {
         write(story, group(ACME, 1_000_000_000L, null), false);
 
         assertThat(member(story, "a", null).want(1).granted).isZero();
+    }
+
+    @Test
+    void anEndMustTakeHoldAsFastAsACut() {
+        Group order = group(ORDER, 1L, null);
+        write(story, order, false);
+
+        assertThat(Stream.of(order.withTimes("UTC", null, Instant.EPOCH), group(ORDER, 2L, null)))
+                .map(edited -> EmbargoPlan.mayCut(
+                        new GroupCommand.Write(edited, Merge.Part.ALL, 1, false), story.books.state()))
+                .containsExactly(true, false);
     }
 
     @Test

@@ -228,7 +228,7 @@ final class GroupScript extends Script {
                                 daily,
                                 another(id, book -> book.budget().lifetimeCommittedNanoUsd()));
                     case 6, 7 -> old.withLimits(anyStatus(), daily, total);
-                    default -> old.withTimes(ZONE, soon(0.2, 0, 3_000), soon(0.5, 3_001, 10_000));
+                    default -> old.withTimes(ZONE, soon(0.2, 0, 3_000), soon(0.5, 0, 10_000));
                 },
                 _ -> {});
     }

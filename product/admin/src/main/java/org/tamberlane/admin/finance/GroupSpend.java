@@ -70,6 +70,7 @@ public record GroupSpend(GroupId.Kind kind, Shards shards, Function<GroupId, Opt
         LocalDate today = members.stream()
                 .map(member -> member.history.today().day())
                 .max(Comparator.naturalOrder())
+                .filter(_ -> group.map(Group::dailyBudget).isEmpty())
                 .orElseGet(() -> today(id));
         LocalDate day = asked.orElse(today);
         List<DaySpend> days = members.stream()

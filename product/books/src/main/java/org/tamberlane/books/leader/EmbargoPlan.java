@@ -75,8 +75,8 @@ public final class EmbargoPlan {
 
     private static boolean mayCut(Group group, ShardState state) {
         GroupBook book = state.groups().get(group.id());
-        return Limits.of(group)
-                .recalls(Limits.of(book == null ? Group.unlimited(group.id(), group.advertiser()) : book.group()));
+        Group before = book == null ? Group.unlimited(group.id(), group.advertiser()) : book.group();
+        return Limits.of(group).recalls(Limits.of(before)) || !group.sameForBidders(before);
     }
 
     /** Whether a single write seems to recall money. Books that are behind can only make its embargo slower to act. */

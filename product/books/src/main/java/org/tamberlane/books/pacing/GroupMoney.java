@@ -86,7 +86,7 @@ final class GroupMoney {
 
     private void review(GroupBook group, long now, Consumer<CampaignBook> onResized, Consumer<CampaignBook> onShort) {
         Look look = looks.computeIfAbsent(group, _ -> new Look());
-        long free = group.freeNanoUsd(group.members().getFirst().today().epochDay());
+        long free = group.freeNanoUsd(group.today());
         boolean isCalm = Math.abs(free - look.freeNanoUsd) < look.freeNanoUsd / 8
                 && (double) free * SHORT_FACTOR > 2 * look.leasedNanoUsd;
         if (isCalm && look.members == group.members().size() && now - look.millis < CALM_LOOK_MILLIS) {

@@ -112,6 +112,7 @@ public final class GroupTable {
     public Optional<InvalidFieldException> whyRefused(Group wanted) {
         GroupBook book = byId.get(wanted.id());
         return membersOf(wanted.id()).stream()
+                .filter(member -> !member.isDeleted())
                 .map(CampaignBook::terms)
                 .filter(member -> !wanted.admitsZone(member.zoneName())
                         && (book == null || book.group().admitsZone(member.zoneName())))
@@ -190,6 +191,7 @@ public final class GroupTable {
         book.set(
                 group,
                 book.members.stream()
+                        .filter(member -> !member.isDeleted())
                         .mapToInt(member -> member.today().epochDay())
                         .reduce((int) Math.max(0, today), Math::min));
     }
