@@ -70,9 +70,9 @@ final class RatesScript extends Script implements Observer {
         requireEuroBids(false, "before any rate was set");
         for (int step = 0; step < 600; step++) {
             if (step % 60 == 0) {
+                world.nodes().forEach(Node::start);
                 setRates();
                 first().store().capture();
-                world.nodes().forEach(Node::start);
             } else if (dice.chance(0.01)) {
                 dice.pick(world.nodes()).crash();
             }
@@ -108,7 +108,8 @@ final class RatesScript extends Script implements Observer {
                     first().submit(new EditCommand.SetRates(table, version, Command.NO_KEY));
                     return stored().version() != version;
                 },
-                "the rates were not set");
+                "the rates were not set, with "
+                        + world.ledgers().stream().filter(Node::isRunning).toList() + " running");
         first().submit(new EditCommand.SetRates(new TreeMap<>(), version, Command.NO_KEY));
         scheduler.runFor(500);
         if (!stored().picoUsdByCurrency().equals(table)) {

@@ -67,6 +67,9 @@ class AuctionLogTest {
                     .as("the reported loss freed nothing")
                     .isEmpty();
 
+            Http.bid(url, REQUEST.formatted("?"));
+            Http.bid(url, REQUEST.formatted(""));
+
             String click = URI.create(bidders.getLast().bidUrls().get("ssp"))
                     .resolve(URI.create(won.get("adm").asText()).getPath())
                     .toString();
@@ -87,9 +90,10 @@ class AuctionLogTest {
                             line("'event':'win','price_cpm':'4','bid_id':" + won.get("id")),
                             line("'event':'loss','reason':102,'min_to_win_cpm':'6.5','bid_id':" + lost.get("id")))
                     .anyMatch(line -> line.get("event").asText().equals("no_bid")
-                            && line.get("property").asText().equals("none.example")
+                            && line.path("property").asText().equals("none.example")
                             && line.has("reason"))
-                    .noneMatch(line -> line.toString().contains("secret"));
+                    .noneMatch(line -> line.toString().contains("secret")
+                            || line.toString().contains(":\"\""));
             assertThat(lines(bidders.getLast())).containsExactly(line("'event':'click','bid_id':" + won.get("id")));
             assertThat(queried(Path.of(bidders.getFirst().auctionLogDir()).getParent()))
                     .containsExactly(

@@ -49,6 +49,7 @@ public final class AuctionLines {
     private final String noBidEnd;
 
     private final JsonOutput line = new JsonOutput();
+    private final JsonOutput property = new JsonOutput();
     private final Output.Plain bidId = new Output.Plain();
     private final Text term = new Text();
     private final CRC32C hash = new CRC32C();
@@ -214,21 +215,28 @@ public final class AuctionLines {
 
     private void writeImp(Context context, Imp imp, JsonOutput out) {
         field("imp_id", out).quoted(imp.id);
-        if (!context.propertyName.isEmpty()) {
-            if (!Kind.PROPERTY.writePlain(
-                    context.propertyName, field("property", out).raw('"'))) {
-                // A path or a query could name the user.
-                String sent = context.propertyName.toString();
-                String app = context.siteDomain == Kind.NO_KEY ? PropertyNames.appOfPage(sent) : "";
-                out.escaped(app.isEmpty() ? PropertyNames.host(sent) : app);
-            }
-            out.raw('"');
-        }
+        writeProperty(context, out);
         word("country", Countries.threeLetterCode(context.place().country), out);
         for (Targeting.DeviceType type : DEVICE_TYPES) {
             if (type.code() == context.deviceType) {
                 word("device_type", names.computeIfAbsent(type, Json::name), out);
             }
+        }
+    }
+
+    private void writeProperty(Context context, JsonOutput out) {
+        property.clear();
+        if (!Kind.PROPERTY.writePlain(context.propertyName, property)) {
+            // A path or a query could name the user.
+            String sent = context.propertyName.toString();
+            String app = context.siteDomain == Kind.NO_KEY ? PropertyNames.appOfPage(sent) : "";
+            property.escaped(app.isEmpty() ? PropertyNames.host(sent) : app);
+        }
+        if (property.length() > 0) {
+            field("property", out)
+                    .raw('"')
+                    .raw(property.bytes(), 0, property.length())
+                    .raw('"');
         }
     }
 
