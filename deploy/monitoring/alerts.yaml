@@ -115,7 +115,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "Over 5% of the wins from {{ $labels.exchange }} come after the win window."
+          summary: "Over 5% of the wins from {{ $labels.exchange }} come after their billing window."
       - alert: ExchangeSendsNoWins
         expr: >
           sum by (exchange) (increase(tamberlane_bidder_bids_total[15m] offset 5m)) > 1000
@@ -129,6 +129,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.exchange }} gets 1% of its bids in a region, because its win notices have stopped."
+      - alert: ExchangeLossesDoubted
+        expr: max by (exchange) (tamberlane_ledger_losses_doubted) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Wins from {{ $labels.exchange }} follow its losses, so those losses free no money."
       - alert: ExchangeSendsNoPrices
         expr: >
           sum by (exchange) (increase(tamberlane_bidder_wins_total{price="missing"}[10m]))

@@ -28,6 +28,7 @@ tests:
       - {series: 'tamberlane_ledger_closing_delay_seconds{instance="l", shard="0"}', values: 0x10 0+60x20}
       - {series: 'tamberlane_ledger_written_off_dollars_total{instance="l", shard="0", reason="after_window"}', values: 5x20 5+1x10}
       - {series: 'tamberlane_ledger_commands_not_applied{instance="l", shard="0"}', values: 0x10 1x20}
+      - {series: 'tamberlane_ledger_losses_doubted{instance="l", shard="0", exchange="x"}', values: _x11 1x20}
       - {series: 'tamberlane_ledger_awaits_time{instance="l", shard="0"}', values: 0x10 1x20}
       - {series: 'tamberlane_ledger_clocks_ahead_seconds{instance="l", shard="0"}', values: 1x10 -600x20}
       - {series: 'tamberlane_config_refused{instance="b"}', values: 0x10 1x20}
@@ -37,7 +38,7 @@ tests:
       - {expr: count(ALERTS), eval_time: 10m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{labels: '{}', value: 22}]
+        exp_samples: [{labels: '{}', value: 23}]
   # Each exchange's own trouble, and no other's. One bidder may take the wins of another's bids.
   - interval: 1m
     input_series:
