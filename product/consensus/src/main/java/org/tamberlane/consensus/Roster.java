@@ -32,6 +32,10 @@ final class Roster implements AutoCloseable {
         });
         addressByName.forEach((name, address) -> {
             if (!name.equals(self) && !knownByName.containsKey(name)) {
+                if (!isMember.test(name)) {
+                    // An old entry of the log may have named it, at another address.
+                    transport.forget(name);
+                }
                 knownByName.put(name, new Known(address, transport.probe(name, address)));
             }
         });

@@ -67,7 +67,7 @@ public final class FenceChecks implements Observer {
         for (int i = 0; i < entry.size(); i++) {
             switch (entry.get(i)) {
                 case EditCommand.Edit edit
-                when !appliedKeys.contains(edit.key()) -> check(edit, (Result.Edited) results.get(i));
+                when !appliedKeys.contains(edit.key()) -> check(edit, (Result.Edited) results.get(i), books);
                 case EditCommand.Switch turn when !appliedKeys.contains(turn.key()) -> check(turn, results.get(i));
                 case EditCommand.Reaffirm rows -> check(rows, (Result.Edited) results.get(i), books);
                 default -> {}
@@ -86,7 +86,7 @@ public final class FenceChecks implements Observer {
         }
     }
 
-    private void check(EditCommand.Edit edit, Result.Edited result) {
+    private void check(EditCommand.Edit edit, Result.Edited result, Books books) {
         CampaignWrite write = edit.writes().getFirst();
         Campaign sent = write.campaign().unpack();
         Campaign before = campaigns.get(sent.id());
@@ -94,7 +94,10 @@ public final class FenceChecks implements Observer {
                 ? EnumSet.allOf(Part.class)
                 : write.merge().parts();
         Campaign after = before == null || write.merge() == null ? sent : patched(before, sent, named);
+        boolean hasGrace = edit.lateAfterMillis() != EditCommand.Edit.NEVER
+                && books.state().timeline().ledgerMillis() <= edit.lateAfterMillis();
         boolean isLate = before != null
+                && !hasGrace
                 && named.stream()
                         .anyMatch(part -> loosens(part, before, after)
                                 && isSetSince(

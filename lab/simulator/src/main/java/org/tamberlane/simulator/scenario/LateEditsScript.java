@@ -112,7 +112,11 @@ final class LateEditsScript extends Script {
                 : Merge.write(parts, PackedCampaign.of(seen), PackedCampaign.of(wanted));
         return new EditCommand.Edit("simulator", List.of(write))
                 .withKey(++lastKey)
-                .withFence(read);
+                .withFence(read)
+                .lateAfter(
+                        dice.chance(0.2)
+                                ? shard.books().state().timeline().ledgerMillis() + dice.spread(250, 8_000)
+                                : EditCommand.Edit.NEVER);
     }
 
     private Part anyLimit() {

@@ -17,6 +17,9 @@ final class FenceMutants {
         return Stream.of(
                         new Mutant("a write minds its fence", new Edit(EDITS, "&& fence != null", "&& false")),
                         new Mutant(
+                                "a write's grace ends",
+                                new Edit("books/command/EditCommand", "|| ledgerMillis > lateAfterMillis", "")),
+                        new Mutant(
                                 "a write that changes nothing is marked",
                                 new Edit(
                                         EDITS,

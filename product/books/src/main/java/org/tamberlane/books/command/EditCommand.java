@@ -84,9 +84,7 @@ public sealed interface EditCommand extends Command {
             out.records(zones, Zone::write).number(key);
             if (out.has(Format.FENCED_EDITS)) {
                 out.optional(fence, EditPosition::write).number(attempt);
-                if (lateAfterMillis != NEVER) {
-                    out.number(lateAfterMillis);
-                }
+                out.number(lateAfterMillis == NEVER ? 0 : lateAfterMillis + 1);
             } else {
                 out.record(lateAfterMillis, WireWriter::number);
             }
@@ -97,7 +95,8 @@ public sealed interface EditCommand extends Command {
                     new Edit(in.text(), in.records(Edit::readCampaign), in.records(Zone::read)).withKey(readKey(in));
             if (format >= Format.FENCED_EDITS) {
                 edit = edit.withFence(in.optional(EditPosition::read)).withAttempt(readKey(in));
-                return in.more() ? edit.lateAfter(in.amount()) : edit;
+                long lateFromMillis = in.amount();
+                return lateFromMillis == 0 ? edit : edit.lateAfter(lateFromMillis - 1);
             }
             return in.more() ? edit.lateAfter(in.record(WireReader::amount)) : edit;
         }
