@@ -4,6 +4,7 @@ import argparse
 import gzip
 import os
 import random
+import re
 import struct
 import subprocess
 import sys
@@ -50,6 +51,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--workload", default="default", help="default, field or a file, as in bench")
     add("--samples", type=Path, metavar="DIR", help="sends this folder's .json files, in random order")
     add("--request-bytes", type=int, default=0, metavar="N", help="pads each request to about this size")
+    add("--tmax", type=int, metavar="MS", help="replaces each request's own")
     add("--https", action="store_true")
     add("--gzip", action="store_true")
     add("--rate", type=int, help="requests a second in a slice; by default, about half of what a thread can serve")
@@ -95,6 +97,8 @@ class Load:
             inputs.add_campaign_for_samples(folder)
         with (folder / "requests").open("wb") as out:
             for exchange, plain in requests:
+                if options.tmax:
+                    plain = re.sub(rb'"tmax":\d+', b'"tmax":%d' % options.tmax, plain)
                 body = gzip.compress(plain, 6) if options.gzip else plain
                 out.write(struct.pack("=i?", len(body), exchange == "final-losses") + body)
 

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import org.tamberlane.http.linux.Processors;
 import org.tamberlane.http.socket.ClientSocket;
 import org.tamberlane.http.socket.SocketThread;
 
@@ -17,13 +18,15 @@ import org.tamberlane.http.socket.SocketThread;
  * A thread for TLS handshakes. Each takes as long as dozens of requests, which a worker's connections can't spare.
  *
  * <p>A turn answers one hello, so that a finished handshake's request waits for no more. It takes the newest, since in a
- * crowd the oldest clients give up before their handshakes can end.
+ * crowd the oldest clients give up before their handshakes can end. But those that have waited long get every other turn, as
+ * senders of wins do wait.
  *
  * <p>Handshakes hold native memory, so only so many are under way, and other hellos wait in the kernel. Most have had our reply
  * to a usual hello, and hold little. One that has sent part of a message, or much more, is bulky and can hold 48 KiB.
  */
 final class HandshakeLoop {
     private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long PATIENT_CLIENT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     // In all loops, unless there are more than MOST_SHARES.
     private static final int MOST_REPLIED = 4_096;
@@ -72,6 +75,7 @@ final class HandshakeLoop {
     private final byte[] input = new byte[ClientSocket.MOST_RECEIVED_BYTES];
     private final BiConsumer<ClientSocket, byte[]> next;
     private final Thread thread;
+    private boolean tookOldest;
     private volatile boolean closing;
 
     /** {@code next} takes each socket whose handshake is over, with any plaintext that came in the same read. */
@@ -89,6 +93,7 @@ final class HandshakeLoop {
     }
 
     private void run() {
+        Processors.giveWay(); // To the workers, where there is no processor to spare.
         while (!closing || connectionCount.get() > 0) {
             for (ClientSocket socket; (socket = adopted.poll()) != null; ) {
                 socket.moveTo(sockets);
@@ -110,10 +115,15 @@ final class HandshakeLoop {
                 }
             }
             if (!greeted.isEmpty() && (mayAnswer || hasRoom())) {
-                answer(greeted.removeLast());
+                answer(nextGreeted(nowNanos));
             }
         }
         sockets.close();
+    }
+
+    private Handshake nextGreeted(long nowNanos) {
+        tookOldest = !tookOldest && nowNanos - greeted.getFirst().startNanos > PATIENT_CLIENT_NANOS;
+        return tookOldest ? greeted.removeFirst() : greeted.removeLast();
     }
 
     private void cutOverdue(long nowNanos) {

@@ -87,6 +87,10 @@ final class Rations {
         return !patient.isEmpty();
     }
 
+    int urgent() {
+        return urgent;
+    }
+
     int requests() {
         return requests;
     }

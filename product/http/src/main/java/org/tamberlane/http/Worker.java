@@ -229,7 +229,7 @@ final class Worker implements Postponed {
 
     private void rest(long startNanos) {
         long nowNanos = System.nanoTime();
-        shedding.endTurn(nowNanos, rations.hasQueue());
+        shedding.endTurn(nowNanos, rations.urgent());
         Balance.Move move = busy.endTurn(startNanos, nowNanos, rations.requests());
         if (move != null && !draining && connectionCount.get() > 0) {
             handOver(all.get(move.to()), move.share());

@@ -23,6 +23,11 @@ public final class Processors {
     private final MemorySegment words = Arena.ofAuto().allocate(JAVA_LONG, MASK_WORDS);
     private final MemorySegment allowed = Arena.ofAuto().allocate(JAVA_LONG, MASK_WORDS);
 
+    /** Leaves the calling thread about a tenth of a processor that another wants too. It can't be undone. */
+    public static void giveWay() {
+        Libc.call(Libc.find("nice"), 10, 0, 0, 0, 0);
+    }
+
     /** How long the thread has run. */
     public long ranNanos() {
         Libc.callWithoutCause(CLOCK_GETTIME, CLOCK_THREAD_CPUTIME_ID, words.address(), 0, 0, 0);

@@ -33,6 +33,11 @@ public final class Shedding {
 
     private static final long LASTING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** A turn of fewer is slow for another reason than its queue, unless it is too long for any timely answer. */
+    private static final int CROWD_REQUESTS = 256;
+
+    private static final long HOPELESS_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+
     /** A thread is swamped once it has served for less of its turns for {@link #STARVED_NANOS}. */
     private static final double LEAST_SERVING_SHARE = 0.1;
 
@@ -80,13 +85,13 @@ public final class Shedding {
         return nowNanos + (load == Load.USUAL ? QUEUE_NANOS : Math.min(spareNanos, QUEUE_NANOS)) / 8;
     }
 
-    /** Without {@code queued}, a long turn was only a pause. */
-    public void endTurn(long nowNanos, boolean queued) {
-        long workNanos = queued ? nowNanos - startNanos : 0;
+    public void endTurn(long nowNanos, int urgentRequests) {
+        long workNanos = nowNanos - startNanos;
+        boolean crowded = urgentRequests >= (workNanos < HOPELESS_NANOS ? CROWD_REQUESTS : CROWD_REQUESTS / 4);
         long riseNanos = Math.min(workNanos, lastWorkNanos); // One pause is no lasting load.
         long fallNanos = nowNanos - lastEndNanos;
-        boolean behind = workNanos > (load == Load.USUAL ? LONG_TURN_NANOS : servingNanos);
-        boolean starved = load == Load.EXCESS && servingNanos < LEAST_SERVING_SHARE * workNanos;
+        boolean behind = load == Load.USUAL ? crowded && workNanos > LONG_TURN_NANOS : workNanos > servingNanos;
+        boolean starved = load == Load.EXCESS && crowded && servingNanos < LEAST_SERVING_SHARE * workNanos;
         behindNanos = Math.clamp(behindNanos + (behind ? riseNanos : -fallNanos), 0, LASTING_NANOS);
         starvedNanos = Math.max(0, starvedNanos + (starved ? riseNanos : -fallNanos));
         lastWorkNanos = workNanos;

@@ -66,6 +66,15 @@ class SheddingTest {
         }
     }
 
+    @Test
+    void slowTurnsOfFewRequestsAreNoExcess() {
+        for (; now < 2_000 * MILLIS; now += 20 * MILLIS) {
+            shedding.startTurn(now);
+            assertThat(shedding.judge(now + 19 * MILLIS)).isEqualTo(Shedding.Verdict.SERVE);
+            shedding.endTurn(now + 20 * MILLIS, 100);
+        }
+    }
+
     /** Returns the share of the time in which it served. */
     private double run(double load, long millis) {
         longestWaitNanos = served = shed = mostWithheld = 0;
@@ -105,6 +114,6 @@ class SheddingTest {
         for (long until = shedding.releaseUntilNanos(now); withheld > 0 && now < until; withheld--) {
             now += SEND_NANOS;
         }
-        shedding.endTurn(now, ready >= 32);
+        shedding.endTurn(now, ready);
     }
 }
