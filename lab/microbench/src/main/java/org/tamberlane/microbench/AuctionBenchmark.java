@@ -22,8 +22,8 @@ import org.tamberlane.auction.Bid;
 import org.tamberlane.auction.Buyer;
 import org.tamberlane.auction.MatchOutcome;
 import org.tamberlane.auction.Reservation;
-import org.tamberlane.auction.codec.json.JsonDecoder;
-import org.tamberlane.auction.codec.json.JsonEncoder;
+import org.tamberlane.auction.codec.JsonEncoder;
+import org.tamberlane.auction.codec.OpenRtbDecoder;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.IndexWriter;
 import org.tamberlane.auction.privacy.PrivacyTerms;
@@ -81,7 +81,7 @@ public class AuctionBenchmark implements Buyer, Reservation {
 
     private final Auctioneer auctioneer = new Auctioneer(this, SEED);
     private final List<Offer> entries = new ArrayList<>();
-    private final JsonDecoder decoder = new JsonDecoder();
+    private final OpenRtbDecoder decoder = new OpenRtbDecoder();
     private final JsonEncoder encoder = new JsonEncoder();
     private IndexWriter writer = new IndexWriter();
     private final byte[][] bodies = new byte[REQUESTS][];

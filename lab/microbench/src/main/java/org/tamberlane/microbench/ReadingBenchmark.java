@@ -13,7 +13,7 @@ import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
-import org.tamberlane.auction.codec.json.JsonDecoder;
+import org.tamberlane.auction.codec.OpenRtbDecoder;
 import org.tamberlane.auction.request.BidRequest;
 
 /** Reading a request, in each of its shapes, with the bidder's own compiler options. */
@@ -32,7 +32,7 @@ public class ReadingBenchmark {
     @Param
     public Shape shape = Shape.USUAL;
 
-    private final JsonDecoder decoder = new JsonDecoder();
+    private final OpenRtbDecoder decoder = new OpenRtbDecoder();
     private final BidRequest request = new BidRequest();
     private byte[][] bodies = {};
     private int turn;

@@ -11,9 +11,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.auction.codec.json.JsonDecoder;
-import org.tamberlane.auction.codec.json.JsonEncoder;
-import org.tamberlane.auction.codec.json.ProtobufEncoder;
+import org.tamberlane.auction.codec.JsonEncoder;
+import org.tamberlane.auction.codec.OpenRtbDecoder;
+import org.tamberlane.auction.codec.ProtobufEncoder;
 import org.tamberlane.auction.protobuf.ProtobufValues;
 import org.tamberlane.auction.protobuf.Shape;
 import org.tamberlane.auction.protobuf.Transcoder;
@@ -73,16 +73,16 @@ class GarbageTest implements Buyer, Reservation {
     }
 
     private void assertNoGarbage(Market market, byte[] body, boolean withReading) {
-        assertNoGarbage(market, body, withReading, new JsonDecoder(), new JsonEncoder());
+        assertNoGarbage(market, body, withReading, new OpenRtbDecoder(), new JsonEncoder());
         var values = new ProtobufValues();
         byte[] protobuf = new Transcoder()
                 .transcode(Shape.BID_REQUEST, body, 0, body.length)
                 .toByteArray();
-        assertNoGarbage(market, protobuf, withReading, new JsonDecoder(values), new ProtobufEncoder(values));
+        assertNoGarbage(market, protobuf, withReading, new OpenRtbDecoder(values), new ProtobufEncoder(values));
     }
 
     private void assertNoGarbage(
-            Market market, byte[] body, boolean withReading, JsonDecoder decoder, ResponseEncoder encoder) {
+            Market market, byte[] body, boolean withReading, OpenRtbDecoder decoder, ResponseEncoder encoder) {
         var auctioneer = new Auctioneer(this, 1);
         LongList garbage = new LongArrayList();
         int bids = 0;

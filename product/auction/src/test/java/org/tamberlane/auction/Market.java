@@ -16,9 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.tamberlane.auction.codec.json.JsonDecoder;
-import org.tamberlane.auction.codec.json.JsonEncoder;
-import org.tamberlane.auction.codec.json.ProtobufEncoder;
+import org.tamberlane.auction.codec.JsonEncoder;
+import org.tamberlane.auction.codec.OpenRtbDecoder;
+import org.tamberlane.auction.codec.ProtobufEncoder;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.IndexWriter;
 import org.tamberlane.auction.privacy.PrivacyTerms;
@@ -63,10 +63,10 @@ final class Market implements Buyer, Reservation {
 
     private final Map<String, Integer> slots = new HashMap<>();
     private final List<String> ids = new ArrayList<>();
-    private final JsonDecoder decoder = new JsonDecoder();
+    private final OpenRtbDecoder decoder = new OpenRtbDecoder();
     private final JsonEncoder encoder = new JsonEncoder();
     private final ProtobufValues protobuf = new ProtobufValues();
-    private final JsonDecoder protobufDecoder = new JsonDecoder(protobuf);
+    private final OpenRtbDecoder protobufDecoder = new OpenRtbDecoder(protobuf);
     private final ProtobufEncoder protobufEncoder = new ProtobufEncoder(protobuf);
     Output<?> response = new Output.Plain();
     private int written;
@@ -162,7 +162,7 @@ final class Market implements Buyer, Reservation {
         return answer(body, protobufDecoder, protobufEncoder);
     }
 
-    private String answer(byte[] body, JsonDecoder decoder, ResponseEncoder encoder) {
+    private String answer(byte[] body, OpenRtbDecoder decoder, ResponseEncoder encoder) {
         if (!auctioneer.read(decoder, body, 0, body.length)) {
             return "400: " + auctioneer.problem();
         }

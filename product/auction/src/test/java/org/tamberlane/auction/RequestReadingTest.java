@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.auction.codec.json.JsonDecoder;
+import org.tamberlane.auction.codec.OpenRtbDecoder;
 import org.tamberlane.auction.json.JacksonComparison;
 import org.tamberlane.auction.privacy.PrivacyTerms;
 import org.tamberlane.auction.request.BidRequest;
@@ -100,7 +100,7 @@ class RequestReadingTest {
                     .getBytes(UTF_8); // Exponents make some.
         }
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        var decoder = new JsonDecoder();
+        var decoder = new OpenRtbDecoder();
         var decoded = new BidRequest();
         long[] garbage = new long[20];
         for (int i = 0; i < garbage.length; i++) {

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.Auctioneer;
-import org.tamberlane.auction.codec.json.JsonDecoder;
-import org.tamberlane.auction.codec.json.JsonEncoder;
-import org.tamberlane.auction.codec.json.ProtobufEncoder;
+import org.tamberlane.auction.codec.JsonEncoder;
+import org.tamberlane.auction.codec.OpenRtbDecoder;
+import org.tamberlane.auction.codec.ProtobufEncoder;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.protobuf.ProtobufValues;
 import org.tamberlane.auction.request.Feedback;
@@ -44,10 +44,10 @@ public final class BidEndpoint {
     private final Reservations reservations;
     private final Auctioneer auctioneer;
     private final LookUps lookUps;
-    private final JsonDecoder decoder = new JsonDecoder();
+    private final OpenRtbDecoder decoder = new OpenRtbDecoder();
     private final JsonEncoder encoder = new JsonEncoder();
     private final ProtobufValues protobuf = new ProtobufValues();
-    private final JsonDecoder protobufDecoder = new JsonDecoder(protobuf);
+    private final OpenRtbDecoder protobufDecoder = new OpenRtbDecoder(protobuf);
     private final ProtobufEncoder protobufEncoder = new ProtobufEncoder(protobuf);
     private final List<Unsettled> unsettled = new ArrayList<>();
 

@@ -18,7 +18,7 @@ import org.tamberlane.auction.Bid;
 import org.tamberlane.auction.Buyer;
 import org.tamberlane.auction.MatchOutcome;
 import org.tamberlane.auction.Reservation;
-import org.tamberlane.auction.codec.json.JsonDecoder;
+import org.tamberlane.auction.codec.OpenRtbDecoder;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.campaign.codec.CampaignCodec;
@@ -124,7 +124,7 @@ class CampaignIndexerTest implements Buyer {
                 .getBytes(UTF_8);
         var auctioneer = new Auctioneer(this, 1);
         asked.clear();
-        assertThat(auctioneer.read(new JsonDecoder(), request, 0, request.length))
+        assertThat(auctioneer.read(new OpenRtbDecoder(), request, 0, request.length))
                 .isTrue();
         auctioneer.bid(
                 indexer.index(),

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.auction.codec.json.JsonDecoder;
+import org.tamberlane.auction.codec.OpenRtbDecoder;
 import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.HttpsFiles;
@@ -37,7 +37,7 @@ class RehearsalTest {
     void drawsOnlyValidRequests() throws IOException {
         Template template = Template.load("request.txt");
         var random = new SplittableRandom(1);
-        var decoder = new JsonDecoder();
+        var decoder = new OpenRtbDecoder();
         for (int i = 0; i < 500; i++) {
             byte[] body = template.draw(random).getBytes(UTF_8);
             assertThatNoException().isThrownBy(() -> decoder.decode(body, 0, body.length, new BidRequest()));

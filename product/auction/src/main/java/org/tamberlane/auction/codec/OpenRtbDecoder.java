@@ -1,4 +1,4 @@
-package org.tamberlane.auction.codec.json;
+package org.tamberlane.auction.codec;
 
 import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.json.JsonValues;
@@ -15,7 +15,7 @@ import org.tamberlane.auction.text.Values;
 import org.tamberlane.campaign.meaning.Categories;
 
 /** Decodes OpenRTB's requests, as exchanges really write them. */
-public final class JsonDecoder implements RequestDecoder {
+public final class OpenRtbDecoder implements RequestDecoder {
     private final FeedbackReader feedback = new FeedbackReader();
     private final Values in;
     private final Effort effort;
@@ -24,11 +24,11 @@ public final class JsonDecoder implements RequestDecoder {
     private final UserIdReader userIds;
 
     /** For JSON. */
-    public JsonDecoder() {
+    public OpenRtbDecoder() {
         this(new JsonValues(new Effort()));
     }
 
-    public JsonDecoder(Values in) {
+    public OpenRtbDecoder(Values in) {
         this.in = in;
         effort = in.effort;
         imps = new ImpReader(effort);

@@ -1,4 +1,4 @@
-package org.tamberlane.auction.codec.json;
+package org.tamberlane.auction.codec;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 

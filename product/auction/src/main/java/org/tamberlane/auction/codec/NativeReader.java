@@ -1,4 +1,4 @@
-package org.tamberlane.auction.codec.json;
+package org.tamberlane.auction.codec;
 
 import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.json.JsonValues;

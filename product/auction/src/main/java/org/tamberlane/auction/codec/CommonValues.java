@@ -1,4 +1,4 @@
-package org.tamberlane.auction.codec.json;
+package org.tamberlane.auction.codec;
 
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;

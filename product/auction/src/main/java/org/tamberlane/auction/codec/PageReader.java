@@ -1,4 +1,4 @@
-package org.tamberlane.auction.codec.json;
+package org.tamberlane.auction.codec;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.tamberlane.auction.json.Field;

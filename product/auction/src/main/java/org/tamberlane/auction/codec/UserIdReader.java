@@ -1,4 +1,4 @@
-package org.tamberlane.auction.codec.json;
+package org.tamberlane.auction.codec;
 
 import java.util.List;
 import org.tamberlane.auction.json.Field;
