@@ -97,6 +97,7 @@ class FailedSeedsTest {
     @ParameterizedTest(name = "{0}: {1}")
     @CsvSource({
         "259858311438755, the check held a shard to a budget that another had removed",
+        "134423554742918, the same at midnight",
         "259858311439206, the check took a correction for a grant"
     })
     void aSeedOfGroupsNowPasses(long seed, String cause) {

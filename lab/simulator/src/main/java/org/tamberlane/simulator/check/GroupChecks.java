@@ -245,8 +245,16 @@ public final class GroupChecks implements Observer {
                 .toList();
         Sums was = sum(counted, span, key -> booked.getOrDefault(key, Sums.NONE));
         Sums is = sum(counted, span, key -> after.getOrDefault(key, booked.getOrDefault(key, Sums.NONE)));
+        if (is.equals(was)) {
+            return;
+        }
         long writtenOff = onlyGrants ? sum(counted, span, key -> after.getOrDefault(key, Sums.NONE)).writtenOff : 0;
-        long budget = span >= book.today() ? GroupModel.budgetNanoUsd(book.group(), span) : book.budgetNanoUsd(span);
+        // An edit at midnight is the old day's in some shards only.
+        long budget = span >= book.today()
+                ? GroupModel.budgetNanoUsd(book.group(), span)
+                : copiesOf(book.group().id()).stream().anyMatch(copy -> copy.budgetNanoUsd(span) == Long.MAX_VALUE)
+                        ? Long.MAX_VALUE
+                        : book.budgetNanoUsd(span);
         // Backups of different moments may hold the same share twice, and pay for lost bids with it.
         boolean paysLostBids = book.isShared()
                 && is.held <= was.held

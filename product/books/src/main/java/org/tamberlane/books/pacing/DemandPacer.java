@@ -149,10 +149,7 @@ public final class DemandPacer implements Pacer {
                 continue;
             }
             Note note = watch(book, state.timeline().ledgerMillis());
-            if (unmet <= 0
-                    || (note.need == Need.LATER
-                            && account != null
-                            && GroupMoney.changeCount(book) == note.changeCount)) {
+            if (unmet <= 0 || (note.need == Need.LATER && account != null && book.changeCount() == note.changeCount)) {
                 continue;
             }
             long roomNanoUsd = Math.min(
@@ -200,12 +197,20 @@ public final class DemandPacer implements Pacer {
         sweep(state.campaigns(), millis, now);
 
         fleet.recount(state);
-        groups.review(state, millis, standingBids::makeDue, book -> callBackIdleMoney(book, state, marks));
+        groups.review(state, millis, this::reconsider, book -> callBackIdleMoney(book, state, marks));
         standingBids.review(state, marks);
         prices.review(state, marks);
         takeTurns(state, Math.min(millis, DIVIDE_MILLIS), marks);
         throttles.drainTo(marks);
         return marks;
+    }
+
+    /** Its group's money has changed, which its own books don't show. */
+    private void reconsider(CampaignBook book) {
+        standingBids.makeDue(book);
+        if (watched.contains(book.number()) && notes.get(book.number()).need != Need.LATER) {
+            notes.get(book.number()).need = Need.SOON;
+        }
     }
 
     private void callBackIdleMoney(CampaignBook book, ShardState state, List<Command> marks) {
@@ -270,7 +275,7 @@ public final class DemandPacer implements Pacer {
     /** Says whether the campaign needed a division. */
     private boolean takeTurn(CampaignBook book, Note note, ShardState state, List<Command> marks) {
         long now = state.timeline().ledgerMillis();
-        boolean unchanged = GroupMoney.changeCount(book) == note.changeCount;
+        boolean unchanged = book.changeCount() == note.changeCount;
         if (now < note.notBeforeMillis
                 || (unchanged && note.need == Need.MONEY)
                 || (unchanged && note.need == Need.ON_CHANGE && now < note.restsUntilMillis)) {
@@ -285,7 +290,7 @@ public final class DemandPacer implements Pacer {
             note.lastShortageMillis = now;
         }
         note.need = divide(book, note, state, marks);
-        note.changeCount = GroupMoney.changeCount(book);
+        note.changeCount = book.changeCount();
         note.notBeforeMillis = note.need == Need.LATER ? now + HELD_BACK_MILLIS : now;
         note.restsUntilMillis = book.listing().scarce() ? note.lastShortageMillis + SCARCE_MILLIS : Long.MAX_VALUE;
         return true;

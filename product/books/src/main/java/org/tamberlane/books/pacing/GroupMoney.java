@@ -1,8 +1,7 @@
 package org.tamberlane.books.pacing;
 
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import org.tamberlane.books.state.CampaignBook;
@@ -15,6 +14,7 @@ import org.tamberlane.books.state.ShardState;
  */
 final class GroupMoney {
     private static final long LOOK_MILLIS = 250;
+    private static final long MOST_REST_MILLIS = 2_000;
 
     /** For a group whose free money has hardly changed. */
     private static final long CALM_LOOK_MILLIS = 5_000;
@@ -28,6 +28,7 @@ final class GroupMoney {
     /** What a group's open members had at its last look. */
     private static final class Look {
         long millis;
+        long restsUntilMillis;
         long freeNanoUsd;
         int members;
 
@@ -44,7 +45,9 @@ final class GroupMoney {
         }
     }
 
-    private final Map<GroupBook, Look> looks = new HashMap<>();
+    /** By the number of their group. */
+    private final List<Look> looks = new ArrayList<>();
+
     private int swept;
 
     /** How many bids of its groups' unbid money this campaign may count on for its standing bids. */
@@ -57,19 +60,10 @@ final class GroupMoney {
         return least(book, look -> (double) look.freeNanoUsd / look.roundNanoUsd);
     }
 
-    /** Differs after any change of a campaign's books, and whenever one of its groups has more money. */
-    static int changeCount(CampaignBook book) {
-        int count = book.changeCount();
-        for (GroupBook group : book.groups()) {
-            count += group.hasBudget() ? group.changeCount() : 0;
-        }
-        return count;
-    }
-
     /**
      * Looks at the share of the groups that is due after so long.
      *
-     * @param onResized hears each member whose part has changed
+     * @param onResized hears each member whose part has changed, or whose group has more free
      * @param onShort hears each member that should give back idle money
      */
     void review(ShardState state, long millis, Consumer<CampaignBook> onResized, Consumer<CampaignBook> onShort) {
@@ -77,16 +71,25 @@ final class GroupMoney {
         long now = state.timeline().ledgerMillis();
         for (long left = Math.ceilDiv(Math.min(millis, LOOK_MILLIS) * groups.size(), LOOK_MILLIS); left > 0; left--) {
             swept = (swept + 1) % groups.size();
+            while (looks.size() <= swept) {
+                looks.add(new Look());
+            }
             GroupBook group = groups.get(swept);
-            if (group.hasBudget() && !group.members().isEmpty()) {
+            if (now >= looks.get(swept).restsUntilMillis
+                    && group.hasBudget()
+                    && !group.members().isEmpty()) {
                 review(group, now, onResized, onShort);
             }
         }
     }
 
     private void review(GroupBook group, long now, Consumer<CampaignBook> onResized, Consumer<CampaignBook> onShort) {
-        Look look = looks.computeIfAbsent(group, _ -> new Look());
+        Look look = looks.get(group.number());
         long free = group.freeNanoUsd(group.today());
+        // The more is free beside what the members hold, the longer it must last.
+        look.restsUntilMillis = look.leasedNanoUsd == 0
+                ? 0
+                : now + (long) Math.min(MOST_REST_MILLIS, LOOK_MILLIS * (double) free / look.leasedNanoUsd);
         boolean isCalm = Math.abs(free - look.freeNanoUsd) < look.freeNanoUsd / 8
                 && (double) free * SHORT_FACTOR > 2 * look.leasedNanoUsd;
         if (isCalm && look.members == group.members().size() && now - look.millis < CALM_LOOK_MILLIS) {
@@ -95,6 +98,7 @@ final class GroupMoney {
         List<CampaignBook> open = group.members().stream()
                 .filter(member -> member.listing().open())
                 .toList();
+        boolean hasMore = free > look.freeNanoUsd;
         look.millis = now;
         look.freeNanoUsd = free;
         look.members = group.members().size();
@@ -106,7 +110,7 @@ final class GroupMoney {
         look.leasedNanoUsd = open.stream()
                 .mapToDouble(member -> (double) member.leasedNanoUsd())
                 .sum();
-        if (Math.abs(look.unbidBids() - look.reviewedBids) > look.reviewedBids / 16) {
+        if (hasMore || Math.abs(look.unbidBids() - look.reviewedBids) > look.reviewedBids / 16) {
             look.reviewedBids = look.unbidBids();
             open.forEach(onResized);
         }
@@ -135,8 +139,8 @@ final class GroupMoney {
     private double least(CampaignBook book, ToDoubleFunction<Look> bids) {
         double least = Double.POSITIVE_INFINITY;
         for (GroupBook group : book.groups()) {
-            Look look = group.hasBudget() ? looks.get(group) : null;
-            least = look == null ? least : Math.min(least, bids.applyAsDouble(look));
+            Look look = group.hasBudget() && group.number() < looks.size() ? looks.get(group.number()) : null;
+            least = look == null || look.members == 0 ? least : Math.min(least, bids.applyAsDouble(look));
         }
         return least;
     }

@@ -56,15 +56,17 @@ public final class GroupBook extends Page {
     private Group group;
     private Rounds rounds = Rounds.NONE;
 
-    /** Counts the changes of its free money. It is no part of the state. */
-    private int moves;
-
     GroupBook(int number, Group group, boolean shared, Timeline timeline, Zones zones) {
         this.number = number;
         this.group = group;
         this.shared = shared;
         this.timeline = timeline;
         this.zones = zones;
+    }
+
+    /** Its place among the groups of this shard. */
+    public int number() {
+        return number;
     }
 
     public Group group() {
@@ -119,7 +121,8 @@ public final class GroupBook extends Page {
      * @param countsWriteOffs as a grant must, and the charge of a late win need not
      */
     public long leftNanoUsd(int span, boolean countsWriteOffs) {
-        return Sums.left(shareNanoUsd(span), takenNanoUsd(span, countsWriteOffs));
+        GroupSum sum = sumBySpan.get(span);
+        return Sums.left(sum == null ? shareNanoUsd(span) : sum.shareNanoUsd, takenNanoUsd(span, countsWriteOffs));
     }
 
     /** Whether a round could be due, which is far cheaper to tell than the {@link #balance}. */
@@ -143,11 +146,6 @@ public final class GroupBook extends Page {
                 && wallMillis >= startMillis()
                 && wallMillis < endMillis()
                 && group.admitsZone(member.zoneName());
-    }
-
-    @Override
-    public int changeCount() {
-        return super.changeCount() + moves;
     }
 
     long nextFlightChangeAfter(long wallMillis) {
@@ -187,7 +185,7 @@ public final class GroupBook extends Page {
             shareBySpan.computeIfPresent(
                     span, (_, share) -> budgetNanoUsd(span) == UNLIMITED ? null : Sums.left(share, cut));
         });
-        forgetOldDays();
+        afterChange();
     }
 
     /** Ends any open round, and makes another due. */
@@ -208,6 +206,7 @@ public final class GroupBook extends Page {
             rounds = new Rounds(round, nonce, rounds.divided(), rounds.outdated(), rounds.awaitsLostBids());
             keptBySpan.forEach((span, kept) ->
                     shareBySpan.computeIfPresent(span, (_, share) -> share - Sums.left(leftNanoUsd(span, true), kept)));
+            afterChange();
         }
     }
 
@@ -219,13 +218,14 @@ public final class GroupBook extends Page {
         beforeChange();
         rounds = new Rounds(rounds.newest(), 0, rounds.newest(), rounds.outdated(), waits);
         shareBySpan.putAll(shares);
-        forgetOldDays();
+        afterChange();
         return true;
     }
 
     GroupSum enter(int span) {
         GroupSum sum = sumBySpan.computeIfAbsent(span, _ -> new GroupSum());
         sum.members++;
+        copyTo(span, sum);
         return sum;
     }
 
@@ -233,15 +233,11 @@ public final class GroupBook extends Page {
         sumBySpan.computeIfPresent(span, (_, sum) -> --sum.members == 0 ? null : sum);
     }
 
-    void noteMove() {
-        moves++;
-    }
-
     void addFinalBill(int epochDay, long nanoUsd) {
         if (nanoUsd > 0 && budgetNanoUsd(epochDay) != UNLIMITED) {
             beforeChange();
             finalBillByDay.merge(epochDay, nanoUsd, (one, other) -> Math.min(MOST_NANO_USD, one + other));
-            forgetOldDays();
+            afterChange();
         }
     }
 
@@ -270,7 +266,7 @@ public final class GroupBook extends Page {
 
     private long takenNanoUsd(int span, boolean countsWriteOffs) {
         GroupSum sum = sumBySpan.get(span);
-        long taken = finalBillByDay.getOrDefault(span, 0L);
+        long taken = sum == null ? finalBillByDay.getOrDefault(span, 0L) : sum.finalBillNanoUsd;
         if (sum != null) {
             taken += sum.committed.upTo(MOST_NANO_USD) + (countsWriteOffs ? sum.lateWriteOffs.upTo(MOST_NANO_USD) : 0);
         }
@@ -322,7 +318,13 @@ public final class GroupBook extends Page {
         return new Demand(open, held, unmet, unmet == 0 ? 0 : leastUseful, hasWaitingMember());
     }
 
-    private void forgetOldDays() {
+    private void copyTo(int span, GroupSum sum) {
+        sum.shareNanoUsd = shareNanoUsd(span);
+        sum.finalBillNanoUsd = finalBillByDay.getOrDefault(span, 0L);
+    }
+
+    /** Forgets old days, and brings the sums' copies up to date. */
+    private void afterChange() {
         int today = today();
         for (SortedMap<Integer, Long> amounts : List.of(shareBySpan, finalBillByDay)) {
             amounts.headMap(today - KEPT_DAYS).keySet().removeIf(day -> !isInUse(day));
@@ -332,6 +334,7 @@ public final class GroupBook extends Page {
         if (oldest != null) {
             dailyBudgetFrom.headMap(oldest).clear();
         }
+        sumBySpan.forEach(this::copyTo);
     }
 
     private long startMillis() {

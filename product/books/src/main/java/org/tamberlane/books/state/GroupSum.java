@@ -5,6 +5,10 @@ final class GroupSum {
     final WideSum committed = new WideSum();
     final WideSum lateWriteOffs = new WideSum();
 
+    // Copies of what its group stores, so that a grant looks nothing up.
+    long shareNanoUsd;
+    long finalBillNanoUsd;
+
     /** How many count in it. */
     int members;
 }

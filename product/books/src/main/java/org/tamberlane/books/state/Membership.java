@@ -30,9 +30,7 @@ final class Membership {
                 sum.committed.add(committedNanoUsd - committed);
                 sum.lateWriteOffs.add(lateWriteOffsNanoUsd - lateWriteOffs);
             }
-            if (committedNanoUsd + lateWriteOffsNanoUsd < committed + lateWriteOffs) {
-                groups.forEach(GroupBook::noteMove);
-            }
+
             committed = committedNanoUsd;
             lateWriteOffs = lateWriteOffsNanoUsd;
         }

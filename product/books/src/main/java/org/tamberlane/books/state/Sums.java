@@ -130,7 +130,9 @@ final class Sums {
         rows.add(day, HELD, heldNanoUsd);
         rows.add(campaign, LIFETIME_CHARGED, chargedNanoUsd);
         rows.add(campaign, LIFETIME_HELD, heldNanoUsd);
-        recountGroups(campaign);
+        if (chargedNanoUsd + heldNanoUsd != 0) {
+            recountGroups(campaign);
+        }
     }
 
     /** For a bid whose money a restore has released, and whose budget was another than the one in force. */
