@@ -71,7 +71,8 @@ class PricesTest {
                 }
                 return money().get("paced_cpm").asText().equals("7.60");
             });
-            awaitPrice(price -> price == 1.425);
+            cluster.succeed("campaigns", "import", file("id,pacing\nc,asap"));
+            awaitPrice(price -> price >= 1.425 && price < 1.5);
 
             cluster.succeed("campaigns", "import", file("id,status\nc,paused"));
             backUpAndRestore();

@@ -14,14 +14,14 @@ class ModelsTest extends ApiTest {
     void aModelIsStoredInItsUsualSpellings() {
         TestApi.Answer made = put(
                         "m?default=0.25",
-                        "\uFEFFFactor,device_type,property,country\r\n0.30000000000000004,phone,News.Example,de\r\n\r\n1e-3,,,\r\n")
+                        "\uFEFFFactor,device_type,property,country\r\n0.30000000000000004,phone,News.Example,de\r\n\r\n1e-3,,-,\r\n")
                 .expect(201);
         assertThat(made.text("default")).isEqualTo("0.25");
         assertThat(api.get("/v1/models/m").json()).isEqualTo(made.json());
         assertThat(api.get("/v1/models").json()).isEqualTo(made.json());
         String csv = api.get("/v1/models/m/rows?format=csv").response().body();
         assertThat(csv.substring(1).lines())
-                .containsExactly("property,country,device_type,factor", "news.example,DEU,4,0.3", ",,,0.001");
+                .containsExactly("property,country,device_type,factor", "news.example,DEU,4,0.3", "-,,,0.001");
         assertThat(put("m?default=0.25", csv).expect(200).json()).isEqualTo(made.json());
     }
 

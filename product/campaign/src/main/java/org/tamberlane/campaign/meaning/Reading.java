@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param fault why the entry can't do all that it seems to say; it reads on from the field's name
  */
 public record Reading(List<String> values, @Nullable String fault) {
-    static Reading of(String value) {
+    public static Reading of(String value) {
         return new Reading(List.of(value), null);
     }
 

@@ -28,6 +28,7 @@ public enum ModelColumn {
 
     private static final Pattern ANY_FORMAT = Pattern.compile(String.join("|", FORMATS));
     private static final Pattern ANY_SIZE = Pattern.compile("[1-9]\\d{0,4}x[1-9]\\d{0,4}");
+    private static final Pattern PLAIN_NAME = Pattern.compile("[\\w-]([\\w.-]*[\\w-])?");
     private static final Pattern WHOLE_NUMBER = Pattern.compile("(\\d{1,9})(\\.0+)?");
 
     /** Bidders compare properties without it. */
@@ -68,7 +69,11 @@ public enum ModelColumn {
     }
 
     private static String property(Value text) {
-        Reading reading = PropertyNames.targeted(text.line());
+        // Requests have properties that no campaign could target, such as "-", and a table that is made from a log has
+        // them too.
+        Reading reading = PLAIN_NAME.matcher(text.line()).matches()
+                ? Reading.of(text.line())
+                : PropertyNames.targeted(text.line());
         if (reading.fault() != null) {
             throw text.invalid(reading.fault());
         }
