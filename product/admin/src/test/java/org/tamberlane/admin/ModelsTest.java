@@ -21,7 +21,7 @@ class ModelsTest extends ApiTest {
         assertThat(api.get("/v1/models").json()).isEqualTo(made.json());
         String csv = api.get("/v1/models/m/rows?format=csv").response().body();
         assertThat(csv.substring(1).lines())
-                .containsExactly("property,country,device_type,factor", "news.example,DEU,4,0.3", "-,,,0.001");
+                .containsExactly("property,country,device_type,factor", "news.example,DEU,4,0.3", "'-,,,0.001");
         assertThat(put("m?default=0.25", csv).expect(200).json()).isEqualTo(made.json());
     }
 

@@ -14,7 +14,7 @@ public final class FormulaGuard {
     }
 
     /** A formula with no guard is a real one, and stands for its text if it is no more than that. */
-    static String remove(String cell) {
+    public static String remove(String cell) {
         return cell.startsWith("'") && needsGuard(cell) ? cell.substring(1) : TextMarks.withoutFormula(cell);
     }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.tamberlane.campaign.Factor;
+import org.tamberlane.campaign.file.FormulaGuard;
 import org.tamberlane.campaign.json.InvalidFieldException;
 
 /** Reads a model's CSV: a header, and then a row for each key with its factor. */
@@ -140,7 +141,7 @@ public final class ModelFile {
                     return false;
                 }
                 while (cells.size() <= MOST_CELLS && parser.nextToken() == JsonToken.VALUE_STRING) {
-                    cells.add(parser.getText().strip());
+                    cells.add(FormulaGuard.remove(parser.getText().strip()));
                     if (cells.getLast().indexOf('\uFFFD') >= 0) {
                         throw bad("", "is not UTF-8 text");
                     }
