@@ -62,7 +62,7 @@ class PricesTest {
             cluster.succeed(
                     "campaigns",
                     "import",
-                    file("id,bid_strategy,min_bid_cpm,pacing,total_budget,end_time\nc,lowest_cost,7.6,flight,6000,"
+                    file("id,bid_strategy,min_bid_cpm,pacing,total_budget,end_time\nc,lowest_cost,7.6,flight,100,"
                             + Instant.now().plus(Duration.ofDays(30))));
             TestCluster.await("the price to fall", PATIENCE, () -> {
                 Optional<JsonNode> bid = Http.bid(bidUrl(), REQUEST);
