@@ -84,7 +84,8 @@ public record Audit(Duration winWindow, Duration lease, List<Event> told) {
 
     private Delivery measure(RecordFolder record) {
         try {
-            return Reference.measure(record, winWindow.toNanos());
+            // The central counter knows no frequency caps.
+            return record.caps().isEmpty() ? Reference.measure(record, winWindow.toNanos()) : Delivery.UNMEASURED;
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

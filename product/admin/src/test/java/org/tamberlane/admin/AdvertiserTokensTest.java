@@ -60,6 +60,14 @@ class AdvertiserTokensTest extends ApiTest {
     }
 
     @Test
+    void itKeepsACampaignsAudiencesButAddsNone() {
+        String patch = "{\"targeting\": {\"blocked_audiences\": [\"buyers\"]}}";
+        call("PATCH", "/v1/campaigns/acme", patch).expect(403);
+        api.call("PATCH", "/v1/campaigns/acme", patch).expect(200);
+        call("PATCH", "/v1/campaigns/acme", PAUSE).expect(200);
+    }
+
+    @Test
     void whatConcernsTheFleetIsRefused() {
         call("PUT", "/v1/bidding", "{\"enabled\": false}").expect(403);
         Stream.of("nodes", "traffic", "refused-notices")

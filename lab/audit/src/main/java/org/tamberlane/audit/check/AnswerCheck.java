@@ -1,6 +1,7 @@
 package org.tamberlane.audit.check;
 
 import java.util.List;
+import java.util.Optional;
 import org.tamberlane.audit.summary.Answers;
 
 /** Judges the timing and content of bids. */
@@ -9,6 +10,18 @@ final class AnswerCheck {
     private static final int BIDS_PER_UNDECIDED = 100;
 
     private AnswerCheck() {}
+
+    /** Empty if no capped campaign bid. */
+    static Optional<Finding> caps(Answers answers) {
+        return answers.cappedBids == 0
+                ? Optional.empty()
+                : Optional.of(Finding.of(
+                        Rule.CAPS_HOLD,
+                        answers.bidsPastCap,
+                        true,
+                        "%,d capped bids; open bids took %,d of their %,d wins above a cap"
+                                .formatted(answers.cappedBids, answers.winsAboveCap, answers.cappedWins)));
+    }
 
     static List<Finding> findings(Answers answers) {
         long late = answers.unanswered + answers.lateNoBids + answers.lateBids.count;

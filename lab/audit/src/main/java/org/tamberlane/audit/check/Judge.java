@@ -80,6 +80,7 @@ public final class Judge {
         histories.forEach((campaign, history) -> heldMoney.check(polls.getOrDefault(campaign, List.of()), history));
 
         List<Finding> findings = new ArrayList<>(AnswerCheck.findings(summary.answers()));
+        AnswerCheck.caps(summary.answers()).ifPresent(findings::add);
         findings.addAll(budgets.findings());
         findings.addAll(wins.findings());
         findings.addAll(heldMoney.findings());

@@ -8,6 +8,7 @@ public enum Rule {
     MONEY_RETURNS("4. Stranded money returns"),
     CUTS_TAKE_HOLD("5. Cuts take hold in 2 s"),
     BIDS_MATCH("Bids fit their campaigns"),
+    CAPS_HOLD("Frequency caps hold"),
     WRITE_OFFS_JUSTIFIED("Write-offs have a reason"),
     LATE_NOTICES_SAVED("Late notices are saved"),
     DEFERRED_NOTICES_SAVED("503'd notices are saved"),

@@ -32,7 +32,8 @@ public record RecordFolder(
         Map<String, Terms> campaignsById,
         Map<String, PriceRules> priceRulesById,
         Map<String, Long> chargedByCampaign,
-        Events events) {
+        Events events,
+        Caps caps) {
 
     public static RecordFolder open(Path folder) throws IOException {
         Recording recording = Recording.open(folder);
@@ -56,11 +57,16 @@ public record RecordFolder(
             Spend spend = Spend.from(json);
             charged.put(spend.campaign(), spend.charged());
         });
-        return new RecordFolder(recording, campaigns, priceRules, charged, Events.read(folder));
+        var caps = new Caps();
+        if (Files.exists(folder.resolve("groups.jsonl"))) {
+            forEachLine(folder.resolve("groups.jsonl"), caps::addGroup);
+        }
+        forEachLine(folder.resolve("campaigns.jsonl"), caps::addCampaign);
+        return new RecordFolder(recording, campaigns, priceRules, charged, Events.read(folder), caps);
     }
 
     public RecordFolder with(List<Event> told) {
-        return new RecordFolder(recording, campaignsById, priceRulesById, chargedByCampaign, events.plus(told));
+        return new RecordFolder(recording, campaignsById, priceRulesById, chargedByCampaign, events.plus(told), caps);
     }
 
     public long start() {
@@ -80,7 +86,7 @@ public record RecordFolder(
                 .toList();
         Detail perLane = new Detail(detail.stepsPerCampaign(), detail.plainWinsListed() / lanes.size());
         try {
-            return Summary.merge(lanes.parallelStream()
+            Summary summary = Summary.merge(lanes.parallelStream()
                             .map(lane -> {
                                 Part part = lane.part();
                                 Run run = new Run(
@@ -89,6 +95,8 @@ public record RecordFolder(
                             })
                             .toList())
                     .with(List.of(), events.faults().isEmpty() ? Gaps.NONE : GapFinder.find(this));
+            caps.check(recording, events.faults(), summary.answers());
+            return summary;
         } catch (UncheckedIOException failure) {
             throw new IOException(failure.getMessage(), failure);
         }

@@ -11,6 +11,12 @@ public final class Answers {
 
     public Tally lateBids = new Tally();
     public Tally wrongBids = new Tally();
+    public long cappedBids;
+    public Tally bidsPastCap = new Tally();
+    public long cappedWins;
+
+    /** These break no promise, since their bids were open while the cap filled. */
+    public long winsAboveCap;
 
     public void addNoBid(Timing timing) {
         if (timing.surelyLate()) {
@@ -40,5 +46,9 @@ public final class Answers {
         undecidedBids += other.undecidedBids;
         lateBids.addAll(other.lateBids);
         wrongBids.addAll(other.wrongBids);
+        cappedBids += other.cappedBids;
+        bidsPastCap.addAll(other.bidsPastCap);
+        cappedWins += other.cappedWins;
+        winsAboveCap += other.winsAboveCap;
     }
 }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.tamberlane.audit.record.Caps;
 import org.tamberlane.audit.record.GapFinder;
 import org.tamberlane.audit.record.RecordFolder;
 import org.tamberlane.audit.summary.Gaps.Gap;
@@ -18,7 +19,12 @@ public record Seen(List<Gap> gaps, List<Long> victimBids) {
         RecordFolder all = RecordFolder.open(record);
         var run = new Recording(record, List.of(part));
         List<Gap> gaps = GapFinder.find(new RecordFolder(
-                        run, all.campaignsById(), all.priceRulesById(), all.chargedByCampaign(), all.events()))
+                        run,
+                        all.campaignsById(),
+                        all.priceRulesById(),
+                        all.chargedByCampaign(),
+                        all.events(),
+                        new Caps()))
                 .all()
                 .stream()
                 .filter(gap -> gap.campaign().startsWith(Sentinels.PREFIX))

@@ -17,15 +17,21 @@ public final class CampaignLines {
 
     /** For a campaign that is made now. */
     public static String line(Campaign campaign) {
-        return inOrder(campaign, null);
+        return inOrder(campaign, null, 0);
     }
 
     public static String line(Campaign campaign, Instant made) {
         return json(campaign, made) + "\n";
     }
 
-    static String inOrder(Campaign campaign, @Nullable String order) {
+    static String inOrder(Campaign campaign, @Nullable String order, int frequencyCap) {
         ObjectNode json = json(campaign, Instant.now().truncatedTo(ChronoUnit.SECONDS));
+        if (frequencyCap > 0) {
+            json.putArray("frequency_caps")
+                    .addObject()
+                    .put("impressions", frequencyCap)
+                    .put("per", "24h");
+        }
         return (order == null ? json : json.put("order", order)) + "\n";
     }
 

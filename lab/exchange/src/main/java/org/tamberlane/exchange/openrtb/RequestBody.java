@@ -54,10 +54,12 @@ public final class RequestBody {
     private final Dice dice;
     private final String currencies;
     private final int windowSeconds;
+    private final String userId;
     private final Text out;
 
-    private RequestBody(Request request, Dice dice, String currencies, int windowSeconds, Text out) {
+    private RequestBody(Request request, Dice dice, String currencies, int windowSeconds, String userId, Text out) {
         this.currencies = currencies;
+        this.userId = userId;
         this.windowSeconds = windowSeconds;
         this.request = request;
         this.dice = dice;
@@ -70,17 +72,25 @@ public final class RequestBody {
 
     /** Pads the body with extended ids to about {@code bytes}, or if that is 0 to a random size. */
     public static void write(long seed, String id, Request request, int bytes, Text out) {
-        write(seed, id, request, bytes, "\"USD\"", 0, out);
+        write(seed, id, request, bytes, "\"USD\"", 0, "", out);
     }
 
-    /** With these JSON strings in its {@code cur}, and an {@code exp} in each imp unless that is zero. */
+    /** With these JSON strings in its {@code cur}, and an {@code exp} in each imp unless that is zero. An empty user id stands for a new one. */
     public static void write(
-            long seed, String id, Request request, int bytes, String currencies, int windowSeconds, Text out) {
+            long seed,
+            String id,
+            Request request,
+            int bytes,
+            String currencies,
+            int windowSeconds,
+            String userId,
+            Text out) {
         new RequestBody(
                         request,
                         new Dice(seed, Dice.Subject.BODY, request.stream(), request.number()),
                         currencies,
                         windowSeconds,
+                        userId,
                         out)
                 .write(id, bytes);
     }
@@ -173,7 +183,9 @@ public final class RequestBody {
     private void device() {
         out.add(dice.oneOf(DEVICES)).add(dice.between(1, 254));
         out.add(request.optedOut() ? "\",\"dnt\":1,\"lmt\":1,\"ifa\":\"" : "\",\"dnt\":0,\"lmt\":0,\"ifa\":\"");
-        noise(36).add("\",\"geo\":{\"country\":\"").add(request.country());
+        (userId.isEmpty() ? noise(36) : out.add(userId))
+                .add("\",\"geo\":{\"country\":\"")
+                .add(request.country());
         out.add("\",\"lat\":").add(dice.below(60)).add(".").add(dice.below(10_000));
         out.add(",\"lon\":-").add(dice.below(120)).add(".").add(dice.below(10_000));
         out.add(",\"type\":2,\"zip\":\"").add(dice.between(10_000, 99_999)).add("\"}");

@@ -140,6 +140,7 @@ final class Auctions {
                     requestBytes,
                     currencies,
                     workload.windowSeconds(request),
+                    workload.userId(request),
                     out);
             if (protobuf) {
                 Protobuf.encodeRequest(out, bodyStart);

@@ -18,7 +18,8 @@ public final class Dice {
         SESSION,
         PAGE,
         ROUTE,
-        WINDOW
+        WINDOW,
+        USER
     }
 
     public Dice(long seed, Subject subject, long stream, long number) {

@@ -30,6 +30,15 @@ public record Workload(WorkloadSpec spec) {
                 : outcome;
     }
 
+    /** A request's {@code device.ifa}, or empty if it has a new one. A hundredth of the users make a tenth of the requests. */
+    public String userId(Request request) {
+        if (spec.users() == 0) {
+            return "";
+        }
+        double place = new Dice(spec.seed(), Dice.Subject.USER, request.stream(), request.number()).fraction();
+        return "user-" + (int) (place * place * spec.users());
+    }
+
     /** The {@code exp} of a request's imps, or zero if they state none. */
     public int windowSeconds(Request request) {
         return spec.longWindowShare() > 0 && windowDice(request).chance(spec.longWindowShare())

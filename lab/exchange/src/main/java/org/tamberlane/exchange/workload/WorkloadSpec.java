@@ -25,6 +25,8 @@ import org.tamberlane.exchange.Json;
  * @param withoutDiscounts raises any clearing price to its floor, for bidders of 0.2.0-beta.2, which charge the bid for a lower one
  * @param longWindowShare of requests, whose imps state {@code longWindowSeconds} as their {@code exp}, and whose wins come at any time within that
  * @param groupBudgetShare puts every campaign under an order and an advertiser, each with this share of its campaigns' daily budgets
+ * @param users how many people the requests are for, or 0 for a new one each time
+ * @param frequencyCap the impressions a day that each campaign allows a user, or 0 for any number
  * @param field present in the {@code field} workload
  */
 public record WorkloadSpec(
@@ -44,6 +46,8 @@ public record WorkloadSpec(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) double longWindowShare,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int longWindowSeconds,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) double groupBudgetShare,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int users,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int frequencyCap,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldSpec field) {
     public static final int VERSION = 1;
     public static final int MAX_CAMPAIGNS = 1_000_000;
@@ -52,6 +56,8 @@ public record WorkloadSpec(
         require(version == VERSION, "version must be " + VERSION + ", not " + version);
         require(campaigns >= 1 && campaigns <= MAX_CAMPAIGNS, "campaigns must be from 1 to " + MAX_CAMPAIGNS);
         require(maxNoticeDelaySeconds >= 0, "max_notice_delay_seconds must not be negative");
+        require(users >= 0 && users <= 1_000_000_000, "users must be from 0 to a billion");
+        require(frequencyCap >= 0 && frequencyCap <= 1_000, "frequency_cap must be from 0 to 1000");
         require(overdueSeconds >= 0, "overdue_seconds must not be negative");
         require(longWindowSeconds >= 0 && longWindowSeconds <= 86_400, "long_window_seconds must be from 0 to 86400");
         Map.of(
@@ -77,7 +83,7 @@ public record WorkloadSpec(
     /** The default workload. Benchmarks of different versions are compared on it, so it must not change. */
     public static WorkloadSpec standard(long seed) {
         return new WorkloadSpec(
-                VERSION, seed, 40_000, false, 0.055, 0.25, 8, 0.02, 0.1, 0.15, 0, 0, false, 0, 0, 0, null);
+                VERSION, seed, 40_000, false, 0.055, 0.25, 8, 0.02, 0.1, 0.15, 0, 0, false, 0, 0, 0, 0, 0, null);
     }
 
     /** Traffic as it comes to a real bidder: sessions, pages, crowds and rivals. */

@@ -17,7 +17,7 @@ import org.tamberlane.command.Ports;
 import org.tamberlane.system.TestCluster;
 
 /** A real Valkey or Redis on loopback, whichever the path has. */
-final class ValkeyServer implements AutoCloseable {
+public final class ValkeyServer implements AutoCloseable {
     private static final Ports PORTS = new Ports();
 
     private static final Optional<String> FAMILY = Stream.of("valkey", "redis")
@@ -34,21 +34,21 @@ final class ValkeyServer implements AutoCloseable {
     private List<String> options = List.of();
     private @Nullable Process process;
 
-    ValkeyServer(Path parent) throws IOException {
+    public ValkeyServer(Path parent) throws IOException {
         assumeTrue(FAMILY.isPresent(), "it needs valkey-server or redis-server");
         dir = Files.createDirectories(parent.resolve("store-" + port));
     }
 
-    String address() {
+    public String address() {
         return "127.0.0.1:" + port;
     }
 
-    ValkeyServer start(String... settings) throws Exception {
+    public ValkeyServer start(String... settings) throws Exception {
         options = List.of(settings);
         return restart();
     }
 
-    ValkeyServer restart() throws Exception {
+    public ValkeyServer restart() throws Exception {
         var command = new ArrayList<>(
                 List.of(FAMILY.orElseThrow() + "-server", "--bind", "127.0.0.1", "--port", "" + port, "--save", ""));
         command.addAll(options);
@@ -63,7 +63,7 @@ final class ValkeyServer implements AutoCloseable {
         return this;
     }
 
-    String cli(String... arguments) throws IOException {
+    public String cli(String... arguments) throws IOException {
         var command = new ArrayList<>(List.of(FAMILY.orElseThrow() + "-cli", "-h", "127.0.0.1", "-p", "" + port));
         command.addAll(List.of(arguments));
         return new String(
@@ -75,7 +75,7 @@ final class ValkeyServer implements AutoCloseable {
                 UTF_8);
     }
 
-    void signal(String name) throws IOException, InterruptedException {
+    public void signal(String name) throws IOException, InterruptedException {
         assertThat(new ProcessBuilder(
                                 "kill",
                                 "-" + name,
@@ -85,7 +85,7 @@ final class ValkeyServer implements AutoCloseable {
                 .isZero();
     }
 
-    void kill() {
+    public void kill() {
         if (process != null) {
             process.destroyForcibly().onExit().join();
         }

@@ -3,14 +3,18 @@ package org.tamberlane.admin.campaigns;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Advertisers;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Problem.Status;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Merge;
+import org.tamberlane.campaign.UserRules;
+import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.Approvals;
 import org.tamberlane.campaign.json.CampaignJson;
@@ -47,6 +51,12 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion, A
         PackedCampaign wanted =
                 stored == null ? wanted(null) : Approvals.after(json, names(stored.version()), stored, wanted(stored));
         advertisers.require(wanted.outline().advertiser());
+        if (advertisers.isLimited() && !audiencesOf(stored).containsAll(audiencesOf(wanted))) {
+            throw new Problem(
+                            Status.FORBIDDEN,
+                            "audiences belong to the fleet, so this token can't add one to a campaign")
+                    .about("targeting");
+        }
         if (stored != null && wanted.sameSettings(stored)) {
             return Change.none(stored, named());
         }
@@ -65,6 +75,12 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion, A
             throw new Problem(Status.TOO_LARGE, "the campaign is larger than " + MAX_CAMPAIGN_MIB + " MiB");
         }
         return new Change(stored, wanted, write(stored, wanted), named(), Set.of());
+    }
+
+    private static List<String> audiencesOf(@Nullable PackedCampaign campaign) {
+        UserRules rules = campaign == null ? UserRules.NONE : CampaignCodec.decodeUserRules(campaign.offer());
+        return Stream.concat(rules.audiences().stream(), rules.blockedAudiences().stream())
+                .toList();
     }
 
     private boolean names(long version) {

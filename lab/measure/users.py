@@ -1,0 +1,115 @@
+#!/usr/bin/env python3
+"""Measures frequency caps and audiences on a running local cluster that has profiles nodes."""
+
+import argparse
+import json
+import os
+import subprocess
+import tempfile
+import time
+import urllib.request
+import uuid
+from pathlib import Path
+from typing import Any
+
+TAMBERLANE = str(Path(__file__).resolve().parents[2] / "bin" / "tamberlane")
+CREATIVE = {"id": "ad", "type": "banner", "sizes": ["1x1"], "markup": "<b>ad</b>", "domain": "shop.example"}
+
+
+class Cluster:
+    def __init__(self, folder: str) -> None:
+        self.folder = folder
+        self.file = json.loads(Path(folder, "cluster.json").read_text())
+
+    def nodes(self, role: str) -> list[Any]:
+        return [node for node in self.file["nodes"] if node["role"] == role]
+
+    def run(self, *arguments: str) -> str:
+        return subprocess.check_output([TAMBERLANE, *arguments, "--dir", self.folder], text=True)
+
+    def call(self, method: str, path: str, body: str | None = None, kind: str = "application/json") -> bytes:
+        headers = {"Authorization": "Bearer " + self.file["admin_token"], "Content-Type": kind}
+        return send(method, self.nodes("ledger")[0]["admin_url"] + path, body, headers)
+
+
+def send(method: str, url: str, body: str | None, headers: dict[str, str]) -> bytes:
+    request = urllib.request.Request(url, body.encode() if body else None, headers, method=method)
+    with urllib.request.urlopen(request) as answer:
+        return bytes(answer.read())
+
+
+def cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def cost(cluster: Cluster, options: argparse.Namespace, scratch: Path) -> None:
+    """Bids on every request, in turn without caps and with a cap on every campaign. The first pair warms up."""
+    workload = scratch / "workload.json"
+    workload.write_text(json.dumps({"campaigns": 2000, "bid_on_everything": True, "max_notice_delay_seconds": 1}))
+    pids = [node["pid"] for node in cluster.nodes("bidder") + cluster.nodes("profiles")] + options.store_pid
+    for run in range(8):
+        caps = {"frequency_caps": [{"impressions": 3, "per": "24h"}] * (run % 2), "unknown_users": "bid"}
+        ids = [json.loads(line)["id"] for line in cluster.call("GET", "/v1/campaigns?format=jsonl").splitlines()]
+        if ids:
+            lines = "\n".join(json.dumps({"id": each, **caps}) for each in ids)
+            cluster.call("PATCH", "/v1/campaigns", lines, "application/x-ndjson")
+        before = [cpu_seconds(pid) for pid in pids]
+        load = f"--workload={workload} --rate={options.rate} --duration={options.seconds}s --record={scratch}/{run}"
+        summary = cluster.run("exchange", *load.split())
+        micros = [1e6 * (cpu_seconds(pid) - was) / options.rate / options.seconds for pid, was in zip(pids, before)]
+        print("capped" if run % 2 else "plain", "CPU microseconds an answer:", [round(each, 1) for each in micros])
+        print(summary, flush=True)
+
+
+def delay(cluster: Cluster, options: argparse.Namespace, scratch: Path) -> None:
+    """From a win's 204 until the last bid for its user, in any region."""
+    campaign = {"advertiser": "shop", "daily_budget": "10000", "bid_cpm": "1", "pacing": "asap"}
+    caps = [{"impressions": 1, "per": "1h"}]
+    cluster.call("PUT", "/v1/campaigns/once", json.dumps({**campaign, "creatives": [CREATIVE], "frequency_caps": caps}))
+    urls = [node["bid_urls"]["default"] for node in cluster.nodes("bidder")]
+    delays = []
+    for win in range(20):
+        imp = {"id": "1", "banner": {"w": 1, "h": 1}}
+        device = {"ifa": str(uuid.uuid4()), "geo": {"country": "USA"}}
+        request = json.dumps({"id": "r", "tmax": 500, "imp": [imp], "device": device})
+        while not (answer := send("POST", urls[win % len(urls)], request, {})):
+            time.sleep(0.1)
+        notice = json.loads(answer)["seatbid"][0]["bid"][0]["burl"]
+        send("GET", notice.replace("${AUCTION_PRICE}", "1").replace("${AUCTION_MULTIPLIER}", ""), None, {})
+        won = last_bid = time.monotonic()
+        while time.monotonic() < last_bid + 1:
+            if any([send("POST", url, request, {}) for url in urls]):
+                last_bid = time.monotonic()
+            time.sleep(0.01)
+        delays.append(round(last_bid - won, 2))
+    print("seconds:", sorted(delays))
+
+
+def upload(cluster: Cluster, options: argparse.Namespace, scratch: Path) -> None:
+    """From the start of an upload until it is saved, and until it is in force in every region."""
+    ids = "\n".join(str(uuid.uuid4()) for _ in range(options.ids))
+    start = time.monotonic()
+    cluster.call("PUT", "/v1/audiences/measured/members", ids, "text/plain")
+    saved = time.monotonic() - start
+    while not json.loads(cluster.call("GET", "/v1/audiences/measured"))["ready"]:
+        time.sleep(0.1)
+    print(f"{options.ids} ids: saved after {saved:.1f} s, ready after {time.monotonic() - start:.1f} s")
+
+
+def main() -> None:
+    measures = {each.__name__: each for each in (cost, delay, upload)}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("measure", choices=measures)
+    parser.add_argument("--dir", required=True, help="the cluster's folder")
+    parser.add_argument("--store-pid", type=int, nargs="*", default=[], help="Valkey's processes, for their CPU time")
+    parser.add_argument("--rate", type=int, default=20_000)
+    parser.add_argument("--seconds", type=int, default=10)
+    parser.add_argument("--ids", type=int, default=1_000_000)
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as scratch:
+        measures[options.measure](Cluster(options.dir), options, Path(scratch))
+
+
+if __name__ == "__main__":
+    main()
