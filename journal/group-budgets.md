@@ -45,6 +45,8 @@ They are 128 bits wide, since ten campaigns of the largest budget overflow a `lo
 - After a restore, a shard held back every shared group for as long as any of its campaigns waited. Long billing windows made that wrong both ways: one unrelated campaign held all groups for six hours, and the other shards did not wait for a member's long bids. Rounds now carry the wait.
 - Four of 17 mutants survived 600 seeds at first. The embargo's needed a commit that is slow just as an edit arrives, and midnight's needed an abandoned round. The others show as an overspend only if every shard then spends all that it may,
   so the check now also adds up the shares at each edit. A mutant that takes a stale `Divide` only while a newer round is open still survives 600 seeds, so the listed one drops the whole test of the round.
+- Eleven of the first 16,000 or so fresh seeds failed, and each time the check was wrong. It held a shard to a budget that another had already removed, at midnight too, and it took a correction, which turns charged money into held money, for a grant.
+- Reading the code found that an order's new end did not count as a cut, so its embargo was allowed to be late. The simulator could not have seen it, as it set no end less than 3 s ahead.
 
 ## Sending the money where it can be spent
 
@@ -66,3 +68,15 @@ Standing bids sized by all of the unbid money left a group short from its first 
 
 The tail is slow. With uneven demand the fleet had 80% when the counter was done, 91% 20 s later and 97% after another 40 s. The rest lay as single bids with slow members, which keep one for three of their usual gaps.
 Scarcity also costs bids while it lasts, as the fifth row shows. Recalling the slow members was not tried.
+
+## What 10,000 groups cost
+
+These are single runs of `bench`, with 25,000 campaigns in orders of four and 12,500 requests a second, on four cores of a busy machine. A compiler ran beside the second.
+
+| Millicores | No groups | First version | Now |
+|---|---|---|---|
+| The leader's thread | 56 | 200 | 99 |
+| All five ledger nodes | 560 | 760 | 640 |
+
+The first version looked at every group four times a second, looked its shares up in trees, and woke every member whenever its group's money moved. Now a group rests for up to 2 s, by how much it has free, its shares lie beside its sums,
+and only a look wakes its members. The three were measured only together. The answers per CPU-second were 6,086, 5,351 and 6,422, which says only that the noise is above the 2% that was to be shown.

@@ -98,6 +98,7 @@ class FailedSeedsTest {
     @CsvSource({
         "259858311438755, the check held a shard to a budget that another had removed",
         "134423554742918, the same at midnight",
+        "134423554747388, the check held a group with no daily budget left to yesterday's",
         "259858311439206, the check took a correction for a grant"
     })
     void aSeedOfGroupsNowPasses(long seed, String cause) {

@@ -250,7 +250,7 @@ public final class GroupChecks implements Observer {
         }
         long writtenOff = onlyGrants ? sum(counted, span, key -> after.getOrDefault(key, Sums.NONE)).writtenOff : 0;
         // An edit at midnight is the old day's in some shards only.
-        long budget = span >= book.today()
+        long budget = span >= book.today() || book.group().dailyBudget() == null
                 ? GroupModel.budgetNanoUsd(book.group(), span)
                 : copiesOf(book.group().id()).stream().anyMatch(copy -> copy.budgetNanoUsd(span) == Long.MAX_VALUE)
                         ? Long.MAX_VALUE
