@@ -80,6 +80,10 @@ final class Worker implements Postponed {
     private @Nullable RequestReader spareReader;
     private long heldBytes;
     private long tendWithinNanos = Long.MAX_VALUE;
+
+    /** Spent on resumed requests since the last turn. That may be half of all its work. */
+    private long napWorkNanos;
+
     private long sweepNanos = System.nanoTime();
     /** This turn has left bytes in a socket, or has taken one over, so the next must not wait. */
     private boolean unread;
@@ -230,7 +234,8 @@ final class Worker implements Postponed {
     private void rest(long startNanos) {
         long nowNanos = System.nanoTime();
         shedding.endTurn(nowNanos, rations.urgent());
-        Balance.Move move = busy.endTurn(startNanos, nowNanos, rations.requests());
+        Balance.Move move = busy.endTurn(startNanos - napWorkNanos, nowNanos, rations.requests());
+        napWorkNanos = 0;
         if (move != null && !draining && connectionCount.get() > 0) {
             handOver(all.get(move.to()), move.share());
         }
@@ -254,7 +259,11 @@ final class Worker implements Postponed {
                 }
             }
             finishRound();
+            long beforeNanos = System.nanoTime();
             tendPostponed();
+            long workNanos = System.nanoTime() - beforeNanos;
+            napWorkNanos += workNanos;
+            gathering.workedInNap(workNanos);
         }
     }
 

@@ -44,6 +44,7 @@ public final class Gathering {
     private int lastRequests;
     private int repeats;
     private int credit;
+    private long napWorkNanos;
 
     public Gathering(long nowNanos) {
         lastStartNanos = retryNanos = nowNanos;
@@ -72,11 +73,17 @@ public final class Gathering {
                 Math.min(shortestAllowedNanos + gatheredNanos / FORGETTING, TURNS_PER_DEADLINE * LONGEST_TURN_NANOS);
         if (napped) {
             judgeNap(ready, Math.max(ready, requests), open, nowNanos);
-            resize(ready, open, nowNanos - startNanos, Math.max(1, gatheredNanos));
+            resize(ready, open, nowNanos - startNanos + napWorkNanos, Math.max(1, gatheredNanos));
         }
+        napWorkNanos = 0;
         long napNanos = nowNanos - retryNanos < 0 ? 0 : startNanos + turnNanos - nowNanos;
         napped = napNanos > 0;
         return napNanos;
+    }
+
+    /** Counts towards the next turn. */
+    public void workedInNap(long nanos) {
+        napWorkNanos += nanos;
     }
 
     /** Ends a turn that has left work for the next. */

@@ -24,6 +24,18 @@ class GatheringTest {
     }
 
     @Test
+    void workInNapsCountsAsLoad() {
+        long turnNanos = MILLIS;
+        for (int turn = 0; turn < 200; turn++) {
+            gathering.workedInNap(turnNanos * 4 / 10);
+            long workNanos = turnNanos * 4 / 10;
+            turnNanos = workNanos + gathering.endTurn(now, now + workNanos, 40, 40, connections);
+            now += turnNanos;
+        }
+        assertThat(turnNanos).isEqualTo(SHORTEST_TURN_NANOS);
+    }
+
+    @Test
     void aShortDeadlineShortensTurnsUntilItIsForgotten() {
         turnAt(2_000);
         gathering.allow(20 * MILLIS);

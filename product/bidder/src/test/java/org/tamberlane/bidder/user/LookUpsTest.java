@@ -1,0 +1,163 @@
+package org.tamberlane.bidder.user;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.tamberlane.auction.privacy.PrivacyTerms;
+import org.tamberlane.auction.request.Context;
+import org.tamberlane.auction.request.User;
+import org.tamberlane.auction.text.Text;
+import org.tamberlane.escrow.token.UserHasher;
+import org.tamberlane.http.Postponed;
+import org.tamberlane.http.Responder;
+import org.tamberlane.profiles.feed.Catalog;
+import org.tamberlane.profiles.store.Seal;
+import org.tamberlane.profiles.store.StoreReader;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LookUpsTest implements StoreReader, Postponed {
+    private static final PrivacyTerms TERMS = new PrivacyTerms(0, true);
+
+    private final Seal sound = new Seal(new UserHasher("key").fingerprint(), Catalog.EMPTY.digest());
+    private final StoreConnection store = new StoreConnection("key", this);
+    private final LookUps lookUps = new LookUps(store);
+    private final Context context = new Context();
+    private final List<User.Status> resumed = new ArrayList<>();
+    private final List<Integer> questions = new ArrayList<>();
+    private final Responder responder = (Responder)
+            Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Responder.class}, (_, _, _) -> 0);
+    private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    private long storesBytes;
+
+    /** It runs the store's side at once, and notes what that allocates. */
+    private final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(0) {
+        @Override
+        public void execute(Runnable task) {
+            storesBytes -= threads.getCurrentThreadAllocatedBytes();
+            task.run();
+            storesBytes += threads.getCurrentThreadAllocatedBytes();
+        }
+    };
+
+    private Seal seal = sound;
+    private boolean frozen;
+
+    @BeforeEach
+    void connect() {
+        Text id = Text.of("ann");
+        context.user.setIds((_, _) -> id);
+        context.user.profiles = lookUps;
+        context.privacy.clear();
+    }
+
+    @Test
+    void aTurnsUsersGoInOneQuestion() {
+        postpone(3);
+        assertThat(questions).isEmpty();
+
+        assertThat(lookUps.tend(this)).isEqualTo(Long.MAX_VALUE);
+        assertThat(questions).containsExactly(3);
+        assertThat(resumed).hasSize(3).containsOnly(User.Status.KNOWN);
+    }
+
+    @Test
+    void noProfileIsBelievedWithoutASealUnderTheSameKey() {
+        for (Seal each : Arrays.asList(sound, null, new Seal(1, sound.catalogDigest()))) {
+            seal = each;
+            postpone(1);
+            lookUps.tend(this);
+        }
+        assertThat(resumed).containsExactly(User.Status.KNOWN, User.Status.UNAVAILABLE, User.Status.UNAVAILABLE);
+    }
+
+    @Test
+    void aWaitEndsWithoutTheAnswerOfAnEarlierQuestion() {
+        postpone(1);
+        lookUps.tend(this);
+        frozen = true;
+        postpone(1);
+        for (long nanos; (nanos = lookUps.tend(this)) != Long.MAX_VALUE; ) {
+            assertThat(nanos).isLessThanOrEqualTo(LookUps.WAIT_NANOS);
+        }
+        assertThat(resumed).containsExactly(User.Status.KNOWN, User.Status.UNAVAILABLE);
+    }
+
+    @Test
+    void aRequestNearItsDeadlineDoesNotWait() {
+        store.heard(sound, this);
+        assertThat(status(LookUps.WAIT_NANOS)).isEqualTo(User.Status.UNAVAILABLE);
+    }
+
+    @Test
+    void theRequestThreadMakesNoGarbage() {
+        long bytes = 0;
+        for (int pass = 0; pass < 3; pass++) {
+            bytes = storesBytes - threads.getCurrentThreadAllocatedBytes();
+            for (int turn = 0; turn < 1_000; turn++) {
+                resumed.clear();
+                postpone(10);
+                lookUps.tend(this);
+            }
+            bytes += threads.getCurrentThreadAllocatedBytes() - storesBytes;
+        }
+        assertThat(bytes).isLessThan(10_000);
+    }
+
+    private void postpone(int requests) {
+        for (int i = 0; i < requests; i++) {
+            do {
+                store.heard(sound, this);
+            } while (status(Long.MAX_VALUE / 2) != User.Status.NOT_ASKED);
+            lookUps.postpone(responder);
+        }
+    }
+
+    private User.Status status(long leftNanos) {
+        lookUps.start(System.nanoTime() + leftNanos);
+        context.applyPrivacy(TERMS);
+        return context.user.status();
+    }
+
+    @Override
+    public void resume(int ticket) {
+        resumed.add(status(0));
+    }
+
+    @Override
+    public void wake() {}
+
+    @Override
+    public ScheduledExecutorService thread() {
+        return thread;
+    }
+
+    @Override
+    public CompletableFuture<?> lookUp(long[] users, int count, Finds finds) {
+        questions.add(count);
+        if (frozen) {
+            return new CompletableFuture<>();
+        }
+        IntStream.range(0, count).forEach(place -> finds.found(place, new byte[0], seal));
+        return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> catalog() {
+        return CompletableFuture.completedFuture(Catalog.EMPTY.encode());
+    }
+
+    @Override
+    public void close() {}
+}
