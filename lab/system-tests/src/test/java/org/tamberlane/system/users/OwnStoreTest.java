@@ -137,6 +137,17 @@ class OwnStoreTest {
             shop.win("once", 0, "bob");
             Thread.sleep(Shop.PROMISE);
             shop.assertTellsApart("once", 0, "cat", erased);
+            Path key = nodes.dir().resolve("secrets/user-key");
+            String rightKey = Files.readString(key);
+            Files.writeString(key, "a-wrong-key-that-is-put-right-a-moment-later");
+            TestCluster.await(
+                    "the other key",
+                    Shop.PATIENCE,
+                    () -> shop.succeed("GET", "/v1/audiences/buyers", "").has("warning"));
+            Thread.sleep(Shop.PROMISE);
+            Files.writeString(key, rightKey);
+            shop.assertTellsApart("for", 0, "bob", "cat");
+
             String backup = nodes.dir().resolve("backup.zip").toString();
             cluster.succeed("ledger", "backup", backup);
 

@@ -132,7 +132,7 @@ public record UserRoutes(Shard shard, StoreBoard stores, Supplier<FleetConfig> f
 
     private ObjectNode describe(Audience audience) {
         return shard.read(books -> {
-            long epoch = books.state().epochs().getLast().tag();
+            long epoch = UserBook.storeEpoch(books.state().epochs().getLast().tag(), audience.fingerprint());
             List<String> waiting = fleet.get().profiles().stream()
                     .map(ProfilesConfig::region)
                     .filter(region -> !stores.has(region, epoch, audience.serial()))

@@ -31,6 +31,9 @@ public final class StoreConnection {
     /** Code that is still interpreted would outlast a request's wait, so the first probes come at once. */
     private static final int WARMING_PROBES = 1_000;
 
+    /** Lettuce would keep a connection to a machine that has vanished for as long as the kernel does. */
+    private static final int MOST_FAILURES = 3;
+
     private volatile @Nullable String key;
     private volatile @Nullable StoreReader reader;
     private volatile long soundUntilNanos = System.nanoTime();
@@ -142,21 +145,25 @@ public final class StoreConnection {
         }
     }
 
-    /** Returns when the fleet file names another. */
+    /** Returns when the fleet file names another, or it is time to dial again. */
     private void keepOpen(Place place, Node<BidderConfig> node) {
         try (StoreReader opened = place.store == null
                 ? new OwnStoreReader(node.certificate(), place.address, place.node)
                 : new Valkey(place.store)) {
             reader = opened;
-            for (int warming = WARMING_PROBES; placeOf(node).equals(Optional.of(place)); ) {
+            for (int warming = WARMING_PROBES, failures = 0; placeOf(node).equals(Optional.of(place)); ) {
                 key = Objects.requireNonNull(node.fleet().userKey()).text();
                 long[] users = ThreadLocalRandom.current().longs(2).toArray();
-                CompletableFuture.completedFuture(users)
+                boolean answered = CompletableFuture.completedFuture(users)
                         .thenComposeAsync(
                                 some -> opened.lookUp(some, some.length, (_, _, seal) -> heard(seal, opened))
-                                        .handle((_, _) -> true),
+                                        .handle((_, failure) -> failure == null),
                                 opened.thread())
                         .join();
+                failures = answered ? 0 : failures + 1;
+                if (failures == MOST_FAILURES && place.store != null) {
+                    return;
+                }
                 boolean warms = isSound() && warming > 0;
                 warming -= warms ? 1 : 0;
                 LockSupport.parkNanos(PROBE_GAP.toNanos() / (warms ? 100 : 1));

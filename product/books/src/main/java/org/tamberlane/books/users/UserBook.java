@@ -97,6 +97,11 @@ public final class UserBook {
         }
     }
 
+    /** A store's progress holds only within one epoch of the books and under one key, since lists of another key leave it. */
+    public static long storeEpoch(long booksEpoch, long fingerprint) {
+        return booksEpoch ^ fingerprint;
+    }
+
     /** By id. */
     public List<Audience> audiences() {
         return List.copyOf(audiences.values());

@@ -119,16 +119,16 @@ final class CappedWins {
         }
     }
 
+    /** Publishing may copy a large offer while the books wait, so that is done once for each revision. */
     private Collection<Counter> countersOf(int campaign) {
-        return shard.read(books ->
-                        Optional.ofNullable(books.state().campaign(campaign)).map(CampaignBook::published))
-                .map(definition -> countersByCampaign.compute(
-                                campaign,
-                                (_, known) -> known != null && known.revision == definition.sequence()
-                                        ? known
-                                        : decode(definition))
-                        .all)
-                .orElse(List.of());
+        Counters known = countersByCampaign.getOrDefault(campaign, new Counters(-1, List.of()));
+        Counters latest = shard.read(books -> Optional.ofNullable(books.state().campaign(campaign))
+                        .filter(book -> book.listing().revision() != known.revision)
+                        .map(CampaignBook::published))
+                .map(CappedWins::decode)
+                .orElse(known);
+        countersByCampaign.put(campaign, latest);
+        return latest.all;
     }
 
     private static Counters decode(Definition definition) {

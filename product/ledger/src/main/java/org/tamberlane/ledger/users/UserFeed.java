@@ -125,7 +125,9 @@ public final class UserFeed {
                 return shard;
             });
         }
-        long epoch = first.read(books -> books.state().epochs().getLast().tag());
+        long fingerprint = new UserHasher(key.text()).fingerprint();
+        long epoch = UserBook.storeEpoch(
+                first.read(books -> books.state().epochs().getLast().tag()), fingerprint);
         Progress from =
                 ask.progress().epoch() == epoch && ask.progress().winRows().size() == wins.size()
                         ? ask.progress()
@@ -134,7 +136,6 @@ public final class UserFeed {
         for (CappedWins ofShard : wins) {
             reads.add(ofShard.read(from.winRows().get(reads.size()), MOST_WINS));
         }
-        long fingerprint = new UserHasher(key.text()).fingerprint();
         Batch batch = first.read(books -> batch(ask, from, reads, books, fingerprint));
         givenByLink.replace(
                 link,

@@ -8,7 +8,7 @@ import org.tamberlane.escrow.wire.WireWriter;
 /**
  * How far a store has been fed. Feeding it anything again changes nothing.
  *
- * @param epoch of the books, outside which the rest means nothing
+ * @param epoch of the books and the user key, outside which the rest means nothing
  * @param winRows the next row of each shard's win log
  * @param serial the lists before this one are loaded
  * @param page the next one of the list with that serial
