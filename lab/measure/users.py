@@ -2,6 +2,7 @@
 """Measures frequency caps and audiences on a running local cluster that has profiles nodes."""
 
 import argparse
+import csv
 import json
 import os
 import subprocess
@@ -59,6 +60,8 @@ def cost(cluster: Cluster, options: argparse.Namespace, scratch: Path) -> None:
         summary = cluster.run("exchange", *load.split())
         micros = [1e6 * (cpu_seconds(pid) - was) / options.rate / options.seconds for pid, was in zip(pids, before)]
         print("capped" if run % 2 else "plain", "CPU microseconds an answer:", [round(each, 1) for each in micros])
+        with (scratch / str(run) / "seconds-0.csv").open() as seconds:
+            print("p99 of each second:", [row["p99_ms"] for row in csv.DictReader(seconds)])
         print(summary, flush=True)
 
 
