@@ -45,4 +45,8 @@ That still left a step back: a bidder on a fresh disk, whose file of fingerprint
 
 A bidder asks the books only about a key that its own notes lack. So a wrong pin can keep a new bidder out, with a message, but can't stop a running fleet. `keys_new_region_passes_wrong_key --repinned` shows it on real processes.
 
+A reader, which was a model, found what that leaves. A bidder that takes a wrong value before the books have pinned its id is never stopped: during a rotation in which bidders get their files first, or before `ledger upgrade`.
+Once the pin appears it answers 503 in place of 403, but it still signs. Stopping it then would let one wrong file at the ledger stop every bidder in a rotation. The likely cure is to sign with a new id only once the books have pinned it.
+A restore also brings back the pins of its backup, so an id that was used again since must be unlisted once.
+
 `SettingsCheckTest.configCheckRefusesAnOverwrittenKeyWithNoDataFolderAtHand` and `ConfigCommandTest.keygenNeverGivesAnIdInUseAnotherValue` have the two holes.

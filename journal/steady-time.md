@@ -91,6 +91,8 @@ With only crashes, boots, wrong clocks and bad links, 3 of 2,000 more seeds lagg
 The third was our new rule's own: a dead broker's renewal arrived 14 s late, and refuted clocks that were right. A broker now sends its count only after a reply has shown it that the books await the time.
 One seed in 8,000 then showed a broker that took stale books for live ones, since they crept by 14 ms in two steps. It must now see them move by 1.5 s.
 
+A reader, which was a model, found two false witnesses that remain: a broker that was cut off across a `confirm-time --back` of under 15 minutes, and a lone broker whose machine was suspended. Each needs the ledger to boot as well, and `confirm-time` mends it.
+
 ## Tests and cost
 
 `WrongClockTest` drives five machines' clocks, and `WrongDateTest` runs leaps, boots and confirmations on real processes. The simulator's `WRONG_DATE` has eight mutants, and half of its ledger crashes are now boots.

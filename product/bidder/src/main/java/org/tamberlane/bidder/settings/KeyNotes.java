@@ -62,11 +62,14 @@ public final class KeyNotes {
 
     /** Call it before a permit is used. The first time, it throws as {@link #admit} does. */
     public synchronized void hear(KeyPins pins) {
+        if (areSure && pins.equals(ledgersPins)) {
+            return;
+        }
         if (ledgersPins == null) {
             note(keys, pins);
         }
         ledgersPins = pins;
-        areSure = true;
+        areSure = keys.stream().allMatch(key -> pins.allows(String.valueOf(key.id()), key.fingerprint()));
     }
 
     /** Whether a token that these keys don't verify is surely not the fleet's. */

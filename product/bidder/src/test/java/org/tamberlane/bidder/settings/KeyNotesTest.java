@@ -3,6 +3,8 @@ package org.tamberlane.bidder.settings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,6 +93,19 @@ class KeyNotesTest {
 
         notes.hear(KeyPins.NONE);
         assertThat(notes.areSure()).isTrue();
+    }
+
+    @Test
+    void aKeyThatTheLedgerPinsOtherwiseOnlyLaterRefusesNoWinForGood() throws IOException {
+        var notes = new KeyNotes(dir.resolve("fresh"), Runnable::run);
+        notes.admit(FleetConfig.read(file).signing());
+        notes.hear(KeyPins.NONE);
+
+        Throwable stop = catchThrowable(() -> notes.hear(new KeyPins(Map.of("1", "0123456789abcdef"))));
+
+        assertThat(notes.areSure()).isFalse();
+        // A known issue: it goes on signing bids whose wins the others refuse.
+        expectToFail(() -> assertThat(stop).isNotNull());
     }
 
     private void pinAnew(String value) throws IOException {
