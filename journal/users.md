@@ -50,7 +50,6 @@ See [the benchmarks](../docs/benchmarks.md#frequency-caps-and-audiences).
 
 ## Left open
 
-- A spooled win has its 204 before the ledger has it, and counts only once it is forwarded.
 - A rebuild reads every win of the longest cap's time through one ledger node. At tens of thousands of wins a second that takes hours, so a large store needs a replica.
 - A request with no id, or with the store down, tries each capped campaign that matches before a cheaper one bids. A bit in the postings would skip them.
 - One profiles node feeds a region. A second is safe, since the tokens refuse its writes, but the two would keep restarting each other.

@@ -20,7 +20,10 @@ public record Report(List<Finding> findings, Duration worstCut, Duration worstMo
     }
 
     public Finding finding(Rule rule) {
-        return findings.get(rule.ordinal());
+        return findings.stream()
+                .filter(finding -> finding.rule() == rule)
+                .findFirst()
+                .orElseThrow();
     }
 
     public void print(PrintWriter out) {

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.tamberlane.audit.summary.Answers;
-import org.tamberlane.audit.witness.Event.Fault;
 import org.tamberlane.command.Durations;
 import org.tamberlane.exchange.record.Answer;
 import org.tamberlane.exchange.record.Bid;
@@ -24,9 +23,6 @@ import org.tamberlane.exchange.workload.Workload;
 public final class Caps {
     private static final long SECOND = 1_000_000;
     private static final long COUNTS_WITHIN = 2 * SECOND;
-
-    /** A win that was acknowledged during a fault may wait in a spool, for this long after the fault. */
-    private static final long SPOOLED_FOR = 30 * SECOND;
 
     private static final long NEVER = Long.MAX_VALUE / 2;
 
@@ -86,7 +82,7 @@ public final class Caps {
         return capsByCampaign.isEmpty();
     }
 
-    void check(Recording recording, List<Fault> faults, Answers answers) throws IOException {
+    void check(Recording recording, Answers answers) throws IOException {
         if (isEmpty()) {
             return;
         }
@@ -116,7 +112,7 @@ public final class Caps {
                 Made made = madeById.get(notice.bidId());
                 made.noticed = Math.min(made.noticed, notice.dueMicros());
                 made.counts = notice.status() == 204
-                        ? Math.min(made.counts, countsFrom(notice.endMicros(), faults))
+                        ? Math.min(made.counts, notice.endMicros() + COUNTS_WITHIN)
                         : made.counts;
             }
         });
@@ -164,13 +160,6 @@ public final class Caps {
             }
         });
         answers.winsAboveCap += above.size();
-    }
-
-    private static long countsFrom(long acknowledged, List<Fault> faults) {
-        return faults.stream()
-                .filter(fault -> fault.start() / 1_000 <= acknowledged)
-                .mapToLong(fault -> fault.end() / 1_000 + SPOOLED_FOR)
-                .reduce(acknowledged + COUNTS_WITHIN, Math::max);
     }
 
     private void add(String owner, JsonNode json) {

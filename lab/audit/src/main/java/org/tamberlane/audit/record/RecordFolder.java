@@ -95,7 +95,7 @@ public record RecordFolder(
                             })
                             .toList())
                     .with(List.of(), events.faults().isEmpty() ? Gaps.NONE : GapFinder.find(this));
-            caps.check(recording, events.faults(), summary.answers());
+            caps.check(recording, summary.answers());
             return summary;
         } catch (UncheckedIOException failure) {
             throw new IOException(failure.getMessage(), failure);

@@ -23,7 +23,6 @@ class StoreFaultsTest {
     @TempDir
     Path dir;
 
-    /** The faults are not noted, so the audit excuses nothing on their account. */
     @Test
     void noCapIsLiftedAndNoBidIsLate() throws Exception {
         try (var store = new ValkeyServer(dir).start();
