@@ -21,6 +21,9 @@ Where the last column names a later entry, read that one first.
 | [overflow](overflow.md) | Sums that outgrow a `long` | |
 | [time-limits](time-limits.md) | The sum of a cut's time limits, and which delays are limits | |
 | [changing-brokers](changing-brokers.md) | What a broker's death cost its bidders | |
+| [billing-windows](billing-windows.md) | An account for each billing window, whose stamps run ahead | |
+| [group-budgets](group-budgets.md) | How shards share the budget of an order | |
+| [currencies](currencies.md) | Why a token carries its foreign bid | |
 
 ## Pacing
 
@@ -30,6 +33,8 @@ Where the last column names a later entry, read that one first.
 | [plan-marks](plan-marks.md) | Pacing from only the books and the time | |
 | [showing-delay](showing-delay.md) | Planning to the last moment at which a bid is allowed | |
 | [win-estimator](win-estimator.md) | Telling lost bids from slow wins, by each exchange's delays | |
+| [paced-prices](paced-prices.md) | Six controllers for `lowest_cost`, on real prices | |
+| [savings-and-delays](savings-and-delays.md) | Two things that pacing forgot | |
 
 ## Notices and bills
 
@@ -53,6 +58,8 @@ Where the last column names a later entry, read that one first.
 | [stated-prices](stated-prices.md) | Believing a discounted price, and reading rewritten notice URLs | |
 | [unverified-wins](unverified-wins.md) | A line at no cost in place of a search of the win log | |
 | [wins-that-nobody-told](wins-that-nobody-told.md) | Two kinds of write-off that no system can prevent | |
+| [bid-feedback](bid-feedback.md) | Losses from later requests, and when they are doubted | |
+| [auction-log](auction-log.md) | The log's buffers and sampling, and clicks without state | |
 
 ## The books
 
@@ -72,6 +79,7 @@ Where the last column names a later entry, read that one first.
 | [steady-time](steady-time.md) | Why the books count time by monotonic clocks | |
 | [settling-a-restore](settling-a-restore.md) | A restore's write-offs, and `ledger settle` | |
 | [random-epochs](random-epochs.md) | Random tags in bid ids, marks for old ledgers, and vouching | |
+| [kept-records](kept-records.md) | Deleting campaigns, and keeping months | |
 
 ## Replication and nodes
 
@@ -94,6 +102,8 @@ Where the last column names a later entry, read that one first.
 | [pinned-signing-keys](pinned-signing-keys.md) | A file of fingerprints in place of an exchange between bidders | |
 | [making-room](making-room.md) | Splitting the files that every change met in, and the places that format 7 keeps free | |
 | [oldest-live-format](oldest-live-format.md) | Why no shard runs below format 6, and what formats 4 to 6 changed | |
+| [changing-members](changing-members.md) | Adding and removing ledger nodes without a restart | |
+| [failover-repeated](failover-repeated.md) | Losing a region at full size, after the links were redesigned | |
 
 ## Serving requests
 
@@ -121,6 +131,7 @@ Where the last column names a later entry, read that one first.
 | [kernel-balancer](kernel-balancer.md) | nftables in place of HAProxy and nginx | |
 | [limits-of-a-deadline](limits-of-a-deadline.md) | What is left of late answers, and why | |
 | [shorter-queues](shorter-queues.md) | A rule for lasting overload, whose measurement showed nothing | |
+| [protobuf](protobuf.md) | One set of readers for two formats | |
 
 ## The auction
 
@@ -138,6 +149,9 @@ Where the last column names a later entry, read that one first.
 | [privacy-signals](privacy-signals.md) | Reading TCF and GPP strings | |
 | [auction-steps](auction-steps.md) | The request as plain data, and the auction's five steps | |
 | [what-markup-shows](what-markup-shows.md) | Holding a slot's rules against the markup | |
+| [fitting-exchanges](fitting-exchanges.md) | Seats, approvals and macros in one template | |
+| [users](users.md) | Where caps and audiences are kept, and how a request waits | |
+| [models](models.md) | How a table travels | |
 
 ## Edits and the admin API
 
@@ -154,6 +168,8 @@ Where the last column names a later entry, read that one first.
 | [fences](fences.md) | Fencing a late edit by what its sender read | |
 | [clients-ask-every-node](clients-ask-every-node.md) | Why commands and the console race all nodes under one key | |
 | [imports-share-one-window](imports-share-one-window.md) | One window for imports, at the leader | |
+| [advertiser-tokens](advertiser-tokens.md) | Why a route is closed to limited tokens unless it says otherwise | |
+| [console-forms](console-forms.md) | Forms that send only what was touched, and a safe preview | |
 
 ## Checking the promises
 

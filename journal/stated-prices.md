@@ -27,6 +27,8 @@ A reader, which was a model, objected that the discount's own macro would tell a
 An exchange that doesn't may leave the braces in the URL, or reject the bid, so the cure would lose real wins to mend a case that no exchange is known to have. Without the macro the two notices are the same bytes.
 One of them must then be misread. Believing both would let a wrong `price_unit` run up a thousand budgets, and doubting both overcharges one flagged impression by less than its bid.
 
+A second reader refuted that. The win could be charged as stated, while its bid counts against the budgets, which does neither harm. That is not built yet.
+
 ## The URL
 
 `Target` now undoes escapes once, before it splits anything, and ends a value at `&`, `;`, `?` or `#`. That replaced a list of four spellings of `;qty=`. A key is still compared as it was sent, since it may hold any of those signs.
