@@ -2,10 +2,17 @@ package org.tamberlane.microbench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Fork;
@@ -27,10 +34,14 @@ import org.tamberlane.auction.codec.OpenRtbDecoder;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.IndexWriter;
 import org.tamberlane.auction.privacy.PrivacyTerms;
+import org.tamberlane.auction.rules.Model;
+import org.tamberlane.auction.rules.Models;
 import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.auction.text.Output;
+import org.tamberlane.campaign.Factor;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.json.CampaignJson;
+import org.tamberlane.campaign.model.ModelFile;
 import org.tamberlane.exchange.campaigns.CampaignLines;
 import org.tamberlane.exchange.net.Text;
 import org.tamberlane.exchange.openrtb.RequestBody;
@@ -76,6 +87,10 @@ public class AuctionBenchmark implements Buyer, Reservation {
     @Param("default")
     public String workload = "default";
 
+    /** Or the key columns of a model, such as {@code property+country}, which every campaign then has, with two modifiers of its own. */
+    @Param("none")
+    public String model = "none";
+
     @Param({"40000", "400000"})
     public int campaigns;
 
@@ -88,6 +103,8 @@ public class AuctionBenchmark implements Buyer, Reservation {
     private final byte[] received = new byte[Auctioneer.MAX_BODY_BYTES];
     private CampaignIndex index = CampaignIndex.EMPTY;
     private long[] fundedSlots = {};
+    private Models models = Models.NONE;
+    private final SplittableRandom random = new SplittableRandom(SEED);
     private int turn;
     private long firstLookNanos;
     private final BitSet funded = new BitSet();
@@ -99,9 +116,10 @@ public class AuctionBenchmark implements Buyer, Reservation {
 
         for (Campaign campaign : drawn.campaigns()) {
             funded.set(entries.size(), campaign.totalBudgetNanoUsd().isEmpty());
-            entries.add(CampaignJson.parse(CampaignLines.line(campaign)).offer());
+            entries.add(CampaignJson.parse(priced(CampaignLines.line(campaign))).offer());
         }
         fundedSlots = funded.toLongArray();
+        models = model.equals("none") ? Models.NONE : drawModel(drawn);
         index = build();
         for (int i = 0; i < REQUESTS; i++) {
             Text body = new Text();
@@ -111,6 +129,35 @@ public class AuctionBenchmark implements Buyer, Reservation {
                     drawn.request(i % 4, spec.field() == null ? i : (long) i << SESSION_SHIFT),
                     body);
             bodies[i] = withPrivacyString(body.toString()).getBytes(UTF_8);
+        }
+    }
+
+    private String priced(String line) {
+        return model.equals("none")
+                ? line
+                : """
+{"bid_strategy": "lowest_cost", "bid_model": "m", "bid_modifiers": [{"targeting": {"countries": ["DEU", "FRA"]}, "factor": 0.%d},
+{"targeting": {"exchanges": ["default"]}, "factor": 0.%d}],""".formatted(random.nextInt(50, 100), random.nextInt(90, 100)) + line.substring(1);
+    }
+
+    /** The requests' sites and countries have factors from 0.6 to 1. */
+    private Models drawModel(Workload drawn) {
+        String csv = IntStream.range(0, REQUESTS)
+                .mapToObj(i -> drawn.request(i % 4, i))
+                .map(request -> model.replace('+', ',')
+                        .replace("country", request.country())
+                        .replace("size", request.imps().getFirst().sizes().getFirst())
+                        .replace("property", request.property()))
+                .distinct()
+                .map(key -> key + ",0." + random.nextInt(600, 1_000) + "\n")
+                .collect(Collectors.joining("", model.replace('+', ',') + ",factor\n", ""));
+        try {
+            return new Models(Map.of(
+                    "m",
+                    new Model(new ByteArrayInputStream(
+                            ModelFile.read(new ByteArrayInputStream(csv.getBytes(UTF_8)), Factor.parse("0.8"))))));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -176,7 +223,8 @@ public class AuctionBenchmark implements Buyer, Reservation {
         for (int slot = 0; slot < entries.size(); slot++) {
             writer.put(slot, 1, entries.get(slot));
         }
-        return writer.tidy();
+        writer.setModels(models);
+return writer.tidy();
     }
 
     @Benchmark

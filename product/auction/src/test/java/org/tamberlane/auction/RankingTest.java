@@ -19,7 +19,7 @@ class RankingTest {
         for (int round = 0; round < 100; round++) {
             var market = new Market();
             List<Long> expected = new ArrayList<>();
-            for (int campaign = random.nextInt(12); campaign >= 0; campaign--) {
+            for (int campaign = random.nextInt(round % 2 == 0 ? 12 : 80); campaign >= 0; campaign--) {
                 int dollars = 1 + random.nextInt(6);
                 int percent = random.nextBoolean() ? 100 : 25 * (1 + random.nextInt(3));
                 String id = "c" + campaign;
