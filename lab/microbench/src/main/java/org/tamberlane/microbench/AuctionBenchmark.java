@@ -87,7 +87,7 @@ public class AuctionBenchmark implements Buyer, Reservation {
     @Param("default")
     public String workload = "default";
 
-    /** Or the key columns of a model, such as {@code property+country}, which every campaign then has, with two modifiers of its own. */
+    /** Or the key columns of a model, such as {@code property+country}, which every campaign then has, with two modifiers of its own and money. */
     @Param("none")
     public String model = "none";
 
@@ -115,7 +115,7 @@ public class AuctionBenchmark implements Buyer, Reservation {
         var drawn = new Workload(spec.with("campaigns", campaigns));
 
         for (Campaign campaign : drawn.campaigns()) {
-            funded.set(entries.size(), campaign.totalBudgetNanoUsd().isEmpty());
+            funded.set(entries.size(), campaign.totalBudgetNanoUsd().isEmpty() || !model.equals("none"));
             entries.add(CampaignJson.parse(priced(CampaignLines.line(campaign))).offer());
         }
         fundedSlots = funded.toLongArray();
@@ -224,7 +224,7 @@ public class AuctionBenchmark implements Buyer, Reservation {
             writer.put(slot, 1, entries.get(slot));
         }
         writer.setModels(models);
-return writer.tidy();
+        return writer.tidy();
     }
 
     @Benchmark
