@@ -110,6 +110,7 @@ paths:
       summary: Delete an archived campaign once every day on which it bid is final; its wins and spend stay, and its id is not used again
       x-role: write
       parameters:
+        - $ref: "#/components/parameters/If-Match"
         - $ref: "#/components/parameters/Idempotency-Key"
       responses:
         "204": {description: It is deleted}

@@ -61,8 +61,9 @@ class KeptRecordsTest extends ApiTest {
     @Test
     void itFreesItsRoomButNotItsId() {
         api.patch("idle", ARCHIVE).expect(200);
+        api.call("DELETE", "/v1/campaigns/idle", "", "If-Match", "1").expect(412);
         for (int time = 0; time < 2; time++) {
-            api.call("DELETE", "/v1/campaigns/idle", "", "Idempotency-Key", "once")
+            api.call("DELETE", "/v1/campaigns/idle", "", "Idempotency-Key", "once", "If-Match", "2")
                     .expect(204);
             api.put(campaign("idle")).expect(409);
         }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Advertisers;
@@ -21,6 +22,7 @@ import org.tamberlane.admin.http.Table;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.Reports;
+import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.campaign.Campaign;
@@ -101,22 +103,28 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
         String id = call.id();
         Shard shard = shards.of(id);
         shard.catchUpOrRefuse();
-        var _ = call.readCampaign(shards, id, books -> books.reports().advertiserOf(id));
+        LongPredicate allowed = call.versionCondition();
+        long seen = call.readCampaign(
+                shards,
+                id,
+                books -> Optional.ofNullable(books.state().campaignsById().get(id))
+                        .map(book -> book.terms().version()));
+        // One that must fail still goes to the books, which may know it for the repeat of its key.
+        long version = allowed == null ? CampaignWrite.ANY_VERSION : allowed.test(seen) ? seen : CampaignWrite.ABSENT;
         call.ticket().moveTo(Lane.EDIT, 0);
         long key = EditKeys.of(call, Json.MAPPER.createObjectNode().put("delete", id));
-        var result = (Result.Edited) shard.submit(new EditCommand.Delete(call.actor(), id, key, EditKeys.fresh()));
+        var result =
+                (Result.Edited) shard.submit(new EditCommand.Delete(call.actor(), id, version, key, EditKeys.fresh()));
         call.seen().note(shard, result.position());
         if (!result.outcomes().getFirst().stored()) {
-            throw new Problem(
-                    Problem.Status.CONFLICT,
-                    call.readCampaign(
-                            shards,
-                            id,
-                            books -> books.reports()
-                                    .packedCampaign(id)
-                                    .map(_ -> books.state()
-                                            .whyNotDeletable(id)
-                                            .orElse("it has just changed; try again"))));
+            PackedCampaign stored =
+                    call.readCampaign(shards, id, books -> books.reports().packedCampaign(id));
+            throw allowed != null && !allowed.test(stored.version())
+                    ? Edit.stale(stored)
+                    : new Problem(
+                            Problem.Status.CONFLICT,
+                            shard.read(books -> books.state().whyNotDeletable(id))
+                                    .orElse("it has just changed; try again"));
         }
         call.reply().noContent();
     }

@@ -125,7 +125,7 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion, A
         }
     }
 
-    private static Problem stale(@Nullable PackedCampaign stored) {
+    static Problem stale(@Nullable PackedCampaign stored) {
         long version = stored == null ? CampaignWrite.ABSENT : stored.version();
         String detail = version == CampaignWrite.ABSENT
                 ? "version cannot match, as the campaign does not exist"

@@ -121,8 +121,12 @@ public sealed interface EditCommand extends Command {
         }
     }
 
-    /** Deletes a campaign for good. The result is {@link Result.Edited}, and stale if it may not be deleted now. */
-    record Delete(String actor, String id, long key, long attempt) implements EditCommand {
+    /**
+     * Deletes a campaign for good. The result is {@link Result.Edited}, and stale if it may not be deleted now.
+     *
+     * @param version the one that it must have, or {@link CampaignWrite#ANY_VERSION}
+     */
+    record Delete(String actor, String id, long version, long key, long attempt) implements EditCommand {
         @Override
         public CommandType type() {
             return CommandType.DELETE_CAMPAIGN;
@@ -130,11 +134,11 @@ public sealed interface EditCommand extends Command {
 
         @Override
         public void write(WireWriter out) {
-            out.text(actor).text(id).number(key).number(attempt);
+            out.text(actor).text(id).number(version).number(key).number(attempt);
         }
 
         static Delete read(WireReader in) {
-            return new Delete(in.text(), in.text(), in.number(), in.number());
+            return new Delete(in.text(), in.text(), in.number(), in.number(), in.number());
         }
     }
 

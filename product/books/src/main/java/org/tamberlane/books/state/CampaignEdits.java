@@ -52,7 +52,10 @@ record CampaignEdits(Timeline timeline, CampaignTable campaigns, EditOrder order
     Result apply(EditCommand.Delete command) {
         CampaignBook book = campaigns.byId().get(command.id());
         WriteOutcome.Kind kind = WriteOutcome.Kind.STALE;
-        if (book != null && !book.isDeleted() && campaigns.whyNotDeletable(book).isEmpty()) {
+        if (book != null
+                && !book.isDeleted()
+                && (command.version() == CampaignWrite.ANY_VERSION || command.version() == book.terms.version())
+                && campaigns.whyNotDeletable(book).isEmpty()) {
             campaigns.delete(command.actor(), book);
             marks.set(book.number(), Merge.Part.ALL, true);
             kind = WriteOutcome.Kind.UPDATED;
