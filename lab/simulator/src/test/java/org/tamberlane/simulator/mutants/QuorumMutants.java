@@ -38,7 +38,7 @@ final class QuorumMutants {
                         .under(Fault.SLOW_DISK),
                 new Mutant(
                                 "an edit is refused without a majority",
-                                new Edit(EDIT, "embargo != null && embargo.lacksMajority(nowNanos)", "false"),
+                                new Edit(EDIT, "embargo != null && endpoint.mustRefuse(embargo, nowNanos)", "false"),
                                 new Edit(EDIT, "embargo == null || embargo.isNoted()", "true"))
                         .under(Fault.CUT_REGION, Fault.CUT_LINKS),
                 new Mutant(
