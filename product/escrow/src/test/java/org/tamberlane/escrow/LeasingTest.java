@@ -391,6 +391,32 @@ class LeasingTest {
         assertThat(rig.usedNanoUsd()).isEqualTo(BID);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 400, 700, 1_200})
+    void aBidderMovesBackOnlyOnceItsMoneyHasComeFromALedgerThatSlowsMeanwhile(int slowMillis) {
+        rig.listMore(40_000);
+        rig.run(5_000);
+        rig.lost = hop -> hop.broker().equals("a");
+        rig.run(20_000);
+        long awayLease = rig.wallet.permit().lease();
+        rig.lost = hop -> false;
+        while (!rig.wallet.broker().equals("a")) {
+            rig.run(10);
+        }
+        rig.delayMillis = hop -> hop.withLedger()
+                        && hop.message() instanceof LeaseMessage.Renewal renewal
+                        && !renewal.reports().isEmpty()
+                ? slowMillis
+                : 0;
+
+        for (int millis = 0; rig.wallet.permit().lease() == awayLease; millis += 10) {
+            assertThat(millis).isLessThan(60_000);
+            rig.run(10);
+        }
+
+        assertThat(IntStream.rangeClosed(1, 40_000).filter(rig::bid).count()).isEqualTo(40_000);
+    }
+
     @Test
     void aBidderKeepsItsMoneyWhileAnElectionHoldsUpItsMoveBack() {
         rig.lost = hop -> hop.broker().equals("a") && !hop.withLedger();

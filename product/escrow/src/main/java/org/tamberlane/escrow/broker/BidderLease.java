@@ -35,7 +35,6 @@ final class BidderLease {
     private static final long COUNT_NANOS = 3_000 * Terms.NANOS_PER_MILLI;
 
     private static final int ALL_ROWS = Integer.MAX_VALUE;
-    private static final long NOT_ASKED = Long.MAX_VALUE;
 
     final long id;
     final long key;
@@ -68,10 +67,10 @@ final class BidderLease {
     /** The wants in the rows below this include the standing money. */
     private int standingRows;
 
-    /** The broker's own renewal whose reply brings the last of that money. */
-    private long filledByRenewal = NOT_ASKED;
+    private boolean wantsStanding;
 
-    private boolean hasWantsLeftOver;
+    /** It has had all of that money that the ledger gave. */
+    private boolean isFilled;
 
     BidderLease(long id, long key, RegionLease pools, BulkWork bulk, long nowNanos) {
         this.bulk = bulk;
@@ -95,14 +94,12 @@ final class BidderLease {
     }
 
     boolean isFilling() {
-        return !pools.hasReplyTo(filledByRenewal) || standingRows != ALL_ROWS || hasWantsLeftOver;
+        return !isFilled;
     }
 
     /** Counts itself for each run of rows in which it has yet to want the standing money. */
     void countAwaited(int[] byPiece) {
-        for (int piece = standingRows / ROWS_FILLED_PER_RENEWAL;
-                filledByRenewal != NOT_ASKED && piece < byPiece.length;
-                piece++) {
+        for (int piece = standingRows / ROWS_FILLED_PER_RENEWAL; wantsStanding && piece < byPiece.length; piece++) {
             byPiece[piece]++;
         }
     }
@@ -124,18 +121,18 @@ final class BidderLease {
             return false;
         }
         boolean awaitsCount = nowNanos - openedNanos < COUNT_NANOS && pools.hasUncountedCrowd();
-        if (renewal.wantsStanding() && filledByRenewal == NOT_ASKED && !awaitsCount) {
-            filledByRenewal = pools.fetchStanding();
+        if (renewal.wantsStanding() && !wantsStanding && !awaitsCount) {
+            wantsStanding = true;
+            pools.fetchStanding();
         }
         boolean hasTime = bulk.hasRoom();
-        if (filledByRenewal != NOT_ASKED
-                && standingRows != ALL_ROWS
-                && (hasTime || pools.accounts.size() <= FEW_GRANTS)) {
+        if (wantsStanding && standingRows != ALL_ROWS && (hasTime || pools.accounts.size() <= FEW_GRANTS)) {
             wantMoreStanding();
         }
-        serve(urgentWants, true, Reply.MOST_GRANTS);
+        boolean hasWantsLeftOver = serve(urgentWants, true, Reply.MOST_GRANTS);
         serveLarge();
-        hasWantsLeftOver = serve(otherWants, false, hasTime ? Reply.MOST_GRANTS : grants.size() + FEW_GRANTS);
+        hasWantsLeftOver |= serve(otherWants, false, hasTime ? Reply.MOST_GRANTS : grants.size() + FEW_GRANTS);
+        isFilled |= standingRows == ALL_ROWS && !hasWantsLeftOver && !pools.isFetchingStanding();
         bulk.count(grants.size());
         return true;
     }

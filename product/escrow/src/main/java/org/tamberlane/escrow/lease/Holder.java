@@ -49,6 +49,7 @@ public abstract class Holder<A extends HeldAccount> {
 
     private long sequence;
     private long lastReply;
+    private long awaitedRenewal;
     private long askedNanos;
     private int largeUnanswered;
     private boolean reportsLeftOver;
@@ -147,6 +148,7 @@ public abstract class Holder<A extends HeldAccount> {
             largeUnanswered = Math.min(largeUnanswered + 1, MOST_RETRY_STEPS);
         }
         reportsLeftOver = reports.unsent() > 0;
+        awaitedRenewal = reports.hasAwaited() ? sequence + 1 : awaitedRenewal;
         // Closing returns whatever is not reported as used, so it must wait for the last report.
         boolean closes = mayClose && !reportsLeftOver;
         long listingsSeen = Math.max(listings.lastSequence(), lastPagedListing());
@@ -334,13 +336,14 @@ public abstract class Holder<A extends HeldAccount> {
         return fleetBidders;
     }
 
-    /** The sequence of the renewal that will carry the last of so many reports, or of those that wait, at this rate. */
-    protected final long renewalAfter(int moreReports, int reportsPerRenewal) {
-        return sequence + 1 + Math.max(reports.unsent(), moreReports) / reportsPerRenewal;
+    /** Waits for an answer to every report that is queued now. */
+    protected final void awaitReports() {
+        reports.awaitUnsent();
+        awaitedRenewal = sequence + 1;
     }
 
-    public final boolean hasReplyTo(long renewal) {
-        return lastReply >= renewal;
+    protected final boolean awaitsReports() {
+        return lastReply < awaitedRenewal;
     }
 
     public final long lease() {

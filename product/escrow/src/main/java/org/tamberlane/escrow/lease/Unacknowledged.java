@@ -21,6 +21,7 @@ public final class Unacknowledged {
     private final RowSet changed = new RowSet();
     private final RowSet pressing = new RowSet();
     private final RowSet sent = new RowSet();
+    private final RowSet awaited = new RowSet();
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
     private int pressingTurn;
     private int turn;
@@ -39,6 +40,18 @@ public final class Unacknowledged {
     /** How many changes no message has carried yet. */
     public int unsent() {
         return changed.size();
+    }
+
+    /** Marks the changes that no message has carried yet. */
+    void awaitUnsent() {
+        for (int row = changed.next(0); row != RowSet.NONE; row = changed.next(row + 1)) {
+            awaited.add(row);
+        }
+    }
+
+    /** Whether any of those is still unsent. */
+    boolean hasAwaited() {
+        return awaited.size() > 0;
     }
 
     /** No fewer than a message would need to carry them all. */
@@ -97,6 +110,7 @@ public final class Unacknowledged {
     private void take(int row, IntArrayList batch) {
         changed.remove(row);
         pressing.remove(row);
+        awaited.remove(row);
         sent.add(row);
         batch.add(row);
     }
