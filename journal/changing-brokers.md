@@ -26,3 +26,22 @@ The last two rows were run alternately. So neither the harness nor the product w
 The played bidders take about 0.14 s of a processor each, mostly to inflate and decode 35 MB of definitions and to list the campaigns. The two brokers' threads take 65 ms for each bidder, or 5 s for 75.
 A profile of one broker puts 35% of that in walking 40,000 rows for each lease to grant its standing money, 17% in encoding grants and listings, 13% in its own renewals, and 2% in packing definitions. That run, on a busier machine, lost 0.95% after the kill.
 The 5 s are within the goal of 10 s if each process has a processor. The 53 s were measured with eight cold bidders and their generator on each machine, and that run has not been traced or repeated.
+
+## Two more causes
+
+A later build lost 1.4 to 5.2% on the same four processors. We printed each moving bidder's messages with their times, and 58 of about 70 had lost their permit.
+
+| Cause | In the trace | Change |
+|---|---|---|
+| A moving bidder counted as a new one, and so got 50 listings a reply while the broker was busy. It was some hundred behind, and only the last page brings a permit. | Nine such replies, and 2 s without a permit | A lease whose first renewal has seen any listing is not rationed. |
+| The move waited for the old permit's last 40 ms, and a busy thread has no tick in them. | Gaps of 20 to 240 ms, with a good permit at hand | It moves 0.3 s ahead if the old broker has gone. |
+
+The next traced run had 6 such bidders and lost 0.05%, where the one before had lost 5.2%. The two changes were not timed apart. That run was lucky, as the alternating ones show:
+
+| No permit in the 15 s, % | Each run |
+|---|---|
+| Before | 14.3, 3.2, 3.9 |
+| 54112dac | 0.82, 4.9, 2.0 |
+
+**The goal of 0.5% is not shown.** In the traces that remain, the played bidders' threads stand still for 0.5 s, as 150 share the processors with five servers. A first renewal of 4,000 reports also took 0.5 s, and a small one might bring the permit sooner. We did not try that.
+In those runs the start took 27.6 to 32.4 s against 23.2 to 27.7 s, and the ledger 20 to 26 CPU-seconds against 13 to 18. The newer build has many other changes, and we did not find which costs that. [Real bidders](failover-repeated.md#bidders-that-start-together) have been timed since.
