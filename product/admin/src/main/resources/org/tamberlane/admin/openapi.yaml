@@ -1383,7 +1383,7 @@ components:
       additionalProperties: false
       required: [campaign, version, time, actor, day, daily_budget, previous_daily_budget, total_budget, previous_total_budget]
       properties:
-        campaign: {$ref: "#/components/schemas/Id"}
+        campaign: {type: string, description: "A campaign's id, or orders/ID or advertisers/ID"}
         version: {type: integer}
         time: {$ref: "#/components/schemas/Time"}
         actor: {type: string, description: The name of the token}

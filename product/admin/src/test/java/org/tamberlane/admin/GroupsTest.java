@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -16,6 +17,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.admin.shard.UnavailableException;
+import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.GroupCommand;
+import org.tamberlane.books.command.Merge;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
@@ -207,6 +211,32 @@ class GroupsTest {
         assertThat(api.call("DELETE", "/v1/campaigns/a", "").status()).isLessThan(300);
 
         api.call("PUT", ACME, "{\"daily_budget\": 5}").expect(201);
+    }
+
+    @Test
+    void theListOfChangesSaysWhoCutAnOrder() {
+        patch("{'daily_budget': 10}").expect(200);
+
+        for (String query : List.of("", "&campaign=orders/spring")) {
+            assertThat(api.get("/v1/changes?field=daily_budget" + query)
+                            .expect(200)
+                            .lines())
+                    .map(line -> Stream.of("campaign", "actor", "previous", "value")
+                            .map(name -> line.get(name).asText())
+                            .collect(Collectors.joining(" ")))
+                    .containsExactly("orders/spring on-call null 50.00", "orders/spring on-call 50.00 10.00");
+        }
+        api.get("/v1/changes?campaign=orders/none").expect(404);
+    }
+
+    @Test
+    void noStreamOfCutsKeepsAWaitingCallersRaiseOut() {
+        MemoryShard first = api.shards.getFirst();
+        var same = new GroupCommand.Write(stored(first), Merge.Part.ALL, CampaignWrite.ANY_VERSION, true);
+        first.beforeSubmit = _ -> first.commit(same);
+
+        assertThat(patch("{'daily_budget': 60}").expect(200).text("daily_budget"))
+                .isEqualTo("60.00");
     }
 
     @Test

@@ -109,7 +109,11 @@ public final class Reports {
                                     : unsettled.stated().dailyNanoUsd(),
                             unsettled.isLimitedByTotal(book, day),
                             unsettled.fromRow(),
-                            unsettled.stage() == Unsettled.Stage.CLOSED));
+                            unsettled.stage() == Unsettled.Stage.CLOSED,
+                            unsettled.roomNanoUsd(book, day),
+                            book.groups().stream()
+                                    .map(group -> group.group().id())
+                                    .toList()));
                 }
             }
         });

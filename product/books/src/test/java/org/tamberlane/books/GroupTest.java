@@ -28,6 +28,7 @@ import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.knownissues.KnownIssues;
 
 /** Advertisers and orders in the books. Each bid and each amount is in whole dollars. */
 class GroupTest {
@@ -171,6 +172,31 @@ class GroupTest {
                     .map(shard -> shard.holder("a", 0).want(1).granted)
                     .containsOnly(1L);
         }
+    }
+
+    @Test
+    void aWriteOffInOneShardDoesNotYetStopAnothersGrants() {
+        List<Story> shards = List.of(story, new Story());
+        shards.forEach(shard -> write(shard, group(ORDER, null, 4L), true));
+        Holder first = member(story, "a", "spring");
+        Holder other = member(shards.getLast(), "b", "spring");
+        runRound(shards);
+        Bid late = first.want(1).bid();
+        story.pass(Story.UNTIL_CLOSED, first);
+        first.want(3);
+        story.win(late, 1);
+
+        // Two are held and one is written off, which leaves one.
+        KnownIssues.expectToFail(() -> assertThat(other.want(2).granted).isOne());
+        runRound(shards);
+        assertThat(shards.getLast()
+                        .books
+                        .state()
+                        .campaignsById()
+                        .get("b")
+                        .listing()
+                        .generation())
+                .isEqualTo(2);
     }
 
     /** Any number of nodes run rounds, whose commands are delayed, repeated and lost, while every shard takes all that it may. */

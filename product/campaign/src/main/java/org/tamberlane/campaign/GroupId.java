@@ -2,6 +2,8 @@ package org.tamberlane.campaign;
 
 import java.util.Comparator;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Names an advertiser or an order. Each kind has ids of its own. */
 public record GroupId(Kind kind, String name) implements Comparable<GroupId> {
@@ -20,6 +22,18 @@ public record GroupId(Kind kind, String name) implements Comparable<GroupId> {
 
     public static GroupId order(String name) {
         return new GroupId(Kind.ORDER, name);
+    }
+
+    /** As in {@code orders/spring}, which stands for it where a campaign's id would. */
+    public String path() {
+        return kind.name().toLowerCase(Locale.ROOT) + "s/" + name;
+    }
+
+    public static Optional<GroupId> ofPath(String path) {
+        return Stream.of(Kind.values())
+                .map(kind -> new GroupId(kind, path.substring(path.indexOf('/') + 1)))
+                .filter(id -> id.path().equals(path))
+                .findAny();
     }
 
     @Override

@@ -12,12 +12,15 @@ import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,10 +31,13 @@ import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.Reports;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.GroupBalance;
+import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.books.history.CampaignChange.Statement;
 import org.tamberlane.books.report.UnsettledDay;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.escrow.message.Notice;
 
@@ -53,11 +59,16 @@ record SettleRoute(Shards shards) {
     void handle(Call call) throws IOException {
         ObjectNode body = call.json();
         shards.all().forEach(Shard::catchUp);
-        Map<CampaignDay, Statement> statements = statementsIn(body);
+        var groups = new GroupSettlement(shards);
+        Map<CampaignDay, Statement> statements = statementsIn(body, groups);
         List<UnsettledDay> before = unsettledDays();
         Map<Shard, List<Statement>> statedByShard = new HashMap<>();
+        // In one order, so that two calls at once count each other's charges against a group.
         for (var ofShard : before.stream()
-                .collect(groupingBy(day -> shards.of(day.spend().campaign())))
+                .collect(groupingBy(
+                        day -> shards.of(day.spend().campaign()),
+                        () -> new TreeMap<>(Comparator.comparingInt(shards.all()::indexOf)),
+                        Collectors.toList()))
                 .entrySet()) {
             List<Statement> stated = ofShard.getValue().stream()
                     .map(day -> statements.get(CampaignDay.of(day)))
@@ -65,11 +76,27 @@ record SettleRoute(Shards shards) {
                     .toList();
             statedByShard.put(ofShard.getKey(), stated);
             state(ofShard.getKey(), call.actor(), stated, false);
-            charge(ofShard.getKey(), ofShard.getValue());
+            shards.all().forEach(Shard::catchUp);
+            charge(ofShard.getKey(), ofShard.getValue(), groups.ceilings(ofShard.getKey(), ofShard.getValue()));
         }
         // Before they close, as a day may then be final at once.
         List<UnsettledDay> after = unsettledDays();
-        statedByShard.forEach((shard, ofShard) -> state(shard, call.actor(), ofShard, true));
+        // A group's budget that nobody has stated must not make a write-off final, as the restore may have lost its
+        // raise.
+        Set<CampaignDay> awaitGroups = after.stream()
+                .filter(day -> !groups.stated().keySet().containsAll(groups.limiting(day)))
+                .map(CampaignDay::of)
+                .collect(toSet());
+        statedByShard.forEach((shard, ofShard) -> state(
+                shard,
+                call.actor(),
+                ofShard.stream()
+                        .filter(each -> !awaitGroups.contains(new CampaignDay(each.campaign(), each.epochDay())))
+                        .toList(),
+                true));
+        groups.stated()
+                .forEach((budget, nanoUsd) ->
+                        LOG.info("{} stated ${} for {}", call.actor(), Money.format(nanoUsd), budget));
         Set<CampaignDay> open = unsettledDays().stream()
                 .filter(day -> !day.isClosed())
                 .map(CampaignDay::of)
@@ -93,7 +120,13 @@ record SettleRoute(Shards shards) {
                     .put(
                             "written_off_restore",
                             Money.format(day.spend().totals().restoreNanoUsd()))
-                    .put("limited_by", day.isLimitedByTotal() ? "total_budget" : "budget")
+                    .put(
+                            "limited_by",
+                            groups.limiting(day).stream()
+                                    .min(Comparator.comparing(groups.stated()::containsKey))
+                                    .map(budget -> budget.group().path()
+                                            + (budget.span() == GroupBalance.LIFETIME ? " total_budget" : " budget"))
+                                    .orElse(day.isLimitedByTotal() ? "total_budget" : "budget"))
                     .put("settled", !open.contains(CampaignDay.of(day)));
         }
         call.reply().json(200, answer);
@@ -118,18 +151,19 @@ record SettleRoute(Shards shards) {
         shard.catchUp();
     }
 
-    private static void charge(Shard shard, List<UnsettledDay> days) throws IOException {
+    private static void charge(Shard shard, List<UnsettledDay> days, List<GroupCommand.Amounts> ceilings)
+            throws IOException {
         List<Notice> wins = new ArrayList<>();
         shard.scanWins(days.stream().mapToLong(UnsettledDay::fromRow).min().orElseThrow(), (_, row) -> {
             if (row.recorded().isWrittenOffByRestore()) {
                 wins.add(row.notice());
             }
             if (wins.size() == MOST_IN_A_COMMAND) {
-                commit(shard, new EpochCommand.ChargeWriteOffs(List.copyOf(wins)));
+                commit(shard, new EpochCommand.ChargeWriteOffs(List.copyOf(wins), ceilings));
                 wins.clear();
             }
         });
-        commit(shard, new EpochCommand.ChargeWriteOffs(wins));
+        commit(shard, new EpochCommand.ChargeWriteOffs(wins, ceilings));
     }
 
     private static void commit(Shard shard, Command command) {
@@ -139,7 +173,7 @@ record SettleRoute(Shards shards) {
         }
     }
 
-    private Map<CampaignDay, Statement> statementsIn(ObjectNode body) {
+    private Map<CampaignDay, Statement> statementsIn(ObjectNode body, GroupSettlement groups) {
         JsonNode rows = body.path("budgets");
         if (body.size() != (rows.isArray() ? 1 : 0)) {
             throw Problem.invalid("budgets", "must be a list, and the only field");
@@ -153,8 +187,19 @@ record SettleRoute(Shards shards) {
                     throw Problem.invalid(place + name, "is not a field");
                 }
             });
-            String id = field(row, place, "campaign", "the id of a campaign", this::knownId);
+            String id = field(
+                    row, place, "campaign", "the id of a campaign, or orders/ID or advertisers/ID", this::knownId);
             int day = field(row, place, "day", "a date such as 2027-01-04", SettleRoute::epochDay);
+            GroupId group = GroupId.ofPath(id).orElse(null);
+            if (group != null) {
+                Map.of("budget", day, "total_budget", GroupBalance.LIFETIME).forEach((name, span) -> {
+                    if (!row.path(name).asText("").isEmpty()
+                            && !groups.state(new GroupSettlement.Budget(group, span), amount(row, place, name))) {
+                        throw Problem.invalid(place + name, "is stated twice for " + id);
+                    }
+                });
+                continue;
+            }
             var budgets = new Budgets(
                     amount(row, place, "budget"),
                     row.hasNonNull("total_budget") ? amount(row, place, "total_budget") : null);
@@ -166,7 +211,13 @@ record SettleRoute(Shards shards) {
     }
 
     private String knownId(String id) {
-        if (!shards.of(id).read(books -> books.state().campaignsById().containsKey(id))) {
+        boolean isKnown = GroupId.ofPath(id)
+                .map(group -> shards.all()
+                        .getFirst()
+                        .read(books -> books.reports().group(group).isPresent()))
+                .orElseGet(() -> shards.of(id)
+                        .read(books -> books.state().campaignsById().containsKey(id)));
+        if (!isKnown) {
             throw new IllegalArgumentException();
         }
         return id;

@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.json.CampaignJson;
+import org.tamberlane.campaign.json.GroupJson;
+import org.tamberlane.campaign.json.Json;
 
 /**
  * A field in which two campaigns' JSON differs. An absent field is null.
@@ -19,6 +22,19 @@ public record Difference(
     public static List<Difference> between(Campaign before, Campaign after) {
         List<Difference> found = new ArrayList<>();
         compare("", CampaignJson.write(before), CampaignJson.write(after.withVersion(before.version())), found);
+        return found;
+    }
+
+    /** A creation has no group before it, and sets every field. */
+    public static List<Difference> between(@Nullable Group before, Group after) {
+        List<Difference> found = new ArrayList<>();
+        compare(
+                "",
+                before == null
+                        ? Json.MAPPER.createObjectNode()
+                        : GroupJson.write(before.withVersion(Campaign.UNVERSIONED)),
+                GroupJson.write(after.withVersion(Campaign.UNVERSIONED)),
+                found);
         return found;
     }
 

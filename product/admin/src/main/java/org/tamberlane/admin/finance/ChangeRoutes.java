@@ -2,19 +2,26 @@ package org.tamberlane.admin.finance;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Table;
+import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.Reports;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.books.history.CampaignHistory;
+import org.tamberlane.books.history.GroupChanges;
+import org.tamberlane.books.state.GroupBook;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.Money;
 
 /** Who changed each campaign, and when. */
@@ -36,7 +43,8 @@ public record ChangeRoutes(Shards shards) {
     private void fields(Call call) throws IOException {
         Optional<String> onlyField = call.query().text("field");
         Optional<String> onlyActor = call.query().text("actor");
-        send(call, List.of("field", "previous", "value"), (campaign, change, table) -> {
+        List<Supplier<List<GroupChanges.Change>>> ofGroups = groupChanges(call);
+        Table all = send(call, List.of("field", "previous", "value"), (campaign, change, table) -> {
             if (onlyActor.map(change.actor()::equals).orElse(true)) {
                 for (FieldChange field : FieldChange.of(campaign, change)) {
                     if (onlyField.map(field::isWithin).orElse(true)) {
@@ -48,24 +56,65 @@ public record ChangeRoutes(Shards shards) {
                 }
             }
         });
+        for (Supplier<List<GroupChanges.Change>> ofGroup : ofGroups) {
+            for (GroupChanges.Change change : ofGroup.get()) {
+                for (FieldChange field : FieldChange.of(change)) {
+                    if (onlyActor.map(change.actor()::equals).orElse(true)
+                            && onlyField.map(field::isWithin).orElse(true)) {
+                        all.text(change.after().id().path())
+                                .number(change.after().version());
+                        all.text(Instant.ofEpochMilli(change.wallMillis()).toString())
+                                .text(change.actor())
+                                .text(change.day().toString());
+                        all.text(field.name()).text(field.previous()).text(field.value());
+                    }
+                }
+            }
+        }
+        all.finish();
+    }
+
+    private List<Supplier<List<GroupChanges.Change>>> groupChanges(Call call) {
+        DayRange range = DayRange.of(call.query()).orElse(DayRange.ALL);
+        Optional<String> asked = call.query().text("campaign");
+        Optional<GroupId> one = asked.flatMap(GroupId::ofPath);
+        if (asked.isPresent() && one.isEmpty()) {
+            return List.of();
+        }
+        Shard first = Shards.catchUp(shards.all().getFirst(), call.seen());
+        List<GroupId> ids = one.map(List::of)
+                .orElseGet(() -> first.read(
+                        books -> List.copyOf(books.state().groups().byId().keySet())));
+        List<Supplier<List<GroupChanges.Change>>> found = new ArrayList<>();
+        Shards.readEach(first, ids.iterator(), (books, id) -> {
+            GroupBook book = books.state().groups().get(id);
+            if (book != null && call.advertisers().includes(book.group().advertiser())) {
+                found.add(book.changes().between(books.state().history(), range.first(), range.last()));
+            }
+        });
+        if (one.isPresent() && found.isEmpty()) {
+            throw Problem.noGroup(one.get());
+        }
+        return found;
     }
 
     private void budgets(Call call) throws IOException {
         List<String> columns =
                 List.of("daily_budget", "previous_daily_budget", "total_budget", "previous_total_budget");
         send(call, columns, (campaign, change, table) -> {
-            if (change.changesBudgets()) {
-                Budgets before = change.budgetsBefore();
-                begin(campaign, change, table)
-                        .money(change.budgets().dailyNanoUsd())
-                        .text(before == null ? null : dollars(before.dailyNanoUsd()))
-                        .text(dollars(change.budgets().totalNanoUsd()))
-                        .text(before == null ? null : dollars(before.totalNanoUsd()));
-            }
-        });
+                    if (change.changesBudgets()) {
+                        Budgets before = change.budgetsBefore();
+                        begin(campaign, change, table)
+                                .money(change.budgets().dailyNanoUsd())
+                                .text(before == null ? null : dollars(before.dailyNanoUsd()))
+                                .text(dollars(change.budgets().totalNanoUsd()))
+                                .text(before == null ? null : dollars(before.totalNanoUsd()));
+                    }
+                })
+                .finish();
     }
 
-    private void send(Call call, List<String> columns, Printer printer) throws IOException {
+    private Table send(Call call, List<String> columns, Printer printer) throws IOException {
         DayRange range = DayRange.of(call.query()).orElse(DayRange.ALL);
         Iterator<CampaignHistory> histories =
                 histories(call, call.query().text("campaign")).iterator();
@@ -77,7 +126,7 @@ public record ChangeRoutes(Shards shards) {
                 printer.print(history.today().campaign(), change, table);
             }
         }
-        table.finish();
+        return table;
     }
 
     private Stream<CampaignHistory> histories(Call call, Optional<String> campaign) {
@@ -89,6 +138,9 @@ public record ChangeRoutes(Shards shards) {
                             call.advertisers().includes(history.today().advertiser()));
         }
         String id = campaign.get();
+        if (GroupId.ofPath(id).isPresent()) {
+            return Stream.of();
+        }
         CampaignHistory one =
                 call.readCampaign(shards, id, books -> books.reports().history(id));
         return Stream.of(one);

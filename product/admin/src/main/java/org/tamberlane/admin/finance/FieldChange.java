@@ -11,6 +11,7 @@ import org.tamberlane.admin.http.HeavyWork;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.books.history.CampaignChange.Settings;
+import org.tamberlane.books.history.GroupChanges;
 
 /**
  * One field of a campaign's JSON that an edit changed. A list is shown as JSON, and an absent field as null.
@@ -44,6 +45,12 @@ record FieldChange(
                                     fields.add(new FieldChange(each.field(), text(each.from()), text(each.to())))));
         }
         return fields;
+    }
+
+    static List<FieldChange> of(GroupChanges.Change change) {
+        return Difference.between(change.before(), change.after()).stream()
+                .map(each -> new FieldChange(each.field(), text(each.from()), text(each.to())))
+                .toList();
     }
 
     /** Whether it is this field, or a member of it. */

@@ -82,7 +82,12 @@ public sealed interface EpochCommand extends Command {
     }
 
     /** Charges those of these wins that a restore wrote off, and that their days' stated budgets have room for. */
-    record ChargeWriteOffs(List<Notice> wins) implements EpochCommand {
+    record ChargeWriteOffs(List<Notice> wins, List<GroupCommand.Amounts> ceilings) implements EpochCommand {
+        /** With no ceiling for its charged and held money in this shard, a group keeps to its share. */
+        public ChargeWriteOffs(List<Notice> wins) {
+            this(wins, List.of());
+        }
+
         @Override
         public CommandType type() {
             return CommandType.CHARGE_WRITE_OFFS;
@@ -90,11 +95,11 @@ public sealed interface EpochCommand extends Command {
 
         @Override
         public void write(WireWriter out) {
-            out.records(wins, Notice::write);
+            out.records(wins, Notice::write).records(ceilings, GroupCommand.Amounts::write);
         }
 
         static ChargeWriteOffs read(WireReader in) {
-            return new ChargeWriteOffs(in.records(Notice::read));
+            return new ChargeWriteOffs(in.records(Notice::read), in.records(GroupCommand.Amounts::read));
         }
     }
 

@@ -25,6 +25,7 @@ public sealed interface GroupCommand extends Command {
      * @param shared whether the ledger has other shards
      * @param zones the rules of the group's time zone
      * @param attempt with the key and the fence, as in {@link EditCommand.Edit}
+     * @param graceUntilMillis up to this ledger time its caller is taken to be waiting, so the fence does not apply
      */
     record Write(
             Group group,
@@ -34,8 +35,12 @@ public sealed interface GroupCommand extends Command {
             List<Zone> zones,
             long key,
             @Nullable EditPosition fence,
-            long attempt)
+            long attempt,
+            String actor,
+            long graceUntilMillis)
             implements GroupCommand {
+        public static final long NO_GRACE = -1;
+
         /** With the rules of the node that proposes it. */
         public Write(Group group, Set<Merge.Part> parts, long basedOnVersion, boolean shared) {
             this(
@@ -46,11 +51,19 @@ public sealed interface GroupCommand extends Command {
                     Zone.onThisNode(group.zoneName()).stream().toList(),
                     NO_KEY,
                     null,
-                    NO_KEY);
+                    NO_KEY,
+                    "",
+                    NO_GRACE);
         }
 
         public Write with(long newKey, @Nullable EditPosition newFence, long newAttempt) {
-            return new Write(group, parts, basedOnVersion, shared, zones, newKey, newFence, newAttempt);
+            return new Write(
+                    group, parts, basedOnVersion, shared, zones, newKey, newFence, newAttempt, actor, graceUntilMillis);
+        }
+
+        public Write by(String newActor, long newGraceUntilMillis) {
+            return new Write(
+                    group, parts, basedOnVersion, shared, zones, key, fence, attempt, newActor, newGraceUntilMillis);
         }
 
         /** What it makes of the stored group. */
@@ -73,7 +86,11 @@ public sealed interface GroupCommand extends Command {
             writeGroup(out, group);
             Merge.Part.write(out, parts);
             out.number(basedOnVersion).flag(shared).records(zones, Zone::write);
-            out.number(key).optional(fence, EditPosition::write).number(attempt);
+            out.number(key)
+                    .optional(fence, EditPosition::write)
+                    .number(attempt)
+                    .text(actor)
+                    .number(graceUntilMillis);
         }
 
         static Write read(WireReader in) {
@@ -85,6 +102,8 @@ public sealed interface GroupCommand extends Command {
                     in.records(Zone::read),
                     in.number(),
                     in.optional(EditPosition::read),
+                    in.number(),
+                    in.text(),
                     in.number());
         }
     }

@@ -27,7 +27,9 @@ record Chain(long last, long lastRun, long beforeRun) {
         DAY(8),
         CHANGE(1),
         /** A copy of a change of budgets, made when a later day replaces them, so that it is kept from then on. */
-        REPLACED(8);
+        REPLACED(8),
+        /** Its number is that of a group. */
+        GROUP_CHANGE(1);
 
         private static final Kind[] ALL = values();
 

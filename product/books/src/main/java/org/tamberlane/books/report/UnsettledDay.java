@@ -1,5 +1,8 @@
 package org.tamberlane.books.report;
 
+import java.util.List;
+import org.tamberlane.campaign.GroupId;
+
 /**
  * A day that is not final, and has write-offs of a restore.
  *
@@ -7,6 +10,14 @@ package org.tamberlane.books.report;
  * @param isLimitedByTotal whether the total budget leaves less than that
  * @param fromRow none of those wins lies before this in the win log
  * @param isClosed whether its budget has been stated since the last of them, so that it can become final
+ * @param roomNanoUsd what its campaign's own budgets leave
+ * @param groups those of its campaign's that have records
  */
 public record UnsettledDay(
-        DaySpend spend, long budgetNanoUsd, boolean isLimitedByTotal, long fromRow, boolean isClosed) {}
+        DaySpend spend,
+        long budgetNanoUsd,
+        boolean isLimitedByTotal,
+        long fromRow,
+        boolean isClosed,
+        long roomNanoUsd,
+        List<GroupId> groups) {}

@@ -2,6 +2,7 @@ package org.tamberlane.books.state;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.command.GroupBalance.Demand;
 import org.tamberlane.books.command.GroupBalance.Line;
@@ -19,6 +21,8 @@ import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.GroupCommand.Amounts;
 import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.Zone;
+import org.tamberlane.books.history.GroupChanges;
+import org.tamberlane.books.history.History;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Group;
@@ -56,6 +60,9 @@ public final class GroupBook extends Page {
     private Group group;
     private Rounds rounds = Rounds.NONE;
 
+    /** Only the first shard has any. */
+    private GroupChanges changes = GroupChanges.NONE;
+
     GroupBook(int number, Group group, boolean shared, Timeline timeline, Zones zones) {
         this.number = number;
         this.group = group;
@@ -89,6 +96,15 @@ public final class GroupBook extends Page {
 
     public boolean hasBudget() {
         return group.dailyBudget() != null || group.totalBudget() != null;
+    }
+
+    public GroupChanges changes() {
+        return changes;
+    }
+
+    /** What this shard's members have been charged and hold. */
+    public long committedNanoUsd(int span) {
+        return takenNanoUsd(span, false);
     }
 
     public Rounds rounds() {
@@ -188,6 +204,15 @@ public final class GroupBook extends Page {
         afterChange();
     }
 
+    void recordChange(History history, String actor, @Nullable Group before) {
+        beforeChange();
+        changes = changes.add(
+                history,
+                timeline.format(),
+                number,
+                new GroupChanges.Change(actor, timeline.wallMillis(), LocalDate.ofEpochDay(today()), before, group));
+    }
+
     /** Ends any open round, and makes another due. */
     void outdateShares() {
         beforeChange();
@@ -244,13 +269,14 @@ public final class GroupBook extends Page {
     @Override
     protected void write(WireWriter out) {
         GroupCommand.writeGroup(out, group);
-        out.flag(shared).record(rounds, Rounds::write);
+        out.flag(shared).record(rounds, Rounds::write).record(changes, GroupChanges::write);
         storedAmounts().forEach(amounts -> Amounts.writeBySpan(out, amounts));
     }
 
     static GroupBook read(WireReader in, int number, Timeline timeline, Zones zones) {
         var book = new GroupBook(number, GroupCommand.readGroup(in), in.flag(), timeline, zones);
         book.rounds = in.record(Rounds::read);
+        book.changes = in.record(GroupChanges::read);
         book.storedAmounts().forEach(amounts -> amounts.putAll(Amounts.readBySpan(in)));
         return book;
     }

@@ -10,11 +10,13 @@ import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
+import org.tamberlane.books.history.History;
 import org.tamberlane.campaign.Group;
 
 /** Applies edits of advertisers and orders, and the rounds that move their budgets between shards. */
 final class GroupHandler {
     private final Timeline timeline;
+    private final History history;
     private final CampaignTable campaigns;
     private final GroupTable groups;
     private final RecentEdits recentEdits;
@@ -23,6 +25,7 @@ final class GroupHandler {
 
     GroupHandler(ShardState state) {
         timeline = state.timeline;
+        history = state.history;
         campaigns = state.campaigns;
         groups = campaigns.groups;
         recentEdits = state.recentEdits;
@@ -65,9 +68,11 @@ final class GroupHandler {
             if (groups.whyRefused(wanted).isPresent()) {
                 return WriteOutcome.Kind.AGAINST_GROUP;
             }
-            long version = book == null ? 1 : book.group().version() + 1;
+            Group before = book == null ? null : book.group();
+            long version = before == null ? 1 : before.version() + 1;
             campaigns.zones.learn(write.zones());
             store(wanted.withVersion(Math.max(version, timeline.restoreWait.leastVersion())), write.shared());
+            Objects.requireNonNull(groups.get(wanted.id())).recordChange(history, write.actor(), before);
         }
         marks.set(
                 Objects.requireNonNull(groups.get(write.group().id())).number,
@@ -98,6 +103,7 @@ final class GroupHandler {
             return WriteOutcome.Kind.ADVERTISER_CHANGED;
         }
         boolean isFenced = write.fence() != null
+                && timeline.ledgerMillis() > write.graceUntilMillis()
                 && !Collections.disjoint(marks.setSince(book.number, write.fence()), Merge.loosened(stored, wanted));
         return isFenced ? WriteOutcome.Kind.FENCED : WriteOutcome.Kind.UPDATED;
     }

@@ -1,8 +1,11 @@
 package org.tamberlane.books.state;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.books.history.CampaignChange.Statement;
@@ -10,6 +13,7 @@ import org.tamberlane.books.history.History;
 import org.tamberlane.books.state.Unsettled.Stage;
 import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.books.wins.WinSink;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.escrow.message.NoticeFields;
 
 /**
@@ -51,10 +55,12 @@ final class RestoreWriteOffs {
 
     void charge(EpochCommand.ChargeWriteOffs command, WinSink winLog) {
         var notice = new NoticeFields();
-        command.wins().forEach(win -> charge(notice.set(win), winLog));
+        Map<GroupId, Map<Integer, Long>> ceilings = new HashMap<>();
+        command.ceilings().forEach(each -> ceilings.put(each.group(), each.nanoUsdBySpan()));
+        command.wins().forEach(win -> charge(notice.set(win), ceilings, winLog));
     }
 
-    private void charge(NoticeFields notice, WinSink winLog) {
+    private void charge(NoticeFields notice, Map<GroupId, Map<Integer, Long>> ceilings, WinSink winLog) {
         CampaignBook book = timeline.epochs.shareCampaignOf(notice) ? campaigns.get(notice.campaign()) : null;
         Day day = book == null ? null : book.changeableDay(notice.day());
         RecordedWin win = day == null ? null : writtenOff(notice, day);
@@ -62,14 +68,26 @@ final class RestoreWriteOffs {
                 && day != null
                 && win != null
                 && win.isWrittenOffByRestore()
-                && win.uncoveredNanoUsd() <= roomNanoUsd(book, day)) {
+                && win.uncoveredNanoUsd() <= roomNanoUsd(book, day, ceilings)) {
             chargeInFull(notice, win, book, day, winLog);
         }
     }
 
-    private static long roomNanoUsd(CampaignBook book, Day day) {
+    private static long roomNanoUsd(CampaignBook book, Day day, Map<GroupId, Map<Integer, Long>> ceilings) {
         Unsettled unsettled = day.unsettled;
-        return unsettled == null ? 0 : Math.min(unsettled.dailyRoomNanoUsd(day), unsettled.totalRoomNanoUsd(book));
+        long room = unsettled == null ? 0 : unsettled.roomNanoUsd(book, day);
+        for (GroupBook group : book.groups()) {
+            for (int span : new int[] {day.epochDay(), GroupBalance.LIFETIME}) {
+                Long ceiling =
+                        ceilings.getOrDefault(group.group().id(), Map.of()).get(span);
+                room = Math.min(
+                        room,
+                        ceiling == null
+                                ? group.leftNanoUsd(span, false)
+                                : Sums.left(ceiling, group.committedNanoUsd(span)));
+            }
+        }
+        return room;
     }
 
     /** The bid's win, if this day shows it as written off for want of money, and it is surely on record only once. */

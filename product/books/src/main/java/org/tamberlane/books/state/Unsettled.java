@@ -32,6 +32,10 @@ public record Unsettled(Stage stage, long fromRow, @Nullable Budgets stated) {
         return (total == null ? book.terms.totalNanoUsd() : total) - book.budget.lifetimeCommittedNanoUsd();
     }
 
+    public long roomNanoUsd(CampaignBook book, Day day) {
+        return Math.min(dailyRoomNanoUsd(day), totalRoomNanoUsd(book));
+    }
+
     public boolean isLimitedByTotal(CampaignBook book, Day day) {
         return totalRoomNanoUsd(book) < dailyRoomNanoUsd(day);
     }
