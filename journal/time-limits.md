@@ -55,7 +55,7 @@ An independent reader, a model, pointed out that the first two rows took longer 
 | Delay | Why it stays |
 |---|---|
 | A disk that was quick counts as lost once it has hung for 1.5 s, and a slow one after four times its recent waits, up to 5 s | Until 1.3 s it can't be told from one that has just become slow, on which the ledger works. The embargo needs no disk, so the cut holds meanwhile, and no other node would do better. |
-| Raft's ports alone are cut, and edits are refused after about 1 s | A follower now asks its peers once its leader is silent for 0.25 s, and gives them 0.5 s. Reaching 0.5 s would take a stream of probes on a connection that entries can't fill, which is not built. The embargo is at a majority meanwhile. |
+| Raft's ports alone are cut, and edits are refused after 0.8 to 1.2 s (`ledger_raft_ports_just_cut`) | A follower now asks its peers once its leader is silent for 0.25 s, and gives them 0.5 s. Reaching 0.5 s would take a stream of probes on a connection that entries can't fill, which is not built. The embargo is at a majority meanwhile. |
 | A whole ledger that is silent for 0.35 s refuses edits, and a cut needs notes in 0.34 s | Silence can't be told from loss, and the ruling allows 0.5 s. A later embargo would miss the 2 s. |
 | A broker that lacks a committed bulk edit loses its permit in an election of over 1.5 s | The edit was acknowledged, and may have cut any campaign. Promise 5 demands those no-bids. Naming the campaigns in the embargo would save the others, at up to 500,000 numbers in each vote. |
 | A frozen leader is replaced after 2 s if its followers were starved just before | Without that slack a starved ledger [changed its leader every 10 s](bug-81-starved-ledger-changes-leader.md). Permits and cuts need no leader, and brokers' money lasts about 4 s. |
