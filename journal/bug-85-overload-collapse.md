@@ -1,5 +1,7 @@
 # Past its limit, a bidder answered everything late
 
+[Withheld no-bids](shorter-queues.md) have since replaced this fix.
+
 **Found by** the project's own benchmarks.
 
 **How it showed.** At 2.2 times its capacity a bidder answered 40% late, with a twenty-fifth of its bids. A cold one answered 26% late.

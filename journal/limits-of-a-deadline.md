@@ -28,7 +28,4 @@ An explicit no-bid needs the request to be read and an answer to be written. Tha
 Past that rate some answers are late or missing, whatever the rule. Closing connections does not help, since that leaves their requests unanswered and a new connection costs more than an answer.
 Below it, [the bids that remain](overload-rule.md#the-bound) are at most (1 − *λs*) ÷ (1 − *s*) of those at capacity. Only no-bids are ever late this way, since a bid still needs its deadline, so no money is at stake.
 
-Two parts of that row are **not** impossible, and stay open as matters of speed.
-
-- The bidder is below the bound. It hardly bids at 1.6 times its capacity, where a refusal that costs 0.375 of a full answer would leave 64%. A throwaway rule that sheds earlier came much nearer, and [a first version of it](shorter-queues.md) awaits a quiet measurement.
-- Cold fleets have answered 15 to 73% late in their first seconds. That was never reproduced or traced.
+Two parts of that row were not impossible: bids fell faster than this bound, and cold fleets answered late. [A later entry](shorter-queues.md) has both.

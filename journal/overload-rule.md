@@ -1,9 +1,6 @@
 # One rule for overload
 
-**Today** requests are served in order, and a queued one gets a 204 unread once it has used nine tenths of the time that its exchange usually allows for a bid (`Exchange.sheds`).
-That keeps answers on time for as long as a thread can read and refuse them all. It does not keep 90% of the bids at 1.8 times capacity, and no rule that answers in time can.
-
-Past that point, [a queue that nobody waits for is set aside](bug-85-overload-collapse.md).
+This rule now holds only for a passing queue and for clients that pipeline. [A lasting excess gets a short queue](shorter-queues.md), which does buy bids, against what we wrote here.
 
 ## The problem
 

@@ -15,8 +15,17 @@ public final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final int REQUESTS = 40_000;
 
+    /**
+     * Makes the bidder ready up to 4 s sooner. It is off, since more of a heavy first load is then answered late: see
+     * journal/shorter-queues.md. It suits nodes that share a machine, or have no optimising compiler.
+     */
+    private static final boolean BRIEF = Boolean.getBoolean("tamberlane.brief-warm-up");
+
     /** Once the process is this old, the rehearsal goes on only while the bidder is waiting for campaigns anyway. */
-    private static final Duration AGE_LIMIT = Duration.ofMillis(4_400);
+    private static final Duration AGE_LIMIT = Duration.ofMillis(BRIEF ? 4_400 : 8_500);
+
+    private static final Duration COMPILER_POLL = Duration.ofMillis(500);
+    private static final long QUIET_COMPILER_MILLIS = 30;
 
     private static final Duration LOADED_POLL = Duration.ofMillis(20);
 
@@ -66,6 +75,20 @@ public final class WarmUp {
             LockSupport.parkNanos(LOADED_POLL.toNanos());
         }
         tidy.run();
+        if (!BRIEF) {
+            awaitCompilers();
+        }
         System.gc();
+    }
+
+    private static void awaitCompilers() {
+        var compilers = ManagementFactory.getCompilationMXBean();
+        while (compilers != null && ManagementFactory.getRuntimeMXBean().getUptime() < AGE_LIMIT.toMillis()) {
+            long beforeMillis = compilers.getTotalCompilationTime();
+            LockSupport.parkNanos(COMPILER_POLL.toNanos());
+            if (compilers.getTotalCompilationTime() - beforeMillis <= QUIET_COMPILER_MILLIS) {
+                return;
+            }
+        }
     }
 }
