@@ -43,6 +43,9 @@ public final class Shedding {
 
     private static final long STARVED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** It waits so many times longer while its refusals are still in time, since withheld ones are not. */
+    private static final int TIMELY_PATIENCE = 5;
+
     /** A long queue makes refusals dear, so it may be enough to end that. */
     private static final long FIRST_SWAMPED_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     /** Withholding hides the load, so after this long the thread tries again to answer all. */
@@ -93,12 +96,13 @@ public final class Shedding {
         boolean behind = load == Load.USUAL ? crowded && workNanos > LONG_TURN_NANOS : workNanos > servingNanos;
         boolean starved = load == Load.EXCESS && crowded && servingNanos < LEAST_SERVING_SHARE * workNanos;
         behindNanos = Math.clamp(behindNanos + (behind ? riseNanos : -fallNanos), 0, LASTING_NANOS);
-        starvedNanos = Math.max(0, starvedNanos + (starved ? riseNanos : -fallNanos));
+        boolean again = nowNanos - swampedUntilNanos < AGAIN_NANOS;
+        int patience = again || workNanos >= HOPELESS_NANOS ? 1 : TIMELY_PATIENCE;
+        starvedNanos = Math.max(0, starvedNanos + (starved ? riseNanos / patience : -fallNanos));
         lastWorkNanos = workNanos;
         lastEndNanos = nowNanos;
 
         if (starvedNanos >= STARVED_NANOS) {
-            boolean again = nowNanos - swampedUntilNanos < AGAIN_NANOS;
             swampedUntilNanos = nowNanos + (again ? SWAMPED_NANOS : FIRST_SWAMPED_NANOS);
             starvedNanos = 0;
             load = Load.SWAMPED;
