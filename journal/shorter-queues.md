@@ -40,14 +40,24 @@ The short limit begins only after 100 ms of turns with over 6 ms and 256 request
 | Option | Outcome |
 |---|---|
 | Refuse all, in order | No bids, and 42 to 71% late, at two and three times capacity |
-| [Set an overdue queue aside unread](bug-85-overload-collapse.md), as `3ed93135` did | 16 to 25% of the bids. Wins on those connections waited too, where a kill loses them. Removed |
+| [Set an overdue queue aside unread](bug-85-overload-collapse.md), as `3ed93135` did | 16 to 25% of the bids. Wins on those connections waited too, where a kill loses them. Removed, so the queue that one long pause leaves is now refused in order |
 | Serve the newest, and leave the rest unread | A prototype kept 76 to 80%, but leaves wins unread as well |
 | **Read everything, and withhold the no-bid** | Chosen. The connection is held back all the same, and every win is taken as it comes |
 
 Withholding hides the offered load, so the thread must stop to learn whether it has fallen. It first withholds for 20 ms, which is enough to end a queue that only sustained itself, and then for 3 s at a time.
 At first it sent the withheld answers at a fixed pace. In `SheddingTest`'s model that took the time that was left for serving, so the thread was swamped again at a load that it could carry. They now get an eighth of that time.
 
-[Benchmarks](../docs/benchmarks.md#overload) has the result. By the bids that remained, a refusal costs a half to two thirds of a full answer on this machine, where an earlier study on a Xeon had 0.375. [The bound](overload-rule.md#the-bound) then leaves at most 70% of the bids at 1.3 times capacity, 40% at 1.6 and none at 2.
+At first 200 ms of shedding nine tenths made a thread swamped. At 1.3 times capacity a stall was enough for that, and the p99 was worse than the release's. It now waits for 1 s, unless its turns take 80 ms or it was swamped within the last second. These are medians and ranges of six alternating runs, at a load of up to 150.
+
+| At 1.3 times | Bids, % | Late, % | p99, ms |
+|---|---|---|---|
+| `3ed93135` | 8 (0–37) | 3.2 (0–9.0) | 450 (44–958) |
+| Swamped after 200 ms | 67 (34–79) | 2.9 (0–6.5) | 1,182 (10 to over 2,000) |
+| **After 1 s** | 76 (51–82) | 0 (0–0.8) | 23 (7–628) |
+
+The last build's capacity was measured a tenth lower than the others', so it was offered that much less.
+
+[Benchmarks](../docs/benchmarks.md#overload) has the other loads. By the bids that remained, a refusal costs a half to two thirds of a full answer on this machine, where an earlier study on a Xeon had 0.375. [The bound](overload-rule.md#the-bound) then leaves at most 70% of the bids at 1.3 times capacity, 40% at 1.6 and none at 2.
 
 ## Clients that redial
 
@@ -81,7 +91,9 @@ Cold fleets had answered 15 to 73% late, which [one campaign on an idle machine]
 |---|---|---|---|---|
 | A limit of 4.4 s | 0.3 | 0.9, 8.1 | 66, 71 | |
 | | 0.9 | 31, 33 | 90, 92 | |
-| **The whole rehearsal, and a wait for the compiler** | 0.3 | 0, 0 | 1.1, 1.1 | About 19 s |
+| **A limit of 8.5 s** | 0.3 | 0, 0 | 17, 78 | About 9 s |
+| | 0.9 | 21, 43 | 62, 87 | |
+| The whole rehearsal, and a wait for the compiler, within 25 s | 0.3 | 0, 0 | 1.1, 1.1 | About 19 s |
 | | 0.9 | 0, 0 | 49, 51 | |
 
-The two builds ran one after the other, and we did not separate the rehearsal from the wait. The limit is now 25 s. It stays at 4.4 s without the optimising compiler, and on a local cluster, whose nodes all start at once on one machine.
+The builds ran one after another, and we did not separate the rehearsal from the wait. Only the whole warm-up ends the late answers. We still chose 8.5 s, since a fleet is to be ready within 10 s. Here that was time for a ninth of the rehearsal, on a machine whose load had risen to 150. The limit stays at 4.4 s without the optimising compiler, and on a local cluster, whose nodes all start at once on one machine.

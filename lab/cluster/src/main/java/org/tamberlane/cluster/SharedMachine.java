@@ -10,7 +10,8 @@ final class SharedMachine {
         int processors = Runtime.getRuntime().availableProcessors();
         boolean bidder = role.equals("bidder");
         if (processors > FEW_PROCESSORS) {
-            return "-Xms64m -XX:ActiveProcessorCount=" + FEW_PROCESSORS + (bidder ? " -Xmx4g -Dtamberlane.brief-warm-up=true" : "");
+            return "-Xms64m -XX:ActiveProcessorCount=" + FEW_PROCESSORS
+                    + (bidder ? " -Xmx4g -Dtamberlane.brief-warm-up=true" : "");
         }
         // The optimising compiler, running in every node at once, would leave no processor for the work.
         return "-Xms32m -XX:TieredStopAtLevel=1 "
