@@ -2,7 +2,7 @@
 
 ## The problem
 
-Google sends no `lurl`. It reports an auction's result in a later bid request, to any bidder, with a token of at most 64 bytes. With a six-hour window and 5% won, a campaign spends 99.6% of its budget if 99% of its losses are heard, and 19% if none are.
+Google sends no `lurl`. It reports an auction's result in a later bid request, to any bidder, with a token of at most 64 bytes. With a six-hour window and 5% won, a campaign spends 99.5% of its budget if 99% of its losses are heard, and 19% if none are.
 
 ## The token
 

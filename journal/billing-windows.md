@@ -44,6 +44,7 @@ The rule is for each campaign. One with only slow inventory can still tie up its
 The pacer keeps an estimator for each window, since one delay curve can't describe both 2 s and 6 h.
 An `even` campaign with only slow inventory must bid early, so that lost bids' money returns in time to be bid again. With six hours, 5% won and 99% of losses heard, it had spent 41% by 03:00, 56% by 06:00 and 89% by noon.
 With no losses heard, nothing helps: the money turns over four times a day, so a central counter, too, spends under 20%.
+That case is compared by bids. We first compared spend, which gave 97.5% and 103.3%, but that also counts each side's luck in winning.
 
 ## The heap
 

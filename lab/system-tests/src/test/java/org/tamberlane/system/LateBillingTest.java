@@ -4,17 +4,24 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.audit.Audit;
 import org.tamberlane.audit.admin.AdminApi;
 import org.tamberlane.command.ClusterFile;
+import org.tamberlane.exchange.net.Text;
+import org.tamberlane.exchange.openrtb.Protobuf;
 
 /** An exchange that bills late and reports losses in its requests, as docs/billing-windows.md describes it. */
 class LateBillingTest {
@@ -91,6 +98,13 @@ class LateBillingTest {
                     .containsPattern("\"held_long\" *: *\"0.004\"");
             assertThat(Http.bid(url(1, "slow"), request("nobody", BANNER, feedback(token, "79"))))
                     .isEmpty();
+            List<String> tokens = new ArrayList<>();
+            TestCluster.await(
+                    "a bid in protobuf",
+                    ofSeconds(60),
+                    () -> tokens.addAll(askInProtobuf(url(0, "slow"), request("poor", BANNER, ""))
+                            .findValuesAsText("payload")));
+            askInProtobuf(url(1, "slow"), request("nobody", BANNER, feedback(tokens.getFirst(), "79")));
             Http.win(Http.awaitBid(url(0, "slow"), request("poor", BANNER, "")), "4");
             assertThat(admin.spend("poor").charged()).isEqualTo(BID);
             assertThat(admin.spend("poor").writtenOff()).isZero();
@@ -112,6 +126,21 @@ class LateBillingTest {
 
     private String url(int bidder, String exchange) {
         return bidders.get(bidder).bidUrls().get(exchange);
+    }
+
+    private static JsonNode askInProtobuf(String url, String json) throws Exception {
+        Text body = new Text().add(json);
+        Protobuf.encodeRequest(body, 0);
+        try (HttpClient client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            HttpRequest request = HttpRequest.newBuilder(URI.create(url))
+                    .header("Content-Type", Protobuf.CONTENT_TYPE)
+                    .POST(HttpRequest.BodyPublishers.ofByteArray(body.bytes(), 0, body.length()))
+                    .build();
+            byte[] answer = client.send(request, HttpResponse.BodyHandlers.ofByteArray())
+                    .body();
+            return Protobuf.decodeResponse(answer, 0, answer.length);
+        }
     }
 
     private static String feedback(String token, String code) {

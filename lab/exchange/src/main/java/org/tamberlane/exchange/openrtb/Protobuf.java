@@ -48,7 +48,7 @@ public final class Protobuf {
     }
 
     /** Returns its JSON. Jackson's own parser of protobuf misreads nested lists. */
-    static JsonNode decodeResponse(byte[] bytes, int from, int to) throws IOException {
+    public static JsonNode decodeResponse(byte[] bytes, int from, int to) throws IOException {
         UnknownFieldSet response = UnknownFieldSet.parseFrom(ByteString.copyFrom(bytes, from, to - from));
         ObjectNode json = texts(response, Map.of(1, "id", 4, "cur"));
         for (ByteString seat : parts(response, 2)) {

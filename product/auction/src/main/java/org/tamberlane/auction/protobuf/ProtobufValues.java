@@ -137,8 +137,9 @@ public final class ProtobufValues extends Values {
 
     @Override
     public long decimal(int decimals, long ifAbsent) {
-        if (decimals == 0 && !atList && tree.type(at) == ValueType.INT) {
-            return Math.clamp(tree.value(at), -Decimals.MAX, Decimals.MAX);
+        if (!atList && tree.type(at) == ValueType.INT) {
+            long whole = Math.clamp(tree.value(at), -Decimals.MAX, Decimals.MAX);
+            return decimals == 0 ? whole : Decimals.scaledUp((double) whole, decimals);
         }
         double value = isAt(ValueType.DOUBLE) ? Double.longBitsToDouble(tree.value(at)) : Double.NaN;
         doubt |= Double.isNaN(value);
