@@ -56,6 +56,16 @@ class ProtobufTest {
     private final Market json = RequestFuzzer.newMarket();
     private final Market protobuf = RequestFuzzer.newMarket();
 
+    @Test
+    void itsDeadlineIsRead() throws IOException {
+        FieldDescriptor tmax = Protos.REQUEST.findFieldByName("tmax");
+
+        protobuf.answerProtobuf(
+                seed("banner").toBuilder().setField(tmax, 37).buildPartial().toByteArray());
+
+        assertThat(protobuf.auctioneer.tmaxMillis(protobuf.exchange)).isEqualTo(37);
+    }
+
     @ParameterizedTest
     @CsvSource({"banner, audience deal", "media, video audio", "native, native native"})
     void itDecidesAndAnswersAsItsJsonDoes(String name, String usualBidders) throws IOException {
