@@ -27,6 +27,7 @@ A millionth of a rupiah is less than a nano-dollar, so an agreed price would not
 
 - We expected the played exchange to tell a bid's rate from its price. The audit then blamed a right bid: €4 is $4.32 at 1.08 and $4.36 at 1.09. Refusing such pairs of rates failed too, since even 1.0876543 and 1.1234567 collide under $100. It now looks up the campaign's price, and so can't judge foreign bids that are priced by a model or the pacer.
 - The cluster test at first passed its audit with no bids at all, because the exchange loads campaigns only into an empty cluster. It now requires the verdict `held`.
+- A bid at first reserved its campaign's price, from before the rounding. Four wins in a fault run were then charged a nano-dollar above their bills times the rate. It now reserves the rounded bid's worth. Below the bid one nano-dollar can remain, since the reservation is rounded up too; ending that needs the rate itself in the token. The simulated bidder still reserves the unrounded price.
 - The simulated script set rates before it restarted the nodes that it had crashed, and stalled when those were a majority. It restarts them first.
 
 `RATES` passed 400 seeds, and each of its seven mutants fails at the first. The cost to dollar traffic was not measured.

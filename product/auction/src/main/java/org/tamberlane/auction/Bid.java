@@ -77,7 +77,7 @@ public final class Bid {
     void workOutCost(int impPlace) {
         imp = impPlace;
         multiplierMillionths = request.multiplierMillionths(imp(), fit.durationSeconds);
-        costNanoUsd = costNanoUsd(fit.cpmNanoUsd, multiplierMillionths);
+        costNanoUsd = costNanoUsd(opportunity.conversion.worthNanoUsd(fit.cpmNanoUsd), multiplierMillionths);
     }
 
     void workOutWindow(Buyer buyer) {

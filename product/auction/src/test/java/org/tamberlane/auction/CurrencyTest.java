@@ -6,6 +6,7 @@ import static org.tamberlane.auction.Market.BANNER_IMP;
 
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.campaign.Currencies;
@@ -68,6 +69,13 @@ class CurrencyTest {
         Market market = in("USD", Market.withCreative(Market.VIDEO));
         assertThat(market.bids("'video':{'mimes':['video/mp4']," + floor + "},'bidfloorcur':'EUR'", ""))
                 .isEqualTo(bids);
+    }
+
+    @Test
+    void aBidReservesOnlyWhatItIsWorthAfterRounding() {
+        Market market = in("GBP", Market.withCreative(BANNER));
+        market.answer(BANNER_IMP, "");
+        assertThat(market.reservedNanoUsd).as("0.001923076 pounds at 1.30").containsExactly(2_499_999L);
     }
 
     private static Market in(String currency, Market market) {

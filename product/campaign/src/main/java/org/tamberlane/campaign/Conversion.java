@@ -38,6 +38,11 @@ public final class Conversion {
         return currency == Currencies.USD ? nanoUsd : Rates.scaleDown(nanoUsd, Rates.OF_DOLLAR, rate) / step * step;
     }
 
+    /** What the bid for a price in dollars is worth, which is less by its rounding. */
+    public long worthNanoUsd(long nanoUsd) {
+        return currency == Currencies.USD ? nanoUsd : Rates.scaleUp(bidNanos(nanoUsd), rate, Rates.OF_DOLLAR);
+    }
+
     /** Whether the bid is above zero, and no more than a notice can state. */
     public boolean canBid(long nanoUsd) {
         long nanos = bidNanos(nanoUsd);

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tamberlane.command.UserError;
@@ -76,11 +77,27 @@ public record ExchangeRates(List<Rate> rates, Map<String, Long> nanoUsdByCampaig
         if (currency.equals("USD")) {
             return bid.priceNanoUsd();
         }
-        long price = nanoUsdByCampaign.getOrDefault(String.valueOf(bid.cid()), 0L);
+        return rateOf(currency, bid).map(_ -> priceOf(bid)).orElse(0L);
+    }
+
+    /** What the bid is worth after its rounding, and so reserves. */
+    public long worthNanoUsd(String currency, SeatBid bid) {
+        return rateOf(currency, bid)
+                .map(rate -> rate.dollars
+                        .multiply(BigDecimal.valueOf(bid.priceNanoUsd()))
+                        .setScale(0, RoundingMode.CEILING)
+                        .longValue())
+                .orElse(bid.priceNanoUsd());
+    }
+
+    private Optional<Rate> rateOf(String currency, SeatBid bid) {
         return rates.stream()
-                        .anyMatch(rate -> rate.currency.equals(currency) && rate.bidNanos(price) == bid.priceNanoUsd())
-                ? price
-                : 0;
+                .filter(rate -> rate.currency.equals(currency) && rate.bidNanos(priceOf(bid)) == bid.priceNanoUsd())
+                .findFirst();
+    }
+
+    private long priceOf(SeatBid bid) {
+        return nanoUsdByCampaign.getOrDefault(String.valueOf(bid.cid()), 0L);
     }
 
     /** An amount times a fraction. */

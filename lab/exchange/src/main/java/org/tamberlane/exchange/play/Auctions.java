@@ -206,7 +206,15 @@ final class Auctions {
                     flaw);
             if (bid.won() && sent.burl() != null) {
                 int delayMillis = workload.noticeDelayMillis(request, outcome, kernelMicros / 1000);
-                notices.won(bid, sent.priceNanoUsd(), sent.burl(), outcome, delayMillis, targetIndex, kernelMicros);
+                notices.won(
+                        bid,
+                        sent.priceNanoUsd(),
+                        rates.worthNanoUsd(currency, sent),
+                        sent.burl(),
+                        outcome,
+                        delayMillis,
+                        targetIndex,
+                        kernelMicros);
             } else if (flaw.isEmpty() && sent.lurl() != null) {
                 notices.lost(bid, sent.lurl(), outcome, targetIndex, kernelMicros);
             }

@@ -58,10 +58,18 @@ final class Notices {
     }
 
     /** {@code bidNanos} is its price in the currency that it named, in which it is billed. */
-    void won(Bid bid, long bidNanos, String burl, Outcome outcome, int delayMillis, int bidder, long bidMicros) {
+    void won(
+            Bid bid,
+            long bidNanos,
+            long worthNanoUsd,
+            String burl,
+            Outcome outcome,
+            int delayMillis,
+            int bidder,
+            long bidMicros) {
         long billedNanos = ExchangeRates.share(
                 bidNanos, outcome.clearingNanoUsd(bid.priceNanoUsd()), bid.priceNanoUsd(), RoundingMode.FLOOR);
-        long clearingNanoUsd = ExchangeRates.share(bid.priceNanoUsd(), billedNanos, bidNanos, RoundingMode.CEILING);
+        long clearingNanoUsd = ExchangeRates.share(worthNanoUsd, billedNanos, bidNanos, RoundingMode.CEILING);
         var message = new Message(bid, bidMicros, clearingNanoUsd, NoticeUrl.win(burl, billedNanos), outcome.retried());
         scheduleFirst(Kind.WIN, message, outcome.toOtherRegion() ? elsewhere(bidder) : bidder, delayMillis);
         if (outcome.repeatDelayMillis() >= 0) {
