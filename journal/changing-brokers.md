@@ -42,6 +42,7 @@ The next traced run had 6 such bidders and lost 0.05%, where the one before had 
 |---|---|
 | Before | 14.3, 3.2, 3.9 |
 | 54112dac | 0.82, 4.9, 2.0 |
+| 5991e49f, later and alone, with the machine at a load of up to 120 | 5.2, 5.5, 7.2, and 1.6 when traced |
 
-**The goal of 0.5% is not shown.** In the traces that remain, the played bidders' threads stand still for 0.5 s, as 150 share the processors with five servers. A first renewal of 4,000 reports also took 0.5 s, and a small one might bring the permit sooner. We did not try that.
+**The goal of 0.5% is not shown.** In the traces that remain, the played bidders' threads stand still for 0.5 s, as 150 share the processors with five servers. A first renewal of 4,000 reports also took 0.4 to 2 s, and is the next thing to try: a small one is control, and should bring the permit at once, but the money a round trip later.
 In those runs the start took 27.6 to 32.4 s against 23.2 to 27.7 s, and the ledger 20 to 26 CPU-seconds against 13 to 18. The newer build has many other changes, and we did not find which costs that. [Real bidders](failover-repeated.md#bidders-that-start-together) have been timed since.
