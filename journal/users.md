@@ -46,7 +46,20 @@ The store's client has a thread of its own, so the request thread makes no garba
 
 ## Figures
 
-See [the benchmarks](../docs/benchmarks.md#frequency-caps-and-audiences).
+One bidder thread bid on 15,000 requests a second for 10 s, in turn without caps and with a cap on every campaign. These are CPU microseconds an answer, after a first pair of runs that warmed up.
+They were taken before the work in naps was counted, on four processors of a machine that was overloaded.
+
+| Store | Bidder, plain | Bidder, capped | Node and store, idle | Node and store, capped | Requests that got no profile in time |
+|---|---|---|---|---|---|
+| Valkey | 34.7, 38.7, 40.4 | 52.1, 53.9, 51.7 | 9.8, 8.2, 6.0 | 8.9, 9.4, 8.6 | 3.4% |
+| The node's own | 43.8, 33.0, 34.1 | 51.5, 48.5, 46.1 | 3.2, 2.7, 3.1 | 17.9, 6.1, 9.7 | 2.3% |
+
+The aim was 70% of the plain bidder's answers for a CPU-second, and this is 57% to 67%. Valkey itself took only 3 µs. About 13 µs are the bidder's, and were not profiled: the second parse and the hand-over between threads are the suspects.
+
+The aim of 15 ms for p99 is not shown. Whole runs had a p99 of 170 ms or more with and without caps. The median went from 5 ms to 10, which led to the fault in the naps.
+A second attempt, after that fix, met a still busier machine. Its quietest seconds had a p99 of 9 ms without caps and 17 ms with them. While the processors were starved, capped runs answered far fewer requests in time than plain ones.
+
+The usual time from a win until it counts was not taken, though `lab/measure/users.py delay` is written for it. The tests hold it to 2 s across two regions. Nor was the share above a cap of 3 measured, with prompt notices or slow ones.
 
 ## Left open
 

@@ -25,6 +25,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.admin.http.Admission;
 import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.books.command.Members;
+import org.tamberlane.books.command.UserCommand;
 
 /** Many, large or stalled calls are slowed or refused, and keep no other kind of call waiting. */
 @Timeout(120)
@@ -161,6 +163,8 @@ class LimitsTest {
         start(SHORT, NEVER);
         api.call("PUT", "/v1/models/large0", "country,factor\nUSA,1\n", "Content-Type", "text/csv");
         api.call("PUT", "/v1/advertisers/large0", "{}").expect(201);
+        api.shards.getFirst().submit(new UserCommand.AddMembers(new Members(1, 1, 0, new long[] {1})));
+        api.shards.getFirst().submit(new UserCommand.SetAudience("large0", 1, 1, 0, 0));
         api.call("PUT", "/v1/orders/large0", "{\"advertiser\": \"acme\"}").expect(201);
         List<String> paths = api.api.routes().stream()
                 .filter(route -> route.role() != null && route.method().equals("GET"))
