@@ -46,6 +46,8 @@ They are 128 bits wide, since ten campaigns of the largest budget overflow a `lo
 - Four of 17 mutants survived 600 seeds at first. The embargo's needed a commit that is slow just as an edit arrives, and midnight's needed an abandoned round. The others show as an overspend only if every shard then spends all that it may,
   so the check now also adds up the shares at each edit. A mutant that takes a stale `Divide` only while a newer round is open still survives 600 seeds, so the listed one drops the whole test of the round.
 - Eleven of the first 16,000 or so fresh seeds failed, and each time the check was wrong. It held a shard to a budget that another had already removed, at midnight too, and it took a correction, which turns charged money into held money, for a grant.
+- One of the next 100,000 fresh seeds found a real overspend. After a restore, an advertiser with no budget let its new campaigns lease money. A budget that was then set looked unspent, as the books lacked the lost bids, so nothing was recalled. A group that starts to wait for lost bids now recalls its members.
+- `ledger settle` at first went by the campaigns' budgets alone, on the argument that the lost books had enforced the groups'. That let it overcharge a prepaid balance with no statement. The call now sums each group over the shards, and gives each shard a ceiling.
 - Reading the code found that an order's new end did not count as a cut, so its embargo was allowed to be late. The simulator could not have seen it, as it set no end less than 3 s ahead.
 
 ## Sending the money where it can be spent

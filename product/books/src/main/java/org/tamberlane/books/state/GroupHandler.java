@@ -148,7 +148,7 @@ final class GroupHandler {
                             division.nonce(),
                             shares.nanoUsdBySpan(),
                             division.waiting().contains(shares.group()))
-                    && book.countOverdrawn() > 0) {
+                    && (book.countOverdrawn() > 0 || book.awaitsLostBids())) {
                 book.members.forEach(member -> campaigns.followGroups(member, false));
             }
         }

@@ -149,11 +149,14 @@ public final class GroupTable {
         GroupBook order =
                 of(campaign.terms.advertiser(), campaign.terms.order()).getFirst();
         long overdrawn = order.countOverdrawn();
+        boolean waited = order.awaitsLostBids();
         enrol(campaign);
         if (order.exceedsShares() || order.hasWaitingMember()) {
             order.outdateShares();
         }
-        return order.countOverdrawn() > overdrawn ? order.members() : List.of(campaign);
+        return order.countOverdrawn() > overdrawn || order.awaitsLostBids() != waited
+                ? order.members()
+                : List.of(campaign);
     }
 
     /** Stores a group's new settings. Its members' days must be up to date. */

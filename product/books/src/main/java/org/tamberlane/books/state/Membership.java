@@ -86,10 +86,11 @@ final class Membership {
         return left;
     }
 
-    /** Whether it may still bid with money that one of its groups no longer has. */
+    /** Whether it may still bid with money that one of its groups no longer has, or that a restore's lost bids may have. */
     boolean needsRecall() {
         return groups.stream()
-                        .anyMatch(group -> group.isOverdrawn(GroupBalance.LIFETIME)
+                        .anyMatch(group -> group.awaitsLostBids()
+                                || group.isOverdrawn(GroupBalance.LIFETIME)
                                 || group.isOverdrawn(book.today().epochDay())
                                 || group.isOverdrawn(book.days.leased().epochDay()))
                 && book.accounts().stream().anyMatch(account -> account.isCurrent() && account.heldNanoUsd() > 0);
