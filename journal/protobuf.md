@@ -48,4 +48,6 @@ The second subclass costs JSON about 0.1 µs, in the two runs that were quiet. T
 On 1,002,000 requests the two formats agreed in every one. In as long a run of damaged bytes, the test stopped at one that we refuse for a stray end of a group, and that Google's parser took. We left that strict.
 It can take other descriptors, and passed 60,000 requests each with the IAB's 2.6 and with Google's extensions of 2022. Newer numbers of Google's, such as both `dsa`s, a deal's `billing_id` and `segtax`, were read from a third party's copy of a later file, and no test has Google's classes for them. No real exchange has sent us a request.
 
+The million missed the worst bug. A whole number read as absent wherever a reader allowed a fraction, so protobuf requests lost their `tmax` and their feedback codes. Neither is part of a decision or an answer, which was all that the test compared. Another model found it on real processes, when losses freed no money.
+
 The played exchange shares no code with the bidder. It writes with Jackson's protobuf module. That module's parser misread our answers, first a list that an unknown field follows and then something that we did not trace, while Google's parser read them all. So the exchange reads with Google's.
