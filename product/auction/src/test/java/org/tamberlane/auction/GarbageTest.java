@@ -32,7 +32,7 @@ class GarbageTest implements Buyer, Reservation {
                 "'banner':{'w':300,'h':250},'exp':30,'qty':{'multiplier':2.5}",
                 "'banner':{'w':300,'h':250},'pmp':{'private_auction':1,'deals':[{'id':'d','bidfloor':1}]}",
                 "'video':{'mimes':['video/mp4']}",
-                "'native':{'request_native':{'assets':[{'id':1,'title':{'len':90}},{'id':2,'img':{'type':3}}]}}"
+                "'native':{'request':{'assets':[{'id':1,'title':{'len':90}},{'id':2,'img':{'type':3}}]}}"
             })
     void aBidMakesNone(String imp) {
         String hours =
@@ -75,8 +75,11 @@ class GarbageTest implements Buyer, Reservation {
     private void assertNoGarbage(Market market, byte[] body, boolean withReading) {
         assertNoGarbage(market, body, withReading, new OpenRtbDecoder(), new JsonEncoder());
         var values = new ProtobufValues();
+        byte[] json = new String(body, UTF_8)
+                .replace("\"request\"", "\"request_native\"")
+                .getBytes(UTF_8);
         byte[] protobuf = new Transcoder()
-                .transcode(Shape.BID_REQUEST, body, 0, body.length)
+                .transcode(Shape.BID_REQUEST, json, 0, json.length)
                 .toByteArray();
         assertNoGarbage(market, protobuf, withReading, new OpenRtbDecoder(values), new ProtobufEncoder(values));
     }
