@@ -135,7 +135,6 @@ class RollingRestartTest {
         WorkloadSpec workload = WorkloadSpec.standard(1)
                 .with("campaigns", 2000)
                 .with("win_share", 0.2)
-                .with("without_discounts", from.format < Format.NEWEST)
                 .with("max_notice_delay_seconds", 5);
         LocalCluster nodes = cluster.nodes();
         Path record = nodes.dir().resolve("record");

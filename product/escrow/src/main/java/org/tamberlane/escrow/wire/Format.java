@@ -189,6 +189,26 @@ public final class Format {
     /** A report marks the exchange of its latest bid, which tells the pacer where a campaign bids before it wins. */
     public static final int EXCHANGE_MARKS = 7;
 
+    // Format 8
+
+    /** A replica counts only once it is whole and a current member. */
+    public static final int WHOLE_MEMBERS = 8;
+
+    /** A group's budget holds through joinings, time zones and refused wins. */
+    public static final int HARD_GROUPS = 8;
+
+    /** A shard's limits count all the bytes that a command stores or touches. */
+    public static final int COUNTED_SIZES = 8;
+
+    /** Writes of audiences and rates have conditions, as those of campaigns do. */
+    public static final int FENCED_USERS = 8;
+
+    /** The books give uploads and erasures their times. */
+    public static final int STAMPED_USERS = 8;
+
+    /** A claim keeps only the money that its waiting wins could take. */
+    public static final int EXACT_CLAIMS = 8;
+
     /**
      * No shard runs below this, since a leader's first entry raises it. So the constants up to here matter only where stored
      * bytes are read, and where old entries are replayed.
@@ -196,7 +216,7 @@ public final class Format {
     public static final int OLDEST_LIVE = 6;
 
     /** The newest that this build knows. */
-    public static final int NEWEST = 7;
+    public static final int NEWEST = 8;
 
     private Format() {}
 
