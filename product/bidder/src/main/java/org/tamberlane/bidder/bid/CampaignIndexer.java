@@ -291,7 +291,7 @@ public final class CampaignIndexer {
                 }
                 index = writer.publish();
             }
-            prices.applied(batch);
+            prices.applied();
         }
     }
 

@@ -3,7 +3,7 @@ package org.tamberlane.bidder.bid;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/** Each slot's price as it is listed and as it is indexed, in nano-dollars a thousand. Any thread may use it. */
+/** Each slot's listed price, in nano-dollars a thousand, and the batch that brings it to the index. Any thread may use it. */
 final class Prices {
     /** For so long the index may go on bidding at an old price. It also needs a permit from before the new one. */
     private static final long GRACE_NANOS = 150_000_000;
@@ -17,8 +17,12 @@ final class Prices {
 
     private final BitSet changed = new BitSet();
     private long[] listed = {};
-    private long[] indexed = {};
+    private final BitSet indexed = new BitSet();
+    private long[] batchBySlot = {};
     private long changedDueNanos;
+    private long takenBatches;
+    private volatile long appliedBatches;
+    private long lastAppliedDueNanos;
 
     /** Far ahead while no price waits, so that a bid takes the same branch whether or not one does. */
     private volatile long dueNanos = System.nanoTime() + NEVER_NANOS;
@@ -30,12 +34,13 @@ final class Prices {
             return false;
         }
         listed[slot] = cpmNanoUsd;
-        if (indexed[slot] == UNKNOWN) {
+        if (!indexed.get(slot)) {
             return false;
         }
         long due = earlier(System.nanoTime() + GRACE_NANOS, oldUntilNanos);
         changedDueNanos = changed.isEmpty() ? due : earlier(changedDueNanos, due);
         changed.set(slot);
+        batchBySlot[slot] = takenBatches + 1;
         dueNanos = earlier(dueNanos, due);
         return true;
     }
@@ -43,17 +48,15 @@ final class Prices {
     /** The price at which to index a definition now. */
     synchronized long forDefinition(int slot, long definedCpmNanoUsd) {
         makeRoomFor(slot);
-        long cpmNanoUsd = listed[slot] == UNKNOWN ? definedCpmNanoUsd : listed[slot];
-        // The entry that it replaces serves meanwhile, and is not up to date until its own change has been applied.
-        indexed[slot] = indexed[slot] == UNKNOWN ? cpmNanoUsd : indexed[slot];
-        return cpmNanoUsd;
+        indexed.set(slot);
+        return listed[slot] == UNKNOWN ? definedCpmNanoUsd : listed[slot];
     }
 
     synchronized boolean anyChanged() {
         return !changed.isEmpty();
     }
 
-    /** Give it to {@link #applied} once bidding threads can see it. */
+    /** Unless it is empty, call {@link #applied} once bidding threads can see it. */
     synchronized Batch takeChanged() {
         int[] slots = new int[changed.cardinality()];
         long[] prices = new long[slots.length];
@@ -63,23 +66,33 @@ final class Prices {
             prices[i] = listed[slot];
         }
         changed.clear();
+        takenBatches += slots.length > 0 ? 1 : 0;
         return new Batch(slots, prices);
     }
 
-    synchronized void applied(Batch batch) {
-        for (int i = 0; i < batch.slots.length; i++) {
-            indexed[batch.slots[i]] = batch.cpmNanoUsd[i];
-        }
+    synchronized void applied() {
+        lastAppliedDueNanos = dueNanos;
+        appliedBatches = takenBatches;
         dueNanos = changed.isEmpty() ? System.nanoTime() + NEVER_NANOS : changedDueNanos;
     }
 
-    /** Whether the slot must not bid, as its new price is overdue in the index. It takes no lock unless some price is. */
-    boolean isOverdue(int slot, long nowNanos) {
-        if (nowNanos - dueNanos < 0) {
+    /** An index that is read after this call has at least these batches. */
+    long appliedBatches() {
+        return appliedBatches;
+    }
+
+    /**
+     * Whether the slot must not bid from an index that has so many batches, as its new price is overdue there. It takes
+     * no lock unless some price is overdue, or the index is not the latest.
+     */
+    boolean isOverdue(int slot, long batches, long nowNanos) {
+        if (nowNanos - dueNanos < 0 && batches == appliedBatches) { // In the reverse of the order of writing.
             return false;
         }
         synchronized (this) {
-            return slot < listed.length && listed[slot] != indexed[slot];
+            long lacked = appliedBatches - batches;
+            long due = lacked == 0 ? dueNanos : earlier(dueNanos, lastAppliedDueNanos);
+            return slot < listed.length && batchBySlot[slot] > batches && (lacked > 1 || nowNanos - due >= 0);
         }
     }
 
@@ -90,7 +103,7 @@ final class Prices {
     private void makeRoomFor(int slot) {
         if (slot >= listed.length) {
             listed = Arrays.copyOf(listed, 2 * slot + 1);
-            indexed = Arrays.copyOf(indexed, listed.length);
+            batchBySlot = Arrays.copyOf(batchBySlot, listed.length);
         }
     }
 }

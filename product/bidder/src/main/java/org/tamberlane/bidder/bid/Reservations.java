@@ -110,6 +110,7 @@ final class Reservations implements Buyer {
     private Rates rates = Rates.NONE;
     private long nowNanos;
     private long sendByNanos;
+    private long priceBatches;
     /** Of the bid that was last refused. */
     private int refusedWindow;
 
@@ -124,6 +125,7 @@ final class Reservations implements Buyer {
         tokens = new BidTokens(thread, shards.length);
     }
 
+    /** Call it before taking the request's index. */
     @SuppressWarnings("ReferenceEquality")
     Admission.Standing open(Exchange exchange, NoticeUrls urls, long deadlineNanos, long nowNanos) {
         if (this.exchange != exchange || this.urls != urls) { // Storing a reference costs a collector's barrier.
@@ -133,6 +135,7 @@ final class Reservations implements Buyer {
         }
         this.nowNanos = nowNanos;
         sendByNanos = deadlineNanos;
+        priceBatches = parts.campaigns().prices().appliedBatches();
         return admission.admit(exchange, Objects.requireNonNull(source), nowNanos);
     }
 
@@ -233,7 +236,7 @@ final class Reservations implements Buyer {
         int campaign = slot / shards.length;
         int shardNumber = slot - campaign * shards.length;
         Shard shard = shards[shardNumber];
-        if (!admission.mayBid(shardNumber) || parts.campaigns().prices().isOverdue(slot, nowNanos)) {
+        if (!admission.mayBid(shardNumber)) {
             return null;
         }
         Permit permit = admission.permit(shardNumber);
@@ -242,6 +245,12 @@ final class Reservations implements Buyer {
         if (row == Permit.REFUSED) {
             refusedWindow = window;
             noteRefusal(slot, campaign, bid.revision(), permit);
+            return null;
+        }
+        // Only now, since the money may have come with a price that was listed a moment ago.
+        if (parts.campaigns().prices().isOverdue(slot, priceBatches, nowNanos)) {
+            permit.cancel(row, bid.costNanoUsd());
+            funded.in(window).markFunded(slot);
             return null;
         }
         if (permit.untilNanos() - sendByNanos < 0) {
