@@ -28,12 +28,12 @@ public final class LookUps implements User.Profiles {
     private static final int USERS_PER_QUESTION = 128;
 
     /** More are under way only if the store has stopped answering. */
-    private static final int MOST_QUESTIONS = 256;
+    static final int MOST_QUESTIONS = 256;
 
     private final StoreConnection store;
     private final ArrayDeque<Question> awaited = new ArrayDeque<>();
 
-    /** The oldest first. One can be used again once the store's thread has finished with it. */
+    /** One can be used again once the store's thread has finished with it. One that it has lost is dropped. */
     private final ArrayDeque<Question> used = new ArrayDeque<>();
 
     private volatile @Nullable Postponed worker;
@@ -65,10 +65,16 @@ public final class LookUps implements User.Profiles {
 
         @Override
         public void run() {
-            var _ = Objects.requireNonNull(reader).lookUp(users, size, this).whenComplete((_, _) -> {
-                finished = true;
-                Optional.ofNullable(worker).ifPresent(Postponed::wake);
-            });
+            try {
+                var _ = Objects.requireNonNull(reader).lookUp(users, size, this).whenComplete((_, _) -> finish());
+            } catch (RuntimeException _) {
+                finish(); // The reader is being closed.
+            }
+        }
+
+        private void finish() {
+            finished = true;
+            Optional.ofNullable(worker).ifPresent(Postponed::wake);
         }
 
         @Override
@@ -164,10 +170,16 @@ public final class LookUps implements User.Profiles {
         if (deadlineNanos - System.nanoTime() < WAIT_NANOS + MARGIN_NANOS || !store.isSound()) {
             return false;
         }
-        if (open == null && !used.isEmpty() && used.element().finished) {
-            open = used.remove();
-            open.size = 0;
-        } else if (open == null && awaited.size() + used.size() < MOST_QUESTIONS) {
+        if (open == null && !used.isEmpty()) {
+            Question next = used.remove();
+            if (next.finished) {
+                open = next;
+                open.size = 0;
+            } else if (System.nanoTime() - next.dueNanos < StoreConnection.LOST_NANOS) {
+                used.add(next);
+            }
+        }
+        if (open == null && awaited.size() + used.size() < MOST_QUESTIONS) {
             open = new Question();
         }
         return open != null;

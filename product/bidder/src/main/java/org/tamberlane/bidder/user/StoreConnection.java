@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,9 @@ public final class StoreConnection {
     /** Lettuce would keep a connection to a machine that has vanished for as long as the kernel does. */
     private static final int MOST_FAILURES = 3;
 
+    /** A call that has not ended by then never will, as its reader was closed under it. */
+    static final long LOST_NANOS = 2 * StoreReader.PATIENCE.toNanos();
+
     private volatile @Nullable String key;
     private volatile @Nullable StoreReader reader;
     private volatile long soundUntilNanos = System.nanoTime();
@@ -41,7 +45,8 @@ public final class StoreConnection {
     // Buckets change their seals one by one, so two catalogs may be in force.
     private volatile @Nullable Lists lists;
     private volatile @Nullable Lists listsBefore;
-    private volatile boolean fetchesCatalog;
+    /** Until then a catalog is on its way. */
+    private volatile long catalogDueNanos = System.nanoTime();
 
     /** Where the store is. It is the node itself if no other is named. */
     private record Place(
@@ -131,8 +136,8 @@ public final class StoreConnection {
             return;
         }
         soundUntilNanos = System.nanoTime() + StoreReader.PATIENCE.toNanos();
-        if (audiencesUnder(seal) == null && !fetchesCatalog) {
-            fetchesCatalog = true;
+        if (audiencesUnder(seal) == null && System.nanoTime() - catalogDueNanos >= 0) {
+            catalogDueNanos = System.nanoTime() + LOST_NANOS;
             var _ = from.catalog()
                     .thenAccept(bytes -> {
                         Lists fetched = Lists.of(Catalog.decode(bytes));
@@ -141,7 +146,7 @@ public final class StoreConnection {
                             lists = fetched;
                         }
                     })
-                    .whenComplete((_, _) -> fetchesCatalog = false);
+                    .whenComplete((_, _) -> catalogDueNanos = System.nanoTime());
         }
     }
 
@@ -151,25 +156,32 @@ public final class StoreConnection {
                 ? new OwnStoreReader(node.certificate(), place.address, place.node)
                 : new Valkey(place.store)) {
             reader = opened;
-            for (int warming = WARMING_PROBES, failures = 0; placeOf(node).equals(Optional.of(place)); ) {
-                key = Objects.requireNonNull(node.fleet().userKey()).text();
-                long[] users = ThreadLocalRandom.current().longs(2).toArray();
-                boolean answered = CompletableFuture.completedFuture(users)
-                        .thenComposeAsync(
-                                some -> opened.lookUp(some, some.length, (_, _, seal) -> heard(seal, opened))
-                                        .handle((_, failure) -> failure == null),
-                                opened.thread())
-                        .join();
-                failures = answered ? 0 : failures + 1;
-                if (failures == MOST_FAILURES && place.store != null) {
-                    return;
-                }
-                boolean warms = isSound() && warming > 0;
-                warming -= warms ? 1 : 0;
-                LockSupport.parkNanos(PROBE_GAP.toNanos() / (warms ? 100 : 1));
+            try {
+                probe(opened, place, node);
+            } finally {
+                reader = null; // Before it is closed, so that it gets no more questions.
             }
-        } finally {
-            reader = null;
+        }
+    }
+
+    private void probe(StoreReader opened, Place place, Node<BidderConfig> node) {
+        for (int warming = WARMING_PROBES, failures = 0; placeOf(node).equals(Optional.of(place)); ) {
+            key = Objects.requireNonNull(node.fleet().userKey()).text();
+            long[] users = ThreadLocalRandom.current().longs(2).toArray();
+            boolean answered = CompletableFuture.completedFuture(users)
+                    .thenComposeAsync(
+                            some -> opened.lookUp(some, some.length, (_, _, seal) -> heard(seal, opened))
+                                    .handle((_, failure) -> failure == null),
+                            opened.thread())
+                    .completeOnTimeout(false, LOST_NANOS, TimeUnit.NANOSECONDS)
+                    .join();
+            failures = answered ? 0 : failures + 1;
+            if (failures == MOST_FAILURES && place.store != null) {
+                return;
+            }
+            boolean warms = isSound() && warming > 0;
+            warming -= warms ? 1 : 0;
+            LockSupport.parkNanos(PROBE_GAP.toNanos() / (warms ? 100 : 1));
         }
     }
 

@@ -53,6 +53,8 @@ class LookUpsTest implements StoreReader, Postponed {
 
     private Seal seal = sound;
     private boolean frozen;
+    private boolean closed;
+    private CompletableFuture<byte[]> catalog = CompletableFuture.completedFuture(Catalog.EMPTY.encode());
 
     @BeforeEach
     void connect() {
@@ -95,6 +97,42 @@ class LookUpsTest implements StoreReader, Postponed {
     }
 
     @Test
+    void questionsThatAClosedReaderThrowsAtKeepNoLaterOneFromBeingAsked() {
+        closed = true;
+        for (int i = 0; i < LookUps.MOST_QUESTIONS; i++) {
+            askAndWait();
+        }
+        closed = false;
+
+        askAndWait();
+        assertThat(resumed.getLast()).isEqualTo(User.Status.KNOWN);
+    }
+
+    @Test
+    void aQuestionThatNeverEndsKeepsNoLaterOneFromBeingAsked() {
+        frozen = true;
+        askAndWait();
+        frozen = false;
+
+        for (int i = 0; i < 2 * LookUps.MOST_QUESTIONS; i++) {
+            askAndWait();
+        }
+        assertThat(resumed.getLast()).isEqualTo(User.Status.KNOWN);
+    }
+
+    @Test
+    void aCatalogThatNeverComesIsAskedForAgain() throws InterruptedException {
+        catalog = new CompletableFuture<>();
+        store.heard(sound, this);
+        assertThat(store.audiencesUnder(sound)).isNull();
+
+        catalog = CompletableFuture.completedFuture(Catalog.EMPTY.encode());
+        Thread.sleep(PATIENCE.multipliedBy(2));
+        store.heard(sound, this);
+        assertThat(store.audiencesUnder(sound)).isNotNull();
+    }
+
+    @Test
     void aRequestNearItsDeadlineDoesNotWait() {
         store.heard(sound, this);
         assertThat(status(LookUps.WAIT_NANOS)).isEqualTo(User.Status.UNAVAILABLE);
@@ -113,6 +151,13 @@ class LookUpsTest implements StoreReader, Postponed {
             bytes += threads.getCurrentThreadAllocatedBytes() - storesBytes;
         }
         assertThat(bytes).isLessThan(10_000);
+    }
+
+    private void askAndWait() {
+        postpone(1);
+        while (lookUps.tend(this) != Long.MAX_VALUE) {
+            Thread.onSpinWait();
+        }
     }
 
     private void postpone(int requests) {
@@ -146,6 +191,9 @@ class LookUpsTest implements StoreReader, Postponed {
     @Override
     public CompletableFuture<?> lookUp(long[] users, int count, Finds finds) {
         questions.add(count);
+        if (closed) {
+            throw new IllegalStateException("cannot be started once stopped");
+        }
         if (frozen) {
             return new CompletableFuture<>();
         }
@@ -155,7 +203,7 @@ class LookUpsTest implements StoreReader, Postponed {
 
     @Override
     public CompletableFuture<byte[]> catalog() {
-        return CompletableFuture.completedFuture(Catalog.EMPTY.encode());
+        return catalog;
     }
 
     @Override
