@@ -11,6 +11,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,6 +41,9 @@ public final class TestCluster implements AutoCloseable {
     private static final String JAVA_OPTIONS = "-XX:TieredStopAtLevel=1";
 
     private static final String FREQUENT_SNAPSHOTS = " -Dtamberlane.snapshot-every-bytes=500000";
+
+    private static final LocalTime EARLIEST_START = LocalTime.of(0, 0, 5);
+    private static final LocalTime LATEST_START = LocalTime.of(23, 54);
 
     private interface Starter {
         LocalCluster start(Path dir) throws IOException, InterruptedException;
@@ -90,11 +95,23 @@ public final class TestCluster implements AutoCloseable {
         delete(dir);
         ROOM.acquire();
         try {
+            keepClearOfMidnight();
             return new TestCluster(starter.start(dir).killOnExit());
         } catch (RuntimeException | IOException | AssertionError failure) {
             ROOM.release();
             throw failure;
         }
+    }
+
+    /** Waits for the next day if this one could end during a test, and so renew the budgets and empty today's spend. */
+    private static void keepClearOfMidnight() throws InterruptedException {
+        while (isNearMidnight(LocalTime.now(ZoneOffset.UTC))) {
+            Thread.sleep(Duration.ofSeconds(1));
+        }
+    }
+
+    private static boolean isNearMidnight(LocalTime time) {
+        return time.isAfter(LATEST_START) || time.isBefore(EARLIEST_START);
     }
 
     public LocalCluster nodes() {
