@@ -158,6 +158,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has refused its fleet file, and may not start again with it."
+      - alert: JobOverdue
+        expr: tamberlane_job_overdue_seconds > 60
+        labels: {severity: page}
+        annotations:
+          summary: "The job {{ $labels.name }} of {{ $labels.instance }} has failed or hung for over a minute."
       - alert: DiskFilling
         expr: predict_linear(tamberlane_data_dir_free_bytes[1h], 6 * 3600) < 0 or tamberlane_data_dir_free_bytes < 2e9
         for: 10m

@@ -6,12 +6,15 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaCall;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Timer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.tamberlane.node.job.Job;
 
 /** The layers that docs/architecture.md describes. */
 class LayersTest {
@@ -65,6 +68,21 @@ class LayersTest {
                 .callMethodWhere(DescribedPredicate.<JavaCall<?>>describe(
                         "a clock or a shared source of chance is read",
                         call -> call.getTarget().getFullName().matches(CLOCKS_AND_CHANCE)))
+                .check(CLASSES);
+    }
+
+    @Test
+    void theProductRepeatsWorkOnlyAsAJob() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(LAB)
+                .and()
+                .doNotBelongToAnyOf(Job.class)
+                .should()
+                .accessTargetWhere(DescribedPredicate.<JavaAccess<?>>describe(
+                        "a task is scheduled that its first exception would end",
+                        access -> access.getName().matches("schedule(WithFixedDelay|AtFixedRate)")
+                                || access.getTargetOwner().isEquivalentTo(Timer.class)))
                 .check(CLASSES);
     }
 

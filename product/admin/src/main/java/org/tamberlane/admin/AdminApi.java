@@ -2,17 +2,15 @@ package org.tamberlane.admin;
 
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jdk.management.VirtualThreadSchedulerMXBean;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.campaigns.BulkGate;
 import org.tamberlane.admin.campaigns.BulkRoutes;
 import org.tamberlane.admin.campaigns.CampaignRoutes;
@@ -48,6 +46,7 @@ import org.tamberlane.admin.users.UserRoutes;
 import org.tamberlane.books.shares.ShareSurvey;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.job.Job;
 import org.tamberlane.node.web.WebRequest;
 import org.tamberlane.node.web.WebServer;
 import org.tamberlane.status.NodeReport;
@@ -55,13 +54,12 @@ import org.tamberlane.status.StatusFrame;
 
 /** The admin API, which every ledger node serves. It blocks, so its server needs a thread for each request. */
 public final class AdminApi implements WebServer.Handler {
-    private static final Logger LOG = LoggerFactory.getLogger(AdminApi.class);
 
     /** The threads that the lanes and downloads let compute for long. */
     private static final int BUSY_CALLS = 64;
 
     /** Each has a thread, so that waiting for the books never looks like a stall. */
-    private static final int TIMED_JOBS = 4;
+    private static final int TIMED_JOBS = 5;
 
     private final List<Route> routes;
     private final Router router;
@@ -74,7 +72,6 @@ public final class AdminApi implements WebServer.Handler {
     final Stalls stalls;
     private final StopSwitches switches;
     private final ShareKeeper shares;
-    private final Replicas replicas;
     private final Supplier<FleetView> view;
     private final ScheduledExecutorService ticker = Executors.newScheduledThreadPool(
             TIMED_JOBS, Thread.ofPlatform().daemon().name("status").factory());
@@ -95,8 +92,7 @@ public final class AdminApi implements WebServer.Handler {
         seen = new Seen(shards.all());
         stalls = new Stalls(nanoClock, seen::forCall);
         switches = new StopSwitches(shards);
-        shares = new ShareKeeper(shards);
-        this.replicas = replicas;
+        shares = new ShareKeeper(shards, replicas::leadsFirstShard);
         funnels = new Funnels(shards, InstantSource.system());
         view = () -> new FleetView(fleet.get(), replicas, board);
         var gates = BulkGate.forEach(shards);
@@ -160,11 +156,15 @@ public final class AdminApi implements WebServer.Handler {
         // Virtual threads are never preempted, so with a carrier for each core a few busy calls would hold up the rest.
         ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
                 .setParallelism(Runtime.getRuntime().availableProcessors() + BUSY_CALLS);
-        var _ = ticker.scheduleWithFixedDelay(this::tick, 1, 1, TimeUnit.SECONDS);
-        var _ = ticker.scheduleWithFixedDelay(stalls::tick, 0, Stalls.TICK_MILLIS, TimeUnit.MILLISECONDS);
-        var _ = ticker.scheduleWithFixedDelay(switches::mend, 0, StopSwitches.MEND_MILLIS, TimeUnit.MILLISECONDS);
-        var _ = ticker.scheduleWithFixedDelay(
-                () -> shares.tend(replicas::leadsFirstShard), 0, ShareSurvey.EVERY_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = new Job("funnels", ticker, Duration.ofSeconds(1), this::tick).startLater();
+        repeat("stalls", Stalls.TICK_MILLIS, stalls::tick);
+        repeat("stop-switches", StopSwitches.MEND_MILLIS, switches::mend);
+        repeat("group-copies", ShareSurvey.EVERY_MILLIS, shares::copy);
+        repeat("group-shares", ShareSurvey.EVERY_MILLIS, shares::divide);
+    }
+
+    private void repeat(String job, long pauseMillis, Runnable step) {
+        new Job(job, ticker, Duration.ofMillis(pauseMillis), step).start();
     }
 
     public void stop() {
@@ -172,14 +172,10 @@ public final class AdminApi implements WebServer.Handler {
     }
 
     void tick() {
-        try {
-            board.tick();
-            List<String> unknown = view.get().unknownRegions();
-            board.recordTraffic(unknown);
-            funnels.tick(unknown.isEmpty());
-        } catch (RuntimeException e) {
-            LOG.warn("A second of the funnel's counts was lost", e);
-        }
+        board.tick();
+        List<String> unknown = view.get().unknownRegions();
+        board.recordTraffic(unknown);
+        funnels.tick(unknown.isEmpty());
     }
 
     List<Route> routes() {

@@ -177,7 +177,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/advertisers/{id}:
     parameters:
-      - {name: id, in: path, required: true, schema: {type: string, maxLength: 255}}
+      - {name: id, in: path, required: true, schema: {type: string, maxLength: 765}}
     get:
       summary: Read an advertiser
       x-role: read
@@ -216,7 +216,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/advertisers/{id}/spend:
     parameters:
-      - {name: id, in: path, required: true, schema: {type: string, maxLength: 255}}
+      - {name: id, in: path, required: true, schema: {type: string, maxLength: 765}}
     get:
       summary: The sum of an advertiser's campaigns on one day, and over all days
       x-role: read
@@ -870,19 +870,19 @@ components:
     SignedDollars: {type: string, pattern: "^-?[0-9]+\\.[0-9]{2,9}$", description: "Exact US dollars, which are below zero only where an earlier amount is corrected"}
     GivenDollars: {type: [string, number], description: "US dollars, read from a number or a string and written as a string"}
     Count: {type: integer, minimum: 0}
-    Names: {type: array, maxItems: 100000, items: {type: string, maxLength: 255}}
+    Names: {type: array, maxItems: 100000, items: {type: string, maxLength: 765}}
     Segments:
       type: array
       maxItems: 100000
       items:
         oneOf:
-          - {type: string, maxLength: 255}
+          - {type: string, maxLength: 765}
           - type: object
             additionalProperties: false
             required: [provider, id]
             properties:
-              provider: {type: string, maxLength: 255}
-              id: {type: string, maxLength: 255}
+              provider: {type: string, maxLength: 765}
+              id: {type: string, maxLength: 765}
     Codes: {type: array, maxItems: 100, items: {type: integer, minimum: 1}}
     Campaign:
       type: object
@@ -891,9 +891,9 @@ components:
       properties:
         id: {$ref: "#/components/schemas/Id"}
         version: {type: integer, minimum: 0, description: "In a write, the version that was read"}
-        advertiser: {type: string, maxLength: 255, description: Never changes}
+        advertiser: {type: string, maxLength: 765, description: Never changes}
         order: {$ref: "#/components/schemas/Id", description: "An order of its advertiser, which can be set once"}
-        name: {type: string, maxLength: 255}
+        name: {type: string, maxLength: 765}
         labels: {$ref: "#/components/schemas/Labels"}
         frequency_caps: {$ref: "#/components/schemas/FrequencyCaps"}
         unknown_users: {enum: [skip, bid], default: skip, description: What its caps and blocked audiences do with a request that has no usable id}
@@ -922,14 +922,14 @@ components:
         seats: {type: [object, "null"], additionalProperties: {type: [string, integer, "null"]}, description: By exchange}
         creatives: {type: array, minItems: 1, maxItems: 100, items: {$ref: "#/components/schemas/Creative"}}
         warnings: {$ref: "#/components/schemas/Warnings", readOnly: true}
-    Labels: {type: array, maxItems: 20, items: {type: string, maxLength: 255}}
+    Labels: {type: array, description: "Each has at most 255 characters, not counting combining marks. So has any other name", maxItems: 20, items: {type: string, maxLength: 765}}
     Advertiser:
       type: object
       additionalProperties: false
       properties:
-        id: {type: string, maxLength: 255}
+        id: {type: string, maxLength: 765}
         version: {type: integer, minimum: 0, description: "In a write, the version that was read"}
-        name: {type: string, maxLength: 255}
+        name: {type: string, maxLength: 765}
         labels: {$ref: "#/components/schemas/Labels"}
         frequency_caps: {$ref: "#/components/schemas/FrequencyCaps"}
         status: {$ref: "#/components/schemas/Status", default: active}
@@ -943,14 +943,14 @@ components:
       properties:
         id: {$ref: "#/components/schemas/Id"}
         version: {type: integer, minimum: 0, description: "In a write, the version that was read"}
-        name: {type: string, maxLength: 255}
+        name: {type: string, maxLength: 765}
         labels: {$ref: "#/components/schemas/Labels"}
         frequency_caps: {$ref: "#/components/schemas/FrequencyCaps"}
         status: {$ref: "#/components/schemas/Status", default: active}
         daily_budget: {$ref: "#/components/schemas/GivenDollars"}
         total_budget: {$ref: "#/components/schemas/GivenDollars"}
         time_zone: {type: string, default: UTC, description: "With a daily budget, that of all its campaigns"}
-        advertiser: {type: string, maxLength: 255, description: Never changes}
+        advertiser: {type: string, maxLength: 765, description: Never changes}
         start_time: {$ref: "#/components/schemas/Time"}
         end_time: {$ref: "#/components/schemas/Time"}
     Warnings:

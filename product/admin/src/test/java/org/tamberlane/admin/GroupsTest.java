@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -155,6 +156,34 @@ class GroupsTest {
         second.beforeSubmit = _ -> {};
         assertThat(api.get(ORDER).text("status")).isEqualTo("paused");
         assertThat(stored(second).status()).isEqualTo(Campaign.Status.PAUSED);
+    }
+
+    @Test
+    void budgetsAreSharedOutAfterTheBooksWereBusy() {
+        api.startWithBusyBooks();
+
+        api.call("PUT", ACME, "{\"total_budget\": 5}").expect(201);
+
+        Awaitility.await().until(() -> {
+            api.shards.forEach(MemoryShard::catchUp);
+            return api.shards
+                    .getLast()
+                    .read(books -> books.state()
+                                    .groups()
+                                    .get(GroupId.advertiser("acme"))
+                                    .rounds()
+                                    .divided()
+                            > 0);
+        });
+    }
+
+    @Test
+    void aNameThatGrowsWhenItIsStoredBlocksNoWrite() {
+        patch("{'name': '" + "\u095b".repeat(255) + "'}").expect(200);
+
+        patch("{'status': 'paused'}").expect(200);
+        patch("{'end_time': '2020-01-04T12:00:00Z'}").expect(200);
+        api.call("PUT", ORDER, api.get(ORDER).body()).expect(200);
     }
 
     @Test

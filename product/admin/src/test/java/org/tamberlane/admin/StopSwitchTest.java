@@ -71,6 +71,16 @@ class StopSwitchTest extends ApiTest {
         }
     }
 
+    @Test
+    void aHalfMadeStopIsFinishedAfterTheBooksWereBusy() {
+        failIn(1, 0);
+        turn(false).expect(503);
+        api.startWithBusyBooks();
+        heal();
+
+        await().until(() -> stopped().equals(List.of(true, true)));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aShardThatStopsItselfStopsNoOtherUntilANewStart(int failed) {

@@ -19,13 +19,16 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.tamberlane.admin.fleet.Replicas;
 import org.tamberlane.admin.http.Admission;
 import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.campaign.json.Json;
@@ -265,8 +268,22 @@ final class TestApi implements AutoCloseable {
         }
     }
 
+    /** Starts the periodic jobs, and refuses their first reads. */
+    void startWithBusyBooks() {
+        var refusals = new AtomicInteger();
+        shards.getFirst().beforeRead = () -> {
+            refusals.incrementAndGet();
+            throw new UnavailableException("the books are busy");
+        };
+        api.start();
+        // Ten take several runs of each job.
+        Awaitility.await().until(() -> refusals.get() > 10);
+        shards.getFirst().beforeRead = () -> {};
+    }
+
     @Override
     public void close() {
+        api.stop();
         awake.complete(true);
         client.shutdownNow();
         server.close();

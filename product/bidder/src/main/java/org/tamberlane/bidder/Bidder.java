@@ -68,8 +68,7 @@ final class Bidder implements Service {
             keys.admit(fleet.signing());
             settings.set(next);
         });
-        Thread.Builder indexer =
-                Thread.ofPlatform().daemon().name("indexer").uncaughtExceptionHandler((_, cause) -> Node.crash(cause));
+        Thread.Builder indexer = Node.vitalThread("indexer");
         campaigns = new CampaignIndexer(node.fleet().shards(), indexer::start);
         var meters = new Meters(node.metrics());
         auctionLog = startAuctionLog(node, campaigns, meters);

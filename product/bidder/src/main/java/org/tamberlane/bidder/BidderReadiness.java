@@ -1,9 +1,9 @@
 package org.tamberlane.bidder;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -13,6 +13,7 @@ import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.http.HttpListener;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.job.Job;
 
 /**
  * A bidder's checks. A load balancer may refuse connections once every bidder fails one, so {@code bids} and {@code
@@ -34,9 +35,9 @@ record BidderReadiness(
             listener.setReady(isReady.get());
         };
         // Not on the thread of the links, since the checks fail when that is stuck.
-        var _ = Executors.newSingleThreadScheduledExecutor(
-                        Thread.ofPlatform().daemon().name("readiness").factory())
-                .scheduleWithFixedDelay(tellListener, 0, LOOK_MILLIS, TimeUnit.MILLISECONDS);
+        var thread = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().daemon().name("readiness").factory());
+        new Job("readiness", thread, Duration.ofMillis(LOOK_MILLIS), tellListener).start();
     }
 
     private Optional<String> whyNoAnswers() {

@@ -4,8 +4,9 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
+import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import org.tamberlane.node.job.Job;
 
 /**
  * Keeps ZGC's heap close to the size of the campaigns in it. Left alone, ZGC grows towards a quarter of the machine's
@@ -18,7 +19,6 @@ final class HeapTarget {
     private HeapTarget() {}
 
     /** Does nothing under another collector, or if the operator has set the size. */
-    @SuppressWarnings("FutureReturnValueIgnored")
     static void follow(ScheduledExecutorService timer) {
         var vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         if (vm.getVMOption(OPTION).getOrigin() == VMOption.Origin.VM_CREATION) {
@@ -26,7 +26,7 @@ final class HeapTarget {
         }
         for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
             if (pool.getName().equals("ZGC Old Generation")) {
-                timer.scheduleWithFixedDelay(() -> adjust(vm, pool), 0, 1, TimeUnit.SECONDS);
+                new Job("heap-target", timer, Duration.ofSeconds(1), () -> adjust(vm, pool)).start();
             }
         }
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,8 @@ import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.leader.EmbargoPlan;
 import org.tamberlane.books.shares.ShareRound;
+import org.tamberlane.books.shares.ShareSurvey;
+import org.tamberlane.books.state.GroupTable;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
@@ -199,6 +202,19 @@ class GroupTest {
                 .isEqualTo(2);
     }
 
+    @Test
+    void aNodeThatIsOffDutyRunsARoundOnlyOnceItIsOverdue() {
+        List<Story> shards = List.of(story, new Story());
+        shards.forEach(shard -> write(shard, group(ORDER, null, 4L), true));
+        ShareSurvey survey = survey(shards, false);
+
+        assertThat(Stream.generate(() -> survey.dueRounds().size()).limit(7).toList())
+                .startsWith(0, 0, 0)
+                .endsWith(1);
+        runRound(shards);
+        assertThat(survey.dueRounds()).isEmpty();
+    }
+
     /** Any number of nodes run rounds, whose commands are delayed, repeated and lost, while every shard takes all that it may. */
     @Test
     void noInterleavingOfRoundsSharesOutMoreThanTheBudget() {
@@ -225,6 +241,16 @@ class GroupTest {
             runRound(shards);
             assertThat(sharedOut(shards)).as("after one whole round").isEqualTo(90 * DOLLAR);
         }
+    }
+
+    private static ShareSurvey survey(List<Story> shards, boolean onDuty) {
+        var replicas = new ShareSurvey.Replicas() {
+            @Override
+            public <T> T read(int shard, Function<GroupTable, T> query) {
+                return query.apply(shards.get(shard).books.state().groups());
+            }
+        };
+        return new ShareSurvey(shards.size(), replicas, () -> onDuty, new SplittableRandom(1));
     }
 
     private static void runRound(List<Story> shards) {

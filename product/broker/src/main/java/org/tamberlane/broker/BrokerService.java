@@ -29,6 +29,7 @@ import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.BrokerConfig;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.LedgerConfig;
+import org.tamberlane.node.job.Job;
 import org.tamberlane.node.link.Dialer;
 import org.tamberlane.status.Reporter;
 import org.tamberlane.status.StatusFrame;
@@ -105,7 +106,7 @@ final class BrokerService implements Service {
         dial(node.fleet());
         node.onReload(this::dial);
         node.links().takeTurns(TURN);
-        var _ = thread.scheduleWithFixedDelay(() -> Peers.orCrash(this::tick), 0, TICK_MILLIS, MILLISECONDS);
+        new Job("broker", thread, Duration.ofMillis(TICK_MILLIS), () -> Peers.orCrash(this::tick)).start();
     }
 
     private int formatOf(int shard) {

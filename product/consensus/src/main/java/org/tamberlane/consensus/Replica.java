@@ -326,7 +326,7 @@ public final class Replica<R> implements Closeable {
                 Thread.sleep(WATCH_INTERVAL);
             }
             fail(new IOException(ShardMachine.RAFT_STOPPED));
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException | Error e) {
             fail(e);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

@@ -109,6 +109,11 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         halt(CRASH_STATUS);
     }
 
+    /** For a loop without which the node must not go on. A {@link Watcher} starts again instead. */
+    public static Thread.Builder vitalThread(String name) {
+        return Thread.ofPlatform().daemon().name(name).uncaughtExceptionHandler((_, cause) -> crash(cause));
+    }
+
     private static void halt(int status) {
         LOG_QUEUE.awaitWritten(LAST_LINES_LIMIT);
         Runtime.getRuntime().halt(status);

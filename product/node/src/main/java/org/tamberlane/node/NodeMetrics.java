@@ -13,6 +13,7 @@ import org.tamberlane.campaign.TimeZones;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.HttpsFiles;
 import org.tamberlane.node.config.NodeConfig;
+import org.tamberlane.node.job.Job;
 import org.tamberlane.node.tls.NodeCertificate;
 
 /** The metrics that every role has. */
@@ -47,6 +48,12 @@ final class NodeMetrics {
                 .name("tamberlane_config_refused")
                 .help("1 while the fleet file on disk is invalid and an earlier one is in force.")
                 .callback(gauge -> gauge.call(config.isRefused() ? 1 : 0))
+                .register(registry);
+        GaugeWithCallback.builder()
+                .name("tamberlane_job_overdue_seconds")
+                .help("For how long this periodic job has failed or hung.")
+                .labelNames("name")
+                .callback(gauge -> Job.overdue().forEach((name, time) -> gauge.call(time.toMillis() / 1e3, name)))
                 .register(registry);
         GaugeWithCallback.builder()
                 .name("tamberlane_data_dir_free_bytes")

@@ -1,5 +1,6 @@
 package org.tamberlane.node;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -8,6 +9,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.tamberlane.node.job.Job;
 
 /** Whether a node should be sent work. {@code /readyz} needs every check to pass, and {@code /readyz/NAME} one. */
 public final class Readiness {
@@ -39,7 +41,7 @@ public final class Readiness {
 
     /** The checks read what this thread last wrote, so none passes while it is stuck. */
     void watch(ScheduledExecutorService thread) {
-        var _ = thread.scheduleWithFixedDelay(() -> beatNanos = System.nanoTime(), 0, 1, TimeUnit.SECONDS);
+        new Job("heartbeat", thread, Duration.ofSeconds(1), () -> beatNanos = System.nanoTime()).start();
     }
 
     void startDraining() {

@@ -1,19 +1,16 @@
 package org.tamberlane.status;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.tamberlane.node.Node;
+import org.tamberlane.node.job.Job;
 
 /** Sends a node's status upwards each second, with whatever it has heard from below. It runs on the links' thread. */
 public final class Reporter implements Consumer<StatusFrame> {
-    private static final Logger LOG = LoggerFactory.getLogger(Reporter.class);
 
     /** The more campaigns have matches, the less often they are sent: about this many a second. */
     private static final int CAMPAIGNS_A_SECOND = 2_000;
@@ -68,13 +65,6 @@ public final class Reporter implements Consumer<StatusFrame> {
     }
 
     private void start(Node<?> node) {
-        Runnable report = () -> {
-            try {
-                report();
-            } catch (RuntimeException e) {
-                LOG.warn("Could not report this node's status", e);
-            }
-        };
-        var _ = node.links().thread().scheduleWithFixedDelay(report, 1, 1, SECONDS);
+        var _ = new Job("status", node.links().thread(), Duration.ofSeconds(1), this::report).startLater();
     }
 }

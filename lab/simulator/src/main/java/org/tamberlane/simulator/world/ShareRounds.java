@@ -16,7 +16,7 @@ import org.tamberlane.books.leader.EmbargoPlan;
 import org.tamberlane.books.shares.ShareSurvey;
 import org.tamberlane.books.state.GroupTable;
 
-/** Runs the real {@link ShareSurvey} and its rounds at one ledger process, while it believes that it leads the first shard. */
+/** Runs the real {@link ShareSurvey} and its rounds at one ledger process. */
 final class ShareRounds implements ShareSurvey.Replicas {
     private final LedgerNode node;
     private final Scheduler scheduler;
@@ -34,7 +34,12 @@ final class ShareRounds implements ShareSurvey.Replicas {
         this.node = node;
         scheduler = node.world.scheduler();
         random = new SplittableRandom(scheduler.nanos() + node.name().hashCode());
-        survey = new ShareSurvey(node.world.layout().shards(), this, random);
+        survey = new ShareSurvey(
+                node.world.layout().shards(),
+                this,
+                () -> node.rivalsSlowestMillis > 0
+                        || node.equals(node.replica(0).leaderInReach()),
+                random);
     }
 
     @Override
@@ -47,9 +52,7 @@ final class ShareRounds implements ShareSurvey.Replicas {
             return;
         }
         nextMillis = scheduler.millis() + ShareSurvey.EVERY_MILLIS;
-        if (node.rivalsSlowestMillis == 0 && !node.equals(node.replica(0).leaderInReach())) {
-            return;
-        }
+
         if (survey.needsCopies() && copying == 0) {
             List<List<GroupCommand.Copy>> copies = survey.copies();
             for (int shard = 0; shard < copies.size(); shard++) {

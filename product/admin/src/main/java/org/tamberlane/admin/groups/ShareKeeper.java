@@ -6,17 +6,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
-import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.GroupCommand;
@@ -32,15 +27,13 @@ import org.tamberlane.campaign.GroupId;
  * be spent. A ledger of one shard needs none of this.
  */
 public final class ShareKeeper {
-    private static final Logger LOG = LoggerFactory.getLogger(ShareKeeper.class);
+
     private static final int MOST_ROUNDS_AT_ONCE = 8;
 
     private final Shards shards;
     private final ShareSurvey survey;
-    private final AtomicBoolean isCopying = new AtomicBoolean();
-    private final AtomicBoolean isDividing = new AtomicBoolean();
 
-    public ShareKeeper(Shards shards) {
+    public ShareKeeper(Shards shards, BooleanSupplier isOnDuty) {
         this.shards = shards;
         var replicas = new ShareSurvey.Replicas() {
             @Override
@@ -50,27 +43,30 @@ public final class ShareKeeper {
                         .read(books -> query.apply(books.state().groups()));
             }
         };
-        survey = new ShareSurvey(shards.all().size(), replicas, new SecureRandom());
+        survey = new ShareSurvey(shards.all().size(), replicas, isOnDuty, new SecureRandom());
     }
 
-    /** Starts what is due, and waits for none of it. One node on duty is enough, and more do no harm. */
-    public void tend(BooleanSupplier isOnDuty) {
-        if (shards.all().size() == 1 || !isOnDuty.getAsBoolean()) {
-            return;
+    /** Finishes the edits that have stayed half made. One thread at a time may call it. */
+    public void copy() {
+        if (canKeep() && survey.needsCopies()) {
+            // A replica may only be lagging, or hold a backup that has yet to be restored.
+            shards.all().forEach(Shard::catchUp);
+            levelAll();
         }
-        if (survey.needsCopies()) {
-            start(isCopying, () -> {
-                // A replica may only be lagging, or hold a backup that has yet to be restored.
-                shards.all().forEach(Shard::catchUp);
-                levelAll();
-            });
-        }
+    }
 
-        start(
-                isDividing,
-                () -> survey.dueRounds().stream()
-                        .gather(Gatherers.mapConcurrent(MOST_ROUNDS_AT_ONCE, this::run))
-                        .forEach(_ -> {}));
+    /** Runs the rounds that are due. One thread at a time may call it. */
+    public void divide() {
+        if (canKeep()) {
+            survey.dueRounds().stream()
+                    .gather(Gatherers.mapConcurrent(MOST_ROUNDS_AT_ONCE, this::run))
+                    .forEach(_ -> {});
+        }
+    }
+
+    /** A replica that stands still would keep asking for rounds, which would end those of other nodes. */
+    private boolean canKeep() {
+        return shards.all().size() > 1 && shards.all().stream().allMatch(Shard::hearsLeader);
     }
 
     /** The newest version of a group, once every shard has it, so that no reader sees a cut that is not in force. */
@@ -110,19 +106,5 @@ public final class ShareKeeper {
 
     private static long versionOf(GroupCommand.@Nullable Copy copy) {
         return copy == null ? CampaignWrite.ABSENT : copy.groups().getFirst().version();
-    }
-
-    private static void start(AtomicBoolean isRunning, Runnable job) {
-        if (isRunning.compareAndSet(false, true)) {
-            Thread.startVirtualThread(() -> {
-                try {
-                    job.run();
-                } catch (UnavailableException | Problem e) {
-                    LOG.debug("Some shard did not take its part of the groups", e);
-                } finally {
-                    isRunning.set(false);
-                }
-            });
-        }
     }
 }

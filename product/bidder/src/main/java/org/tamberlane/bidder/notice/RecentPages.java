@@ -15,6 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.message.PackedNotices;
+import org.tamberlane.node.Node;
 
 /**
  * The files that hold copies of one shard's recent wins. One thread writes each win as soon as it comes, which saves it from a
@@ -53,8 +54,8 @@ final class RecentPages implements AutoCloseable {
 
     RecentPages(Spool spool) {
         this.spool = spool;
-        syncer = Thread.ofPlatform().daemon().name("recent-sync").start(this::keepSyncing);
-        writer = Thread.ofPlatform().daemon().name("recent-write").start(this::keepWriting);
+        syncer = Node.vitalThread("recent-sync").start(this::keepSyncing);
+        writer = Node.vitalThread("recent-write").start(this::keepWriting);
     }
 
     void add(long page, NoticeFields win) {

@@ -110,7 +110,7 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
             spool.probe();
             failing = false;
             LOG.info("The notice spool takes writes again");
-        } catch (IOException _) {
+        } catch (IOException | RuntimeException _) {
             probeLater();
         }
     }

@@ -2,11 +2,13 @@ package org.tamberlane.books.shares;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -14,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.state.GroupBook;
@@ -24,6 +27,8 @@ import org.tamberlane.campaign.GroupId;
 /**
  * Compares one node's replicas of the shards, and finds the copies of groups that one lacks and the rounds that are
  * due. The replicas may lag, which can only make it ask for what changes nothing.
+ *
+ * <p>Rounds of one group end each other, so one node is on duty. The others step in only where nothing has moved for a while.
  */
 public final class ShareSurvey {
     /** How often to take one. */
@@ -35,6 +40,15 @@ public final class ShareSurvey {
     /** So many groups are read in one hold of a shard's books. */
     private static final int PAGE = 200;
 
+    /** A node that is off duty waits for so many surveys, or by chance up to twice as many. */
+    private static final int PATIENCE = 3;
+
+    /** The same while another node's round is open, as its commits may be slow. */
+    private static final int PATIENCE_WITH_A_ROUND = 12;
+
+    /** A group whose round is due, and the survey from which this node runs it unless its rounds move. */
+    private record Awaited(List<GroupBalance.Rounds> rounds, int fromSurvey) {}
+
     /** A node's replicas. */
     public interface Replicas {
         <T> T read(int shard, Function<GroupTable, T> query);
@@ -43,10 +57,13 @@ public final class ShareSurvey {
     private final int shards;
     private final Replicas replicas;
     private final RandomGenerator random;
+    private final BooleanSupplier isOnDuty;
+    private Map<GroupId, Awaited> awaited = new TreeMap<>();
     private int surveys;
-    private boolean copiesDiffered;
+    private int surveysWithOtherCopies;
 
-    public ShareSurvey(int shards, Replicas replicas, RandomGenerator random) {
+    public ShareSurvey(int shards, Replicas replicas, BooleanSupplier isOnDuty, RandomGenerator random) {
+        this.isOnDuty = isOnDuty;
         this.shards = shards;
         this.replicas = replicas;
         this.random = random;
@@ -57,11 +74,10 @@ public final class ShareSurvey {
         return ofEach(GroupTable::digest).stream().distinct().count() > 1;
     }
 
-    /** Whether they did at the last call too. An edit makes its own copies, unless its node is lost. */
+    /** Whether they have at the last few calls. An edit makes its own copies, unless its node is lost. */
     public boolean needsCopies() {
-        boolean before = copiesDiffered;
-        copiesDiffered = copiesDiffer();
-        return before && copiesDiffered;
+        surveysWithOtherCopies = copiesDiffer() ? surveysWithOtherCopies + 1 : 0;
+        return surveysWithOtherCopies > 1 && (isOnDuty.getAsBoolean() || surveysWithOtherCopies % (2 * PATIENCE) == 0);
     }
 
     /** For each shard, the commands that give it the newest version of every group. */
@@ -94,7 +110,10 @@ public final class ShareSurvey {
     public List<ShareRound> dueRounds() {
         int turn = surveys++;
         Predicate<GroupId> isSwept = id -> Math.floorMod(id.name().hashCode() + turn, SWEEP) == 0;
-        SortedSet<GroupId> ids = new TreeSet<>();
+        boolean onDuty = isOnDuty.getAsBoolean();
+        Map<GroupId, Awaited> earlier = awaited;
+        awaited = new TreeMap<>();
+        SortedSet<GroupId> ids = new TreeSet<>(earlier.keySet());
         for (int shard = 0; shard < shards; shard++) {
             ids.addAll(scan(
                     shard,
@@ -110,12 +129,30 @@ public final class ShareSurvey {
                                 .map(GroupBook::balance)
                                 .toList()))
                         .stream())
-                .filter(group -> isSwept.test(group.getFirst().group())
-                        || group.stream().noneMatch(balance -> balance.rounds().isOpen()))
                 .filter(ShareRound::isDue)
+                .filter(group -> onDuty
+                        ? isSwept.test(group.getFirst().group()) || !hasOpenRound(group)
+                        : isOverdue(group, earlier))
                 .gather(Gatherers.windowFixed(ShareRound.MOST_GROUPS))
                 .map(groups -> new ShareRound(groups, random.nextLong(1, Long.MAX_VALUE)))
                 .toList();
+    }
+
+    private boolean isOverdue(List<GroupBalance> group, Map<GroupId, Awaited> earlier) {
+        GroupId id = group.getFirst().group();
+        List<GroupBalance.Rounds> rounds =
+                group.stream().map(GroupBalance::rounds).toList();
+        Awaited wait = earlier.get(id);
+        if (wait == null || !wait.rounds.equals(rounds)) {
+            int patience = hasOpenRound(group) ? PATIENCE_WITH_A_ROUND : PATIENCE;
+            wait = new Awaited(rounds, surveys + patience + random.nextInt(patience + 1));
+        }
+        awaited.put(id, wait);
+        return surveys - wait.fromSurvey >= 0;
+    }
+
+    private static boolean hasOpenRound(List<GroupBalance> group) {
+        return group.stream().anyMatch(balance -> balance.rounds().isOpen());
     }
 
     private <T> List<T> ofEach(Function<GroupTable, T> query) {

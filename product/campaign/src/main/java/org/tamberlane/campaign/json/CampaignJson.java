@@ -26,7 +26,7 @@ public final class CampaignJson {
     private static final int MAX_CREATIVES = 100;
 
     /** A patch of only these is valid on any stored campaign, whatever else is wrong with that. */
-    private static final Set<String> BRAKES = Set.of("id", "version", "status", "daily_budget", "total_budget");
+    static final Set<String> BRAKES = Set.of("id", "version", "status", "daily_budget", "total_budget");
 
     private CampaignJson() {}
 

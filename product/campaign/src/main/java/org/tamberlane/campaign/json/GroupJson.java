@@ -23,8 +23,18 @@ public final class GroupJson {
         return new Value(json, "").object(fields -> group(id(kind, fields.required("id")), fields));
     }
 
-    /** The group that results from a JSON merge patch. */
+    /** The group that results from a JSON merge patch. Nothing that is stored can refuse a pause or a cut. */
     public static Group patch(Group stored, ObjectNode patch) {
+        if (patch.propertyStream().allMatch(field -> CampaignJson.BRAKES.contains(field.getKey()))) {
+            Group limits = Group.unlimited(stored.id(), "any")
+                    .withLimits(stored.status(), stored.dailyBudget(), stored.totalBudget())
+                    .withVersion(stored.version());
+            Group patched = read(stored.id().kind(), Json.merge(write(limits), patch));
+            if (patched.id().equals(stored.id())) {
+                return stored.withLimits(patched.status(), patched.dailyBudget(), patched.totalBudget())
+                        .withVersion(patched.version());
+            }
+        }
         return read(stored.id().kind(), Json.merge(write(stored), patch));
     }
 

@@ -32,6 +32,10 @@ public record Value(JsonNode node, String path) {
     private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._~:-]{0,63}");
     private static final Instant YEAR_10000 = Instant.parse("+10000-01-01T00:00:00Z");
     private static final int MAX_LINE_LENGTH = 255;
+
+    /** Normalizing turns some letters into a letter and two marks. What it gives must be accepted again. */
+    private static final int MAX_STORED_LINE_LENGTH = 3 * MAX_LINE_LENGTH;
+
     private static final int MAX_EXCHANGES = 100;
     private static final int MAX_SHOWN_LENGTH = 60;
 
@@ -50,6 +54,10 @@ public record Value(JsonNode node, String path) {
 
     /** Text of any lines. */
     public String text(int maxLength) {
+        return text(maxLength, maxLength);
+    }
+
+    private String text(int maxLength, int statedLength) {
         if (!node.isTextual()) {
             throw mustBe("text");
         }
@@ -58,7 +66,7 @@ public record Value(JsonNode node, String path) {
             throw invalid("must not be empty");
         }
         if (text.length() > maxLength) {
-            throw invalid("is longer than " + maxLength + " characters");
+            throw tooLong(statedLength);
         }
         for (int i = 0; i < text.length(); i++) {
             char c = text.charAt(i);
@@ -77,7 +85,14 @@ public record Value(JsonNode node, String path) {
         }
         // Text copied from a web page brings no-break spaces, which would keep it from ever matching.
         String text = Normalizer.normalize(
-                text(MAX_LINE_LENGTH).replace('\u00a0', ' ').strip(), Normalizer.Form.NFC);
+                text(MAX_STORED_LINE_LENGTH, MAX_LINE_LENGTH)
+                        .replace('\u00a0', ' ')
+                        .strip(),
+                Normalizer.Form.NFC);
+        if (text.length() > MAX_STORED_LINE_LENGTH
+                || text.codePoints().filter(Value::isNoMark).count() > MAX_LINE_LENGTH) {
+            throw tooLong(MAX_LINE_LENGTH);
+        }
         if (text.isEmpty()) {
             throw invalid("must not be empty");
         }
@@ -237,5 +252,14 @@ public record Value(JsonNode node, String path) {
             }
         }
         return true;
+    }
+
+    private InvalidFieldException tooLong(int maxLength) {
+        return invalid("is longer than " + maxLength + " characters");
+    }
+
+    private static boolean isNoMark(int codePoint) {
+        int type = Character.getType(codePoint);
+        return type != Character.NON_SPACING_MARK && type != Character.COMBINING_SPACING_MARK;
     }
 }

@@ -40,6 +40,7 @@ import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 import org.apache.ratis.util.NettyUtils;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.node.job.Job;
 
 /**
  * Ratis's gRPC protocol with mutual TLS on one Raft thread, and a {@link ShardGuard} on the way in and out. Peers are dialled at the
@@ -62,12 +63,12 @@ public final class GuardedTransport implements ServerFactory, AutoCloseable {
         this.tls = new GrpcTlsConfig(settings.tls().keys(), settings.tls().peers(), true);
         this.clientTls = GrpcUtil.buildSslContextForClient(tls);
         settings.members().forEach((name, address) -> addPeer(RaftPeerId.valueOf(name), address));
-        long intervalNanos = Strain.INTERVAL.toNanos();
-        var _ = loop.scheduleWithFixedDelay(
-                () -> strain.tick(shards - shardsWithALeader(), System.nanoTime()),
-                intervalNanos,
-                intervalNanos,
-                TimeUnit.NANOSECONDS);
+        var _ = new Job(
+                        "strain",
+                        loop,
+                        Strain.INTERVAL,
+                        () -> strain.tick(shards - shardsWithALeader(), System.nanoTime()))
+                .startLater();
     }
 
     public Strain strain() {

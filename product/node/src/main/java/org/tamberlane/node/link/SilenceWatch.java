@@ -47,8 +47,8 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
         if (++silentTicks > SILENT_TICKS_ALLOWED) {
             context.close();
         } else if (context.channel().isActive()) {
-            heartbeat.run();
             scheduleTick(context);
+            heartbeat.run();
         }
     }
 }

@@ -33,7 +33,6 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -41,6 +40,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tamberlane.node.job.Job;
 import org.tamberlane.node.port.ConnectionLimit;
 import org.tamberlane.node.port.Port;
 
@@ -131,10 +131,9 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> implem
         channel.pipeline().addFirst(connection.pace);
         channel.pipeline().addLast(new HttpRequestDecoder(limits), new HttpResponseEncoder(), connection);
         Thread.startVirtualThread(() -> connection.answerAll(handler));
-        Future<?> idleCheck = channel.eventLoop()
-                .scheduleWithFixedDelay(
-                        connection::endIfIdle, IDLE.toSeconds(), IDLE.toSeconds() / 3, TimeUnit.SECONDS);
-        channel.closeFuture().addListener(_ -> idleCheck.cancel(false));
+        Runnable endIdleCheck =
+                new Job("idle-connections", channel.eventLoop(), IDLE.dividedBy(3), connection::endIfIdle).startLater();
+        channel.closeFuture().addListener(_ -> endIdleCheck.run());
     }
 
     @Override

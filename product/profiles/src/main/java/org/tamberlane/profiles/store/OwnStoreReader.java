@@ -7,12 +7,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.flow.Lane;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.Role;
+import org.tamberlane.node.job.Job;
 import org.tamberlane.node.link.Link;
 import org.tamberlane.node.link.LinkListener;
 import org.tamberlane.node.link.Links;
@@ -29,14 +29,11 @@ public final class OwnStoreReader implements StoreReader, LinkListener {
     public OwnStoreReader(NodeCertificate certificate, Address address, String node) {
         links = new Links(certificate, Set.of(Role.PROFILES));
         links.dial(address, node, this);
-        var _ = thread().scheduleWithFixedDelay(
-                        () -> {
-                            giveUp(overdueQuestions);
-                            overdueQuestions = questions;
-                        },
-                        0,
-                        PATIENCE.toMillis() / 2,
-                        TimeUnit.MILLISECONDS);
+        new Job("store-questions", thread(), PATIENCE.dividedBy(2), () -> {
+                    giveUp(overdueQuestions);
+                    overdueQuestions = questions;
+                })
+                .start();
     }
 
     @Override

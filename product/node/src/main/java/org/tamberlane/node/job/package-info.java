@@ -1,0 +1,2 @@
+/** Work that repeats. */
+package org.tamberlane.node.job;
