@@ -37,7 +37,7 @@ record Column(String field, Kind kind, boolean optional) {
     /** An export of flagged campaigns has it, and an import ignores it. */
     static final Column WARNINGS = new Column("warnings", Kind.TEXT, false);
 
-    private static final Column LABELS = textList("labels");
+    private static final Column LABELS = new Column("labels", Kind.TEXT_LIST, false);
 
     static final List<Column> EXPORTED = List.of(
             ID,
@@ -71,14 +71,14 @@ record Column(String field, Kind kind, boolean optional) {
             new Column("min_bid_cpm", Kind.MONEY, true),
             new Column("bid_model", Kind.TEXT, true),
             new Column("bid_modifiers", Kind.JSON, true),
-            new Column("seats", Kind.JSON, true),
-            new Column("order", Kind.ID, true),
-            new Column("name", Kind.TEXT, true),
+            new Column("seats", Kind.JSON, false),
+            new Column("order", Kind.ID, false),
+            new Column("name", Kind.TEXT, false),
             LABELS,
             textList("audiences"),
             textList("blocked_audiences"),
-            new Column("frequency_caps", Kind.JSON, true),
-            new Column("unknown_users", Kind.WORD, true));
+            new Column("frequency_caps", Kind.JSON, false),
+            new Column("unknown_users", Kind.WORD, false));
 
     private static final Pattern PUNCTUATION = Pattern.compile("[\\h._-]");
     private static final Map<String, Column> BY_HEADING = byHeading();
