@@ -1,5 +1,6 @@
 package org.tamberlane.books.snapshot;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -15,6 +16,16 @@ public abstract class Page {
 
     /** Writes the content, on any thread, while the owner is not changing it. */
     protected abstract void write(WireWriter out);
+
+    /** Returns what will write the present content later, on any thread. A large part that never changes need not be copied. */
+    protected Consumer<WireWriter> freeze() {
+        return copyOf(this::write);
+    }
+
+    protected static Consumer<WireWriter> copyOf(Consumer<WireWriter> content) {
+        byte[] bytes = encode(content);
+        return out -> out.raw(bytes, 0, bytes.length);
+    }
 
     /** The owning thread must call this before it changes anything that {@link #write} reads. */
     public final void beforeChange() {
@@ -41,11 +52,11 @@ public abstract class Page {
     /** The content of the page between two changes. */
     final class Version {
         private int readers;
-        private byte @Nullable [] preserved;
+        private @Nullable Consumer<WireWriter> preserved;
 
         synchronized byte[] take() {
             readers--;
-            return preserved != null ? preserved : encode();
+            return encode(preserved != null ? preserved : Page.this::write);
         }
 
         private synchronized void addReader() {
@@ -54,14 +65,14 @@ public abstract class Page {
 
         private synchronized void preserve() {
             if (readers > 0) {
-                preserved = encode();
+                preserved = freeze();
             }
         }
+    }
 
-        private byte[] encode() {
-            var out = new WireWriter();
-            write(out);
-            return out.toBytes();
-        }
+    private static byte[] encode(Consumer<WireWriter> content) {
+        var out = new WireWriter();
+        content.accept(out);
+        return out.toBytes();
     }
 }

@@ -5,6 +5,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Zone;
@@ -121,7 +122,7 @@ public final class CampaignBook extends Page {
                 && !CampaignCodec.decodeHoursOfWeek(definition.offer()).isEmpty();
     }
 
-    /** The definition as bidders get it. */
+    /** The definition as bidders get it. It may be a copy of the whole offer, so keep it no longer than need be. */
     public Definition published() {
         byte[] offer = definition.offer();
         offer = keepsOldHours() ? CampaignCodec.withZone(offer, hoursZone().name()) : offer;
@@ -268,7 +269,16 @@ public final class CampaignBook extends Page {
 
     @Override
     protected void write(WireWriter out) {
-        CampaignPage.write(this, table, out);
+        CampaignPage.writeSettings(terms, definition, out);
+        CampaignPage.writeRest(this, table, out);
+    }
+
+    @Override
+    protected Consumer<WireWriter> freeze() {
+        CampaignTerms frozenTerms = terms;
+        Definition frozenDefinition = definition;
+        Consumer<WireWriter> settings = out -> CampaignPage.writeSettings(frozenTerms, frozenDefinition, out);
+        return settings.andThen(copyOf(out -> CampaignPage.writeRest(this, table, out)));
     }
 
     long heldNanoUsd(int account) {

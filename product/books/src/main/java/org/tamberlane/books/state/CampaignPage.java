@@ -10,10 +10,14 @@ import org.tamberlane.escrow.wire.WireWriter;
 final class CampaignPage {
     private CampaignPage() {}
 
-    static void write(CampaignBook book, Accounts table, WireWriter out) {
+    /** The page's start, and most of its size. */
+    static void writeSettings(CampaignTerms terms, Definition definition, WireWriter out) {
+        out.record(terms, (item, each) -> each.write(item)).record(definition, Definition::write);
+    }
+
+    static void writeRest(CampaignBook book, Accounts table, WireWriter out) {
         Budget budget = book.budget;
-        out.record(book.terms, (item, each) -> each.write(item));
-        out.record(book.definition, Definition::write).record(book.listing, Listing::write);
+        out.record(book.listing, Listing::write);
         out.records(book.days.all(), (item, day) -> day.write(item))
                 .record(book.records, (item, each) -> each.write(item));
         out.number(budget.lifetimeChargedNanoUsd())

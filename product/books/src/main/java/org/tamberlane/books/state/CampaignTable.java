@@ -28,6 +28,8 @@ import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.Definition;
+import org.tamberlane.escrow.message.DefinitionMessage.Definitions;
+import org.tamberlane.escrow.message.DefinitionMessage.FetchDefinitions;
 import org.tamberlane.escrow.message.Feed;
 import org.tamberlane.escrow.message.GroupKeys;
 import org.tamberlane.escrow.message.Listing;
@@ -51,6 +53,8 @@ final class CampaignTable {
     final Zones zones = new Zones();
     final GroupTable groups;
     final Feed<Listing> listings = new Feed<>();
+
+    /** It shares the books' own arrays. What their groups add goes into copies that last only while a page is sent. */
     final Feed<Definition> definitions = new Feed<>();
 
     private long offerBytes;
@@ -79,6 +83,16 @@ final class CampaignTable {
     @Nullable
     CampaignBook get(int number) {
         return number >= 0 && number < byNumber.size() ? byNumber.get(number) : null;
+    }
+
+    /** A page of definitions as bidders get them. */
+    Definitions publish(FetchDefinitions fetch) {
+        List<Definition> page = new ArrayList<>();
+        var _ = definitions.page(fetch.after(), Definitions.PAGE_BYTES, stored -> {
+            page.add(byNumber.get(stored.campaign()).published());
+            return page.getLast().offer().length;
+        });
+        return new Definitions(fetch.shard(), fetch.after(), page);
     }
 
     Usage usage() {
@@ -192,7 +206,7 @@ final class CampaignTable {
                 .sorted(Comparator.comparingLong(Listing::sequence))
                 .forEach(listings::add);
         books.stream()
-                .map(CampaignBook::published)
+                .map(book -> book.definition)
                 .sorted(Comparator.comparingLong(Definition::sequence))
                 .forEach(definitions::add);
     }
@@ -200,10 +214,7 @@ final class CampaignTable {
     /** Takes the groups of a snapshot, which follow its campaigns. */
     void loadGroups(SnapshotReader snapshot, int pageCount) throws IOException {
         groups.read(snapshot, pageCount, byNumber);
-        byNumber.stream().filter(book -> !book.groups().isEmpty()).forEach(book -> {
-            definitions.amend(book.published());
-            calendar.schedule(book);
-        });
+        byNumber.stream().filter(book -> !book.groups().isEmpty()).forEach(calendar::schedule);
     }
 
     /** The wall time was false, and has gone back. */
@@ -248,7 +259,7 @@ final class CampaignTable {
         var book = new CampaignBook(timeline, zones, accounts, terms, definition, listing, List.of(day));
         book.listedWallMillis = now;
         add(book);
-        definitions.add(book.published());
+        definitions.add(book.definition);
         listings.add(listing);
         recordChange(actor, book, null, List.of());
     }
@@ -283,7 +294,7 @@ final class CampaignTable {
         } else if (timeline.format() >= Format.LISTED_PRICES
                 && CampaignCodec.sameButForPrice(offer, book.definition.offer())) {
             book.definition = new Definition(book.definition.sequence(), book.number(), offer);
-            definitions.amend(book.published());
+            definitions.amend(book.definition);
         } else if (!Arrays.equals(offer, book.definition.offer())) {
             define(book, offer);
         }
@@ -315,7 +326,7 @@ final class CampaignTable {
     private void define(CampaignBook book, byte[] offer) {
         offerBytes += offer.length - book.definition.offer().length;
         book.definition = new Definition(++sequence, book.number(), offer);
-        definitions.add(book.published());
+        definitions.add(book.definition);
     }
 
     /** Its day has ended, so its hours follow it into its new zone, if it has one. */

@@ -179,7 +179,7 @@ public final class ShardState {
     }
 
     public Definitions definitions(FetchDefinitions fetch) {
-        return Definitions.page(fetch, campaigns.definitions);
+        return campaigns.publish(fetch);
     }
 
     public ModelTable models() {
