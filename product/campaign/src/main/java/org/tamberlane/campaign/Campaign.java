@@ -76,6 +76,10 @@ public record Campaign(
         return new Campaign(offer, advertiser, status, dailyBudget, totalBudget, pacing, version, newOrder, naming);
     }
 
+    public Campaign withNaming(Naming newNaming) {
+        return new Campaign(offer, advertiser, status, dailyBudget, totalBudget, pacing, version, order, newNaming);
+    }
+
     /** Whether the two differ in nothing but their versions. */
     public boolean sameSettings(Campaign other) {
         return equals(other.withVersion(version));

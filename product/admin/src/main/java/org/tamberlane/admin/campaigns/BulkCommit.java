@@ -40,10 +40,10 @@ final class BulkCommit {
     /** An unchanged row takes about a byte in the log. */
     private static final int REAFFIRMED_ROWS = 10_000;
 
-    /** A new price is small in the log, but copies its whole campaign, here and in the books. */
-    private static final int BATCH_COPIED_BYTES = 2 << 20;
+    /** A new price or an emptied list is small in the log, but costs as much as its whole campaign. */
+    private static final int BATCH_TOUCHED_BYTES = 2 << 20;
 
-    private static final int IN_FLIGHT_COPIED_BYTES = 24 << 20;
+    private static final int IN_FLIGHT_TOUCHED_BYTES = 24 << 20;
     private static final int MOST_IN_FLIGHT = 12;
 
     private final Shards shards;
@@ -103,8 +103,8 @@ final class BulkCommit {
     private boolean isRepeatable(List<Planned> plan) {
         return EditKeys.given(writer.call()).isPresent()
                 && writer.call().declaredBytes().orElse(Long.MAX_VALUE) <= Lane.SMALL_BYTES
-                && plan.stream().mapToLong(Planned::bytes).sum() <= 4 * Lane.SMALL_BYTES
-                && plan.stream().mapToLong(Planned::copiedBytes).sum() <= IN_FLIGHT_COPIED_BYTES;
+                && plan.stream().mapToLong(Planned::rewrittenBytes).sum() <= 4 * Lane.SMALL_BYTES
+                && plan.stream().mapToLong(Planned::touchedBytes).sum() <= IN_FLIGHT_TOUCHED_BYTES;
     }
 
     private long keyOf(Collection<Planned> rows) {
@@ -264,7 +264,7 @@ final class BulkCommit {
     private static final class Batch {
         private final List<Planned> rows = new ArrayList<>();
         private int bytes;
-        private long copiedBytes;
+        private long touchedBytes;
 
         /** Takes at least one row. */
         Batch(Queue<Planned> waiting, int mostBytes) {
@@ -272,18 +272,18 @@ final class BulkCommit {
                 Planned row = waiting.remove();
                 rows.add(row);
                 bytes += row.bytes();
-                copiedBytes += row.copiedBytes();
+                touchedBytes += row.touchedBytes();
             } while (!waiting.isEmpty() && hasRoomFor(waiting.element(), mostBytes));
         }
 
         long mostInFlight() {
-            return Math.min(MOST_IN_FLIGHT, Math.ceilDiv(IN_FLIGHT_COPIED_BYTES, Math.max(1, copiedBytes)));
+            return Math.min(MOST_IN_FLIGHT, Math.ceilDiv(IN_FLIGHT_TOUCHED_BYTES, Math.max(1, touchedBytes)));
         }
 
         private boolean hasRoomFor(Planned row, int mostBytes) {
             return rows.size() < BATCH_ROWS
                     && bytes + row.bytes() <= mostBytes
-                    && copiedBytes + row.copiedBytes() <= BATCH_COPIED_BYTES;
+                    && touchedBytes + row.touchedBytes() <= BATCH_TOUCHED_BYTES;
         }
     }
 }

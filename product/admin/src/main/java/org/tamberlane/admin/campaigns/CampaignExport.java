@@ -70,7 +70,7 @@ final class CampaignExport {
     }
 
     private static void add(PackedCampaign campaign, Download<PackedCampaign> download) throws IOException {
-        download.add(campaign, campaign.offer().length);
+        download.add(campaign, campaign.bytes());
     }
 
     private static List<String> headings(boolean withWarnings) {

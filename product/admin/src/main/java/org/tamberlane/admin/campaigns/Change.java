@@ -1,9 +1,11 @@
 package org.tamberlane.admin.campaigns;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Guard;
 import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.Merge;
@@ -25,11 +27,13 @@ record Change(
         Set<Merge.Part> pinned) {
     static final long OUTLINES_BYTES = 800;
 
-    private static final int LOGGED_OUTLINE_BYTES = 100;
-
     /** One that sets these parts to the values that they have, which the books must still mark. */
     static Change none(PackedCampaign stored, Set<Merge.Part> named) {
-        return new Change(stored, stored, new CampaignWrite(stored, stored.version()), named, named);
+        // Most are never logged, so the digest of the rest waits until one is.
+        CampaignWrite write = named.contains(Merge.Part.REST)
+                ? new CampaignWrite(stored, stored.version())
+                : Merge.write(named, stored, stored);
+        return new Change(stored, stored, write, named, named);
     }
 
     Change pinning(Set<Merge.Part> parts) {
@@ -72,24 +76,48 @@ record Change(
         } else if (yields && write.basedOnVersion() == CampaignWrite.ANY_VERSION) {
             made = new CampaignWrite(after, before.version());
         }
-        return made.with(new Guard(Limits.of(before), named, pinned, refusesSteep, yields));
+        Set<Merge.Part> kept = new HashSet<>(pinned);
+        if (made.guard() != null) {
+            kept.addAll(made.guard().pinned());
+        }
+        return made.with(new Guard(Limits.of(before), named, kept, refusesSteep, yields));
     }
 
-    /** Nearly its size in the log. */
+    /** Its size in the log, to within a few bytes. */
     int bytes() {
-        boolean isOutline = kind() == Kind.NONE && !named.contains(Merge.Part.REST);
-        return isOutline ? LOGGED_OUTLINE_BYTES : write.campaign().offer().length;
+        return EditCommand.Edit.bytesOf(
+                before == null ? write : write.with(new Guard(Limits.of(before), named, pinned, false, false)));
+    }
+
+    /** The size of its campaign, if it logs all of that. */
+    int rewrittenBytes() {
+        return write.merge() == null || named.contains(Merge.Part.REST) ? after.bytes() : 0;
     }
 
     Usage growth() {
-        return before == null ? new Usage(1, bytes()) : new Usage(0, after.offer().length - before.offer().length);
+        return before == null
+                ? new Usage(1, after.offer().length)
+                : new Usage(0, after.offer().length - before.offer().length);
     }
 
-    /** The size of its offer, unless it shares that with the books. */
-    @SuppressWarnings("ReferenceEquality")
+    /** The heap that its result takes beside what the books hold. */
     long copiedBytes() {
-        boolean sharesOffer = before != null && before.offer() == after.offer();
-        return sharesOffer ? 0 : after.offer().length;
+        return ownBytes(after);
+    }
+
+    /** What committing it costs, here and in the books, whose history gets both versions. */
+    long touchedBytes() {
+        return Math.max(ownBytes(after), before == null ? 0 : ownBytes(before));
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private int ownBytes(PackedCampaign version) {
+        if (before == after) {
+            return 0;
+        }
+        return before != null && before.offer() == after.offer()
+                ? version.outline().naming().bytes()
+                : version.bytes();
     }
 
     /** The size of the versions that {@link #describe} unpacks. */

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.report.Usage;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Naming;
 import org.tamberlane.campaign.file.Row;
 
 /**
@@ -21,7 +22,8 @@ final class Planned implements BulkPlan.Checked {
     private final Set<Merge.Part> named;
     private final Usage growth;
     private final int bytes;
-    private final long copiedBytes;
+    private final int rewrittenBytes;
+    private final long touchedBytes;
     private final long heapBytes;
     private @Nullable Supplier<Change> change;
 
@@ -29,14 +31,15 @@ final class Planned implements BulkPlan.Checked {
     Planned(Row row, Change change, @Nullable Supplier<Change> again) {
         this.row = row;
         this.change = again == null ? () -> change : again;
-        before = change.before() == null ? null : change.before().outline();
-        after = change.after().outline();
+        before = change.before() == null ? null : change.before().outline().withNaming(Naming.NONE);
+        after = change.after().outline().withNaming(Naming.NONE);
         kind = change.kind();
         named = change.named();
         growth = change.growth();
         bytes = change.bytes();
-        copiedBytes = change.copiedBytes();
-        heapBytes = Change.OUTLINES_BYTES + (again == null ? copiedBytes : 0);
+        rewrittenBytes = change.rewrittenBytes();
+        touchedBytes = change.touchedBytes();
+        heapBytes = Change.OUTLINES_BYTES + (again == null ? change.copiedBytes() : 0);
     }
 
     @Override
@@ -44,7 +47,7 @@ final class Planned implements BulkPlan.Checked {
         return row;
     }
 
-    /** Without its targeting and creatives, as is {@link #after}. */
+    /** Without its targeting, creatives and naming, as is {@link #after}. */
     @Nullable
     Campaign before() {
         return before;
@@ -71,9 +74,12 @@ final class Planned implements BulkPlan.Checked {
         return bytes;
     }
 
-    /** The heap that its change takes while it is committed. */
-    long copiedBytes() {
-        return copiedBytes;
+    int rewrittenBytes() {
+        return rewrittenBytes;
+    }
+
+    long touchedBytes() {
+        return touchedBytes;
     }
 
     /** Roughly the heap that it keeps beside the books' own. */

@@ -8,6 +8,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.message.RateTable;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.wire.Format;
@@ -99,6 +100,17 @@ public sealed interface EditCommand extends Command {
                 return lateFromMillis == 0 ? edit : edit.lateAfter(lateFromMillis - 1);
             }
             return in.more() ? edit.lateAfter(in.record(WireReader::amount)) : edit;
+        }
+
+        /** What a write adds to an edit in the log, to within a few bytes. It copies no offer. */
+        public static int bytesOf(CampaignWrite write) {
+            var withoutOffer = new PackedCampaign(write.campaign().outline(), new byte[0]);
+            var out = new WireWriter();
+            out.record(
+                    new CampaignWrite(
+                            withoutOffer, write.basedOnVersion(), write.merge(), write.guard(), write.upload()),
+                    Edit::writeCampaign);
+            return out.size() + write.campaign().offer().length;
         }
 
         private static void writeCampaign(WireWriter out, CampaignWrite write) {

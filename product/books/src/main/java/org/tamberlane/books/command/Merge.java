@@ -55,17 +55,36 @@ public record Merge(Set<Part> parts, long restDigest) {
     /** Whether {@code after} relies on, or takes away, a part that another patch might be setting: a flight's total budget. */
     private static boolean needsOtherParts(Set<Part> parts, Campaign before, Campaign after) {
         boolean startsFlight = after.pacing() == Campaign.Pacing.FLIGHT && before.pacing() != Campaign.Pacing.FLIGHT;
-        return startsFlight || (parts.contains(Part.TOTAL_BUDGET) && after.totalBudget() == null);
+        return startsFlight || (namesNoTotal(parts, after) && before.totalBudget() != null);
     }
 
-    /** The write for a patch that makes {@code after} of {@code before}. It has no creatives unless it needs them. */
+    private static boolean namesNoTotal(Set<Part> parts, Campaign after) {
+        return parts.contains(Part.TOTAL_BUDGET) && after.totalBudget() == null;
+    }
+
+    /** The write for a patch that makes {@code after} of {@code before}. It has no creatives or names unless it needs them. */
     public static CampaignWrite write(Set<Part> parts, PackedCampaign before, PackedCampaign after) {
         if (needsOtherParts(parts, before.outline(), after.outline())) {
             return new CampaignWrite(after, before.version());
         }
-        return parts.contains(Part.REST)
+        CampaignWrite write = parts.contains(Part.REST)
                 ? new CampaignWrite(after, before.version(), new Merge(parts, restDigestOf(before)))
-                : new CampaignWrite(PackedCampaign.of(after.outline()), before.version(), new Merge(parts, 0));
+                : new CampaignWrite(withoutRest(after.outline()), before.version(), new Merge(parts, 0));
+        // It takes no flight's total budget away, as long as there is still none.
+        return namesNoTotal(parts, after.outline())
+                ? write.with(new Guard(Limits.of(before), parts, Set.of(Part.TOTAL_BUDGET), false, false))
+                : write;
+    }
+
+    private static PackedCampaign withoutRest(Campaign outline) {
+        return PackedCampaign.of(new Campaign(
+                outline.offer(),
+                "",
+                outline.status(),
+                outline.dailyBudget(),
+                outline.totalBudget(),
+                outline.pacing(),
+                outline.version()));
     }
 
     /** What {@code stored} becomes, or null if the write sets the rest and another has changed that first. */

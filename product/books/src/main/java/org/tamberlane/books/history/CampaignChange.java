@@ -101,7 +101,7 @@ public record CampaignChange(
             }
             int oneOutline = CampaignCodec.outlineLength(one);
             int otherOutline = CampaignCodec.outlineLength(other);
-            return Arrays.equals(one, oneOutline, one.length, other, otherOutline, other.length)
+            return CampaignCodec.sameDetails(one, other)
                     ? List.of(before.cutTo(oneOutline), after.cutTo(otherOutline))
                     : List.of(before, after);
         }

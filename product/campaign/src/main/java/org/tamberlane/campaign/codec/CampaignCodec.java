@@ -148,11 +148,16 @@ public final class CampaignCodec {
 
     /** Whether two encoded offers differ in nothing but their prices. */
     public static boolean sameButForPrice(byte[] one, byte[] other) {
-        var in = new ByteSource(one);
-        Offer outline = getOutline(in);
+        Offer outline = decodeOutline(one);
         return one.length == other.length
                 && outline.equals(decodeOutline(other).withBidCpm(outline.bidCpm()))
-                && Arrays.equals(one, in.position(), one.length, other, in.position(), other.length);
+                && sameDetails(one, other);
+    }
+
+    /** Whether two encoded offers go on alike after their outlines. It reads none of that if they are one array. */
+    public static boolean sameDetails(byte[] one, byte[] other) {
+        return Arrays.equals(one, other)
+                || Arrays.equals(one, outlineLength(one), one.length, other, outlineLength(other), other.length);
     }
 
     /** The same offer, encoded, in another time zone. */

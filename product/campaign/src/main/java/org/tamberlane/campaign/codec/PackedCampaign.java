@@ -45,6 +45,11 @@ public final class PackedCampaign {
         return offer;
     }
 
+    /** Nearly its size as stored: that of its offer, its name and its labels. */
+    public int bytes() {
+        return offer.length + outline.naming().bytes();
+    }
+
     /** The same targeting and creatives, with everything else from {@code changed}. */
     public PackedCampaign withOutline(Campaign changed) {
         boolean sameOffer = changed.offer().equals(outline.offer());

@@ -13,6 +13,7 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.state.CommandCheck;
+import org.tamberlane.consensus.ReplicatedLog;
 
 /**
  * Admins' commands that wait for the leader's thread. An entry costs the replicas far more than an edit in it does, so
@@ -50,6 +51,12 @@ final class AdminEntries {
 
     /** Never waits. {@code bytes} is the command's size in the log. */
     CompletableFuture<Result> submit(Command command, int bytes) {
+        if (bytes > ReplicatedLog.MAX_ENTRY_BYTES) {
+            // Raft would take the leader's office for it, and then that of the next.
+            return CompletableFuture.completedFuture(
+                    new Result.Refused("the write takes %d bytes, and the log takes at most %d at once"
+                            .formatted(bytes, ReplicatedLog.MAX_ENTRY_BYTES)));
+        }
         var waiting = new Waiting(command, bytes, new CompletableFuture<>());
         boolean isSmall = command instanceof EditCommand.Edit && bytes <= SMALL_BYTES;
         (isSmall ? small : bytes <= SMALL_BYTES ? others : large).add(waiting);
