@@ -5,6 +5,8 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -27,6 +29,8 @@ import org.tamberlane.command.UserError;
 import org.tamberlane.consensus.Replica;
 import org.tamberlane.escrow.wire.MalformedException;
 import org.tamberlane.ledger.blocks.Block;
+import org.tamberlane.ledger.blocks.BlockLog;
+import org.tamberlane.ledger.blocks.Holds;
 import org.tamberlane.ledger.blocks.Segments;
 import org.tamberlane.ledger.folder.DataDir;
 import org.tamberlane.ledger.shard.HostedShard;
@@ -56,22 +60,33 @@ public final class Backup {
         zip.setLevel(Deflater.BEST_SPEED);
         List<Manifest.Shard> written = new ArrayList<>();
         for (HostedShard shard : shards) {
-            zip.putNextEntry(new ZipEntry(written.size() + "/" + BOOKS));
-            ShardBooks.Capture capture = shard.books().capture();
-            capture.books().writeTo(zip);
-            zip.putNextEntry(new ZipEntry(written.size() + "/" + WINS));
-            shard.books().winLog().scan(0, capture.winLogEnd(), block -> block.writeTo(zip));
-            zip.putNextEntry(new ZipEntry(written.size() + "/" + HISTORY));
-            shard.books()
-                    .history()
-                    .blocks()
-                    .scan(capture.historyStart(), capture.historyEnd(), block -> block.writeTo(zip));
-            written.add(new Manifest.Shard(shard.log().status().term(), capture.winLogEnd()));
+            written.add(write(shard, written.size() + "/", zip));
         }
         zip.putNextEntry(new ZipEntry(MANIFEST));
         zip.write(new Manifest(takenAt, written).encode());
         zip.finish();
         zip.flush();
+    }
+
+    private static Manifest.Shard write(HostedShard shard, String folder, ZipOutputStream zip)
+            throws IOException, InterruptedException {
+        BlockLog wins = shard.books().winLog();
+        BlockLog history = shard.books().history().blocks();
+        try (Holds.Hold ofWins = wins.hold();
+                Holds.Hold ofHistory = history.hold()) {
+            zip.putNextEntry(new ZipEntry(folder + BOOKS));
+            ShardBooks.Capture capture = shard.books().capture();
+            // Each page that changes before it is written is copied in the heap, so that must not wait for the client.
+            try (FileChannel books = wins.segments().scratchFile()) {
+                capture.books().writeTo(Channels.newOutputStream(books));
+                Channels.newInputStream(books.position(0)).transferTo(zip);
+            }
+            zip.putNextEntry(new ZipEntry(folder + WINS));
+            wins.scan(ofWins, 0, capture.winLogEnd(), block -> block.writeTo(zip));
+            zip.putNextEntry(new ZipEntry(folder + HISTORY));
+            history.scan(ofHistory, capture.historyStart(), capture.historyEnd(), block -> block.writeTo(zip));
+            return new Manifest.Shard(shard.log().status().term(), capture.winLogEnd());
+        }
     }
 
     /** Reads all of a backup as a ledger would, a page or a block at a time. */

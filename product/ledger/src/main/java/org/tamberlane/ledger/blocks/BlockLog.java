@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,10 @@ public final class BlockLog implements Closeable {
     private static final Duration RETRY = Duration.ofMillis(200);
     private static final int MOST_REMEMBERED = 4_096;
 
+    /** So that a reader that has stalled can't fill the disk with wins. */
+    private static final long LONGEST_HOLD_MILLIS = Duration.ofDays(1).toMillis();
+
+    private final Holds holds = new Holds();
     private final Segments segments;
     private final Copies copies;
     private final Consumer<Throwable> onFailure;
@@ -93,11 +98,28 @@ public final class BlockLog implements Closeable {
 
     /** Visits the blocks still kept that end after {@code from}, up to {@code to}, which was once the end offset. */
     public void scan(long from, long to, BlockVisitor visitor) throws IOException, InterruptedException {
-        long known = Objects.requireNonNullElse(scanned.floor(from), 0L);
+        try (Holds.Hold hold = hold()) {
+            scan(hold, from, to, visitor);
+        }
+    }
+
+    /** Keeps all that the log has now, for one later scan. */
+    public Holds.Hold hold() {
+        return holds.take();
+    }
+
+    /** A scan under an earlier hold, which it moves along. It fails rather than pass over a block that has gone meanwhile. */
+    public void scan(Holds.Hold hold, long from, long to, BlockVisitor visitor)
+            throws IOException, InterruptedException {
+        long known = Math.max(Objects.requireNonNullElse(scanned.floor(from), 0L), hold.offset());
         for (long offset = Math.max(segments.boundaryAtOrBefore(from), known); offset < to; ) {
+            hold.moveOn(offset);
             List<Block> blocks = segments.read(offset);
             if (blocks.isEmpty()) {
                 blocks = repair(offset);
+            }
+            if (blocks.getFirst().offset() > Math.max(offset, from)) {
+                throw new IOException(segments.folder() + " expired at offset " + offset + " while it was being read");
             }
             for (Block block : blocks) {
                 if (block.endOffset() > from && block.offset() < to) {
@@ -114,7 +136,26 @@ public final class BlockLog implements Closeable {
     /** Makes the log durable up to its present end, and lets go of wins from before {@code oldestMillis}. */
     public void syncAndExpire(long oldestMillis) throws IOException {
         segments.sync();
-        segments.expireBefore(oldestMillis);
+        expireBefore(segments.boundaryBefore(oldestMillis));
+        segments.dropBefore(segments.boundaryBefore(oldestMillis - LONGEST_HOLD_MILLIS));
+    }
+
+    /** Lets go of what precedes a block, except what a reader has yet to read. */
+    public void expireBefore(long offset) throws IOException {
+        segments.dropBefore(holds.releaseBefore(offset));
+    }
+
+    /** No block that has expired was written after this time. Empty if none has. */
+    public OptionalLong expiredUntilMillis() throws IOException, InterruptedException {
+        try (Holds.Hold hold = hold()) {
+            long first = Math.max(segments.firstOffset(), hold.offset());
+            if (first == 0) {
+                return OptionalLong.empty();
+            }
+            List<Block> blocks = segments.read(first);
+            return OptionalLong.of(
+                    (blocks.isEmpty() ? repair(first) : blocks).getFirst().timeMillis());
+        }
     }
 
     public Segments segments() {

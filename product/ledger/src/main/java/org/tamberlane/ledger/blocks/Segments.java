@@ -4,10 +4,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,6 +82,15 @@ public final class Segments implements Closeable {
         return folder;
     }
 
+    /** A file on the same disk. It loses its name as it is opened, so a crash leaves nothing behind. */
+    public FileChannel scratchFile() throws IOException {
+        return FileChannel.open(
+                Files.createTempFile(Files.createDirectories(folder), "scratch-", ""),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
+    }
+
     /** The offset of the oldest block kept. */
     public long firstOffset() {
         return firstOffset;
@@ -149,11 +160,6 @@ public final class Segments implements Closeable {
             Durable.sync(Files.createDirectories(folder));
             Durable.sync(Objects.requireNonNull(folder.getParent()));
         }
-    }
-
-    /** Deletes the files in which every block is older than {@code timeMillis}, except the newest file. */
-    void expireBefore(long timeMillis) throws IOException {
-        dropBefore(boundaryBefore(timeMillis));
     }
 
     /** The start of the last file before which every block is older than this. */

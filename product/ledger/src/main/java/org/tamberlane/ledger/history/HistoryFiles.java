@@ -123,7 +123,7 @@ public final class HistoryFiles implements HistoryLog, Closeable {
     /** Makes the history durable up to its present end, and deletes the files that end before an address. */
     public void syncAndExpire(long firstStored) throws IOException {
         blocks.segments().sync();
-        blocks.segments().dropBefore(firstStored);
+        blocks.expireBefore(firstStored);
         mapped.forgetDropped();
     }
 

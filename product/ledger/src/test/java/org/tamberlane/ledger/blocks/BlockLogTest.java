@@ -164,6 +164,33 @@ class BlockLogTest {
     }
 
     @Test
+    void aScanKeepsWhatItHasYetToReadFromExpiring() throws Exception {
+        List<Long> times = new ArrayList<>();
+
+        source.scan(0, source.endOffset(), block -> {
+            times.add(block.timeMillis());
+            source.syncAndExpire(3 * HOUR);
+        });
+
+        assertThat(times).containsExactly(0L, 1L, HOUR, 2 * HOUR);
+        assertThat(rows(source, 0)).isEqualTo("d");
+    }
+
+    @Test
+    void aScanThatFallsADayBehindTheRetentionFails() {
+        assertThatThrownBy(() -> source.scan(0, source.endOffset(), _ -> source.syncAndExpire(27 * HOUR)))
+                .hasMessageContaining("expired");
+    }
+
+    @Test
+    void theLogKnowsHowFarItHasExpiredAfterARestart() throws Exception {
+        assertThat(source.expiredUntilMillis()).isEmpty();
+        source.syncAndExpire(HOUR + 1);
+
+        assertThat(open("source", NOBODY).expiredUntilMillis()).hasValue(HOUR);
+    }
+
+    @Test
     void retentionKeepsAFileUntilAllOfItIsOld() throws Exception {
         source.syncAndExpire(1);
 
