@@ -94,7 +94,7 @@ class ImportHeapTest {
         return campaign;
     }
 
-    private static long liveBytes() {
+    static long liveBytes() {
         System.gc();
         return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }

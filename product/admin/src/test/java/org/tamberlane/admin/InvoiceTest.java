@@ -84,6 +84,15 @@ class InvoiceTest extends ApiTest {
     }
 
     @Test
+    void aLongerRetentionBringsNoExpiredWinBack() {
+        api.shardOf("a").expireWinsBefore(1);
+        api.commit(new TimeCommand.Configure(
+                new BooksSettings(Duration.ofMinutes(5), Duration.ofHours(1), api.shards.size(), Duration.ofDays(90))));
+
+        api.get("/v1/spend?time_zone=UTC&from=2019-12-01").expect(410);
+    }
+
+    @Test
     void aTotalThatExpiredWinsWouldLeaveShortIsRefused() {
         api.commit(new TimeCommand.Configure(
                 new BooksSettings(Duration.ofMinutes(5), Duration.ofHours(1), api.shards.size(), Duration.ofDays(35))));

@@ -9,6 +9,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -189,6 +190,14 @@ final class MemoryShard implements Shard {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    @Override
+    public synchronized OptionalLong winsExpiredUntilMillis() {
+        return wins.stream()
+                .limit(firstKeptRow)
+                .mapToLong(win -> win.notice().timeMillis())
+                .max();
     }
 
     void expireWinsBefore(long row) {

@@ -2,11 +2,12 @@ package org.tamberlane.admin.finance;
 
 import java.io.IOException;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Call;
@@ -43,7 +44,7 @@ public record ChangeRoutes(Shards shards) {
     private void fields(Call call) throws IOException {
         Optional<String> onlyField = call.query().text("field");
         Optional<String> onlyActor = call.query().text("actor");
-        List<Supplier<List<GroupChanges.Change>>> ofGroups = groupChanges(call);
+        Iterator<Iterable<GroupChanges.Change>> ofGroups = groupChanges(call).iterator();
         Table all = send(call, List.of("field", "previous", "value"), (campaign, change, table) -> {
             if (onlyActor.map(change.actor()::equals).orElse(true)) {
                 for (FieldChange field : FieldChange.of(campaign, change)) {
@@ -56,8 +57,8 @@ public record ChangeRoutes(Shards shards) {
                 }
             }
         });
-        for (Supplier<List<GroupChanges.Change>> ofGroup : ofGroups) {
-            for (GroupChanges.Change change : ofGroup.get()) {
+        while (ofGroups.hasNext()) {
+            for (GroupChanges.Change change : ofGroups.next()) {
                 for (FieldChange field : FieldChange.of(change)) {
                     if (onlyActor.map(change.actor()::equals).orElse(true)
                             && onlyField.map(field::isWithin).orElse(true)) {
@@ -74,28 +75,31 @@ public record ChangeRoutes(Shards shards) {
         all.finish();
     }
 
-    private List<Supplier<List<GroupChanges.Change>>> groupChanges(Call call) {
+    private Stream<Iterable<GroupChanges.Change>> groupChanges(Call call) {
         DayRange range = DayRange.of(call.query()).orElse(DayRange.ALL);
         Optional<String> asked = call.query().text("campaign");
         Optional<GroupId> one = asked.flatMap(GroupId::ofPath);
         if (asked.isPresent() && one.isEmpty()) {
-            return List.of();
+            return Stream.of();
         }
         Shard first = Shards.catchUp(shards.all().getFirst(), call.seen());
-        List<GroupId> ids = one.map(List::of)
-                .orElseGet(() -> first.read(
-                        books -> List.copyOf(books.state().groups().byId().keySet())));
-        List<Supplier<List<GroupChanges.Change>>> found = new ArrayList<>();
-        Shards.readEach(first, ids.iterator(), (books, id) -> {
-            GroupBook book = books.state().groups().get(id);
-            if (book != null && call.advertisers().includes(book.group().advertiser())) {
-                found.add(book.changes().between(books.state().history(), range.first(), range.last()));
-            }
-        });
-        if (one.isPresent() && found.isEmpty()) {
-            throw Problem.noGroup(one.get());
+        Function<GroupId, Optional<Iterable<GroupChanges.Change>>> changesOf = id ->
+                first.read(books -> Optional.ofNullable(books.state().groups().get(id))
+                        .filter(book -> call.advertisers().includes(book.group().advertiser()))
+                        .map(book -> book.changes().between(books.state().history(), range.first(), range.last())));
+        if (one.isPresent()) {
+            return Stream.of(changesOf.apply(one.get()).orElseThrow(() -> Problem.noGroup(one.get())));
         }
-        return found;
+        return Stream.iterate(groupAfter(first, null), Optional::isPresent, id -> groupAfter(first, id.orElseThrow()))
+                .flatMap(id -> id.flatMap(changesOf).stream());
+    }
+
+    private static Optional<GroupId> groupAfter(Shard shard, @Nullable GroupId id) {
+        return shard.read(books -> {
+            NavigableMap<GroupId, GroupBook> all = books.state().groups().byId();
+            return Optional.ofNullable(id == null ? all.firstEntry() : all.higherEntry(id))
+                    .map(Map.Entry::getKey);
+        });
     }
 
     private void budgets(Call call) throws IOException {

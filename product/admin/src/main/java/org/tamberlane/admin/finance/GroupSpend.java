@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -14,6 +13,7 @@ import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Table;
@@ -36,7 +36,50 @@ public record GroupSpend(GroupId.Kind kind, Shards shards, Function<GroupId, Opt
     /** Members that are read together can't show the same money twice, as it passes from one to another. */
     private static final int READ_TOGETHER = 2_000;
 
+    /** A group of more is a large read. */
+    private static final int FEW_MEMBERS = 200;
+
     private record Member(CampaignHistory history, BigInteger charged, long held) {}
+
+    /**
+     * What one or more members come to.
+     *
+     * @param hasDay whether any has a record of the day that is summed
+     * @param earliest of their current days, as is {@code latest}
+     */
+    private record Members(
+            BigInteger charged,
+            BigInteger held,
+            Sum sum,
+            boolean hasDay,
+            boolean isFinal,
+            LocalDate earliest,
+            LocalDate latest) {
+        /** @param day empty for the member's current one */
+        static Members of(Member member, Optional<LocalDate> day) {
+            DaySpend current = member.history.today();
+            Optional<DaySpend> spend = day.isPresent() ? member.history.spend(day.get()) : Optional.of(current);
+            return new Members(
+                    member.charged,
+                    BigInteger.valueOf(member.held),
+                    spend.map(Sum::of).orElse(Sum.of(Totals.NONE)),
+                    spend.isPresent(),
+                    spend.map(DaySpend::isFinal).orElse(true),
+                    current.day(),
+                    current.day());
+        }
+
+        Members plus(Members other) {
+            return new Members(
+                    charged.add(other.charged),
+                    held.add(other.held),
+                    sum.plus(other.sum),
+                    hasDay || other.hasDay,
+                    isFinal && other.isFinal,
+                    earliest.isBefore(other.earliest) ? earliest : other.earliest,
+                    latest.isAfter(other.latest) ? latest : other.latest);
+        }
+    }
 
     public List<Route> routes() {
         return List.of(Route.get("/v1/" + Json.name(kind) + "s/{id}/spend", this::send, "day")
@@ -57,29 +100,29 @@ public record GroupSpend(GroupId.Kind kind, Shards shards, Function<GroupId, Opt
         Optional<LocalDate> asked = call.query().day("day");
         shards.catchUp(call.seen());
         Optional<Group> group = inForce.apply(id);
-        List<Member> members = shards.onEach(shard -> members(shard, id)).stream()
-                .flatMap(List::stream)
-                .toList();
-        if ((group.isEmpty() && members.isEmpty())
-                || !call.advertisers()
-                        .includes(group.map(Group::advertiser)
-                                .orElseGet(
-                                        () -> members.getFirst().history.today().advertiser()))) {
+        int count = shards.all().stream()
+                .mapToInt(shard ->
+                        shard.read(books -> books.state().groups().membersOf(id).size()))
+                .sum();
+        if ((group.isEmpty() && (count == 0 || kind == GroupId.Kind.ORDER))
+                || !call.advertisers().includes(group.map(Group::advertiser).orElse(id.name()))) {
             throw Problem.noGroup(id);
         }
-        LocalDate today = members.stream()
-                .map(member -> member.history.today().day())
-                .max(Comparator.naturalOrder())
-                .filter(_ -> group.map(Group::dailyBudget).isEmpty())
-                .orElseGet(() -> today(id));
+        if (count > FEW_MEMBERS) {
+            call.ticket().moveTo(Lane.LARGE_READ, 0);
+        }
+        Optional<LocalDate> ownToday = group.map(Group::dailyBudget).map(_ -> today(id));
+        Optional<LocalDate> summed = asked.or(() -> ownToday);
+        Optional<Members> members = shards
+                .onEach(shard -> members(shard, id)
+                        .map(member -> Members.of(member, summed))
+                        .reduce(Members::plus))
+                .stream()
+                .flatMap(Optional::stream)
+                .reduce(Members::plus);
+        LocalDate today = ownToday.or(() -> members.map(Members::latest)).orElseGet(() -> today(id));
         LocalDate day = asked.orElse(today);
-        List<DaySpend> days = members.stream()
-                .flatMap(member ->
-                        asked.isPresent() || group.map(Group::dailyBudget).isPresent()
-                                ? member.history.spend(day).stream()
-                                : Stream.of(member.history.today()))
-                .toList();
-        if (days.isEmpty() && !day.equals(today)) {
+        if (members.filter(Members::hasDay).isEmpty() && !day.equals(today)) {
             throw new Problem(Problem.Status.NOT_FOUND, "no campaign of the " + id + " has a record of the day " + day)
                     .about("day");
         }
@@ -94,22 +137,17 @@ public record GroupSpend(GroupId.Kind kind, Shards shards, Function<GroupId, Opt
         }
         table.text(group.map(Group::advertiser).orElse(id.name()))
                 .text(group.map(Group::totalBudget).map(Money::toString).orElse(null))
-                .money(members.stream().map(Member::charged).reduce(BigInteger.ZERO, BigInteger::add))
-                .money(members.stream()
-                        .map(member -> BigInteger.valueOf(member.held))
-                        .reduce(BigInteger.ZERO, BigInteger::add))
+                .money(members.map(Members::charged).orElse(BigInteger.ZERO))
+                .money(members.map(Members::held).orElse(BigInteger.ZERO))
                 .text(day.toString());
-        days.stream()
-                .map(Sum::of)
-                .reduce(Sum.of(Totals.NONE), Sum::plus)
+        members.map(Members::sum)
+                .orElse(Sum.of(Totals.NONE))
                 .under(budgetOn(shards, id, day))
                 .write(
                         table,
                         day.isBefore(today)
-                                && days.stream().allMatch(DaySpend::isFinal)
-                                && members.stream()
-                                        .allMatch(member -> day.isBefore(
-                                                member.history.today().day())));
+                                && members.map(all -> all.isFinal && day.isBefore(all.earliest))
+                                        .orElse(true));
         table.finish();
         call.reply().send(200, "application/json", line.toByteArray());
     }
@@ -121,7 +159,7 @@ public record GroupSpend(GroupId.Kind kind, Shards shards, Function<GroupId, Opt
                         Objects.requireNonNull(books.state().groups().get(id)).today()));
     }
 
-    private static List<Member> members(Shard shard, GroupId id) {
+    private static Stream<Member> members(Shard shard, GroupId id) {
         return shard
                 .read(books -> books.state().groups().membersOf(id).stream()
                         .map(book -> book.terms().id())
@@ -133,8 +171,7 @@ public record GroupSpend(GroupId.Kind kind, Shards shards, Function<GroupId, Opt
                                 .read(books -> some.stream()
                                         .flatMap(campaign -> member(books, campaign).stream())
                                         .toList())
-                                .stream())
-                .toList();
+                                .stream());
     }
 
     private static Optional<Member> member(Books books, String campaign) {

@@ -31,13 +31,13 @@ record OldMonths(YearMonth first, YearMonth last, DayRange range) {
         shards.scan("", CampaignDays::of)
                 .filter(campaign -> campaign.isOf(isAsked))
                 .forEach(campaign -> Stream.concat(
-                                campaign.within(range).filter(day -> !has(YearMonth.from(day.day()))),
+                                campaign.within(groups.taken(range)).filter(day -> !has(YearMonth.from(day.day()))),
                                 campaign.untotalled().filter(day -> has(YearMonth.from(day.day()))))
                         .forEach(day -> groups.add(day, campaign.order())));
         if (!read(shards).equals(totals)) {
             throw new UnavailableException("an old day became final while the report was made");
         }
-        totals.forEach(month -> month.rows().stream()
+        totals.forEach(month -> month.rows()
                 .filter(row -> isAsked.test(row.key().advertiser()))
                 .forEach(row -> groups.add(month.month(), row)));
     }

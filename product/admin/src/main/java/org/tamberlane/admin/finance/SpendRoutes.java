@@ -4,7 +4,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +66,7 @@ public record SpendRoutes(Shards shards) {
                         name -> Zone.onThisNode(name.replace(' ', '+')).orElseThrow(IllegalArgumentException::new));
         shards.catchUp(call.seen());
         call.ticket().moveTo(Lane.DOWNLOAD, 0);
+        var heap = new ReportHeap(call.ticket());
         Instant now = Instant.ofEpochMilli(shards.all().stream()
                 .mapToLong(shard -> shard.read(books -> books.reports().wallMillis()))
                 .min()
@@ -74,7 +74,7 @@ public record SpendRoutes(Shards shards) {
         if (zone.isPresent()) {
             DayRange range =
                     asked.orElse(DayRange.from(grouping.firstDay(zone.get().dateAt(now.toEpochMilli()))));
-            var spend = new ZonedSpend(grouping, zone.get(), range, isAsked);
+            var spend = new ZonedSpend(grouping, zone.get(), range, isAsked, heap);
             for (Shard shard : shards.all()) {
                 spend.add(shard);
             }
@@ -84,36 +84,48 @@ public record SpendRoutes(Shards shards) {
         Optional<DayRange> range = asked.isEmpty() && grouping.isMonthly()
                 ? Optional.of(DayRange.from(grouping.firstDay(SpendGroups.earliestDateOnEarth(now))))
                 : asked;
-        if (grouping.isMonthly()) {
-            var months = new SpendGroups(grouping, range.orElseThrow().last(), now);
-            OldMonths.of(shards, range.orElseThrow(), now).addTo(months, shards, isAsked);
-            months.send(call, shards);
+        if (grouping.by() != Grouping.By.CAMPAIGN) {
+            var groups = new SpendGroups(grouping, range.orElse(DayRange.ALL).last(), now, heap);
+            if (range.isEmpty()) {
+                shards.scan(
+                                "",
+                                (reports, id) -> Map.entry(
+                                        reports.today(id), reports.orderOf(id).orElse("")))
+                        .forEach(campaign -> campaign.getKey()
+                                .filter(day -> isAsked.test(day.advertiser()))
+                                .ifPresent(day -> groups.add(day, campaign.getValue())));
+                groups.send(call, shards);
+            } else if (grouping.isMonthly()) {
+                groups.send(
+                        call,
+                        shards,
+                        range.get(),
+                        part -> OldMonths.of(shards, part, now).addTo(groups, shards, isAsked));
+            } else {
+                groups.send(
+                        call,
+                        shards,
+                        range.get(),
+                        part -> campaigns(isAsked)
+                                .forEach(campaign -> campaign.within(groups.taken(part))
+                                        .forEach(day -> groups.add(day, campaign.order()))));
+            }
             return;
         }
         Stream<DaySpend> days = range.isEmpty()
                 ? shards.scan("", Reports::today)
                         .flatMap(Optional::stream)
                         .filter(day -> isAsked.test(day.advertiser()))
-                : shards.scan("", CampaignDays::of)
-                        .filter(campaign -> campaign.isOf(isAsked))
-                        .flatMap(campaign -> campaign.within(range.get()));
-        if (grouping.by() != Grouping.By.CAMPAIGN) {
-            var groups = new SpendGroups(grouping, range.orElse(DayRange.ALL).last(), now);
-            Map<String, String> orderByCampaign = new HashMap<>();
-            if (grouping.by() == Grouping.By.ORDER) {
-                shards.scan("", (reports, id) -> reports.orderOf(id).map(order -> Map.entry(id, order)))
-                        .flatMap(Optional::stream)
-                        .forEach(member -> orderByCampaign.put(member.getKey(), member.getValue()));
-            }
-            days.forEach(day -> groups.add(day, orderByCampaign.getOrDefault(day.campaign(), "")));
-            groups.send(call, shards);
-            return;
-        }
+                : campaigns(isAsked).flatMap(campaign -> campaign.within(range.get()));
         Table table = call.tableOfNames(COLUMNS);
         for (Iterator<DaySpend> each = days.iterator(); each.hasNext(); ) {
             write(each.next(), table);
         }
         table.finish();
+    }
+
+    private Stream<CampaignDays> campaigns(Predicate<String> isAsked) {
+        return shards.scan("", CampaignDays::of).filter(campaign -> campaign.isOf(isAsked));
     }
 
     private static void write(DaySpend spend, Table table) throws IOException {

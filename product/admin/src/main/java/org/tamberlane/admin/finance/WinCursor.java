@@ -122,7 +122,7 @@ final class WinCursor {
     }
 
     /** A cursor follows a row, or stands before the first one kept. While that row is there, so are all later ones. */
-    private void requireKept(int shard, long nextRow) throws IOException {
+    void requireKept(int shard, long nextRow) throws IOException {
         OptionalLong found = firstRowFrom(shard, Math.max(0, nextRow - 1));
         if (found.isPresent() ? found.getAsLong() > nextRow : nextRow > 0) {
             throw firstRowFrom(shard, 0).orElse(0) > nextRow
@@ -132,12 +132,8 @@ final class WinCursor {
     }
 
     private OptionalLong firstRowFrom(int shard, long fromRow) throws IOException {
-        return firstRowFrom(shards.get(shard), fromRow);
-    }
-
-    static OptionalLong firstRowFrom(Shard shard, long fromRow) throws IOException {
         try {
-            shard.scanWins(fromRow, (row, _) -> {
+            shards.get(shard).scanWins(fromRow, (row, _) -> {
                 throw new Found(row);
             });
             return OptionalLong.empty();

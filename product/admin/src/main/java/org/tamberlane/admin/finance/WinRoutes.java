@@ -59,7 +59,12 @@ public record WinRoutes(Shards shards) {
         for (Shard shard : asked) {
             int index = shards.all().indexOf(shard);
             LongFunction<String> cursorAt = cursor.textFor(index);
-            shard.scanWins(cursor.nextRow(index), (row, win) -> {
+            long fromRow = cursor.nextRow(index);
+            shard.scanWins(fromRow, (row, win) -> {
+                if (after.isPresent() && fromRow > 0 && cursor.nextRow(index) == fromRow) {
+                    // Its wins may have expired while the earlier shards were sent.
+                    cursor.requireKept(index, fromRow);
+                }
                 cursor.moveTo(index, row + 1);
                 if (wanted.test(win)
                         && (!call.advertisers().isLimited()

@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Problem;
@@ -22,6 +24,7 @@ final class ZonedSpend {
     /** They are all in memory until the scan ends. */
     private static final int MOST_LINES = 200_000;
 
+    private final ReportHeap heap;
     private final Grouping grouping;
     private final Zone zone;
     private final long fromMillis;
@@ -30,7 +33,8 @@ final class ZonedSpend {
     private final Map<String, CampaignTerms> termsByCampaign = new HashMap<>();
     private final Map<DayAndName, Sum> sums = new TreeMap<>();
 
-    ZonedSpend(Grouping grouping, Zone zone, DayRange range, Predicate<String> isAskedAdvertiser) {
+    ZonedSpend(Grouping grouping, Zone zone, DayRange range, Predicate<String> isAskedAdvertiser, ReportHeap heap) {
+        this.heap = heap;
         this.grouping = grouping;
         this.zone = zone;
         this.fromMillis = zone.startMillis(range.first());
@@ -40,9 +44,30 @@ final class ZonedSpend {
 
     /** Throws a {@link Problem} if wins that are asked for may have expired, as a total would then be short unnoticed. */
     void add(Shard shard) throws IOException {
-        long keptFromMillis = shard.read(books -> books.reports().wallMillis()
-                - books.state().timeline().settings().winRetentionMillis());
-        if (fromMillis < keptFromMillis && WinCursor.firstRowFrom(shard, 0).orElse(0) > 0) {
+        var isFirst = new AtomicBoolean(true);
+        shard.scanWins(0, (_, win) -> {
+            // Only now can no more expire unread. The newest wins never do, so there is always a first.
+            if (isFirst.getAndSet(false)) {
+                requireKept(shard);
+            }
+            long bidMillis = win.bid().timeMillis();
+            if (bidMillis >= fromMillis && bidMillis < untilMillis && win.timing() != WinRow.Timing.UNVERIFIED) {
+                add(win, termsByCampaign.computeIfAbsent(win.campaign(), id -> termsOf(shard, id)));
+            }
+        });
+    }
+
+    private void requireKept(Shard shard) throws IOException {
+        OptionalLong expiredUntil = shard.winsExpiredUntilMillis();
+        if (expiredUntil.isEmpty()) {
+            return;
+        }
+        // The retention may have been shorter when they expired.
+        long keptFromMillis = Math.max(
+                expiredUntil.getAsLong(),
+                shard.read(books -> books.reports().wallMillis()
+                        - books.state().timeline().settings().winRetentionMillis()));
+        if (fromMillis < keptFromMillis) {
             LocalDate first = zone.dateAt(keptFromMillis).plusDays(1);
             throw new Problem(
                             Problem.Status.GONE,
@@ -50,12 +75,6 @@ final class ZonedSpend {
                                     + " or later, as time_zone reads wins, and older ones have passed win_retention")
                     .about("from");
         }
-        shard.scanWins(0, (_, win) -> {
-            long bidMillis = win.bid().timeMillis();
-            if (bidMillis >= fromMillis && bidMillis < untilMillis && win.timing() != WinRow.Timing.UNVERIFIED) {
-                add(win, termsByCampaign.computeIfAbsent(win.campaign(), id -> termsOf(shard, id)));
-            }
-        });
     }
 
     private void add(WinRow win, CampaignTerms terms) {
@@ -76,6 +95,7 @@ final class ZonedSpend {
                     "time_zone",
                     "gives at most " + MOST_LINES + " lines; ask for fewer days, one advertiser or a group");
         }
+        heap.cover(sums.size());
     }
 
     private static CampaignTerms termsOf(Shard shard, String campaign) {

@@ -84,7 +84,7 @@ final class LaneQueue {
         // A call that is over the limit by itself leaves room for small ones.
         long countedBytes =
                 running.isEmpty() ? 0 : usedBytes - Math.max(0, running.getFirst().bytes - lane.maxBytes / 2);
-        if (!hasTurn || (!oldest && countedBytes + place.wantedBytes > lane.maxBytes)) {
+        if (!hasTurn || (!oldest && place.wantedBytes > 0 && countedBytes + place.wantedBytes > lane.maxBytes)) {
             return false;
         }
         running.add(place);

@@ -1,6 +1,7 @@
 package org.tamberlane.admin.shard;
 
 import java.io.IOException;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.Books;
@@ -48,8 +49,11 @@ public interface Shard {
     /** Runs a query on the thread that owns this replica's books, so it must take no more than a few milliseconds. */
     <T> T read(Function<Books, T> query);
 
-    /** Visits this replica's retained wins, in order, from row {@code fromRow} to the present end of the log. */
+    /** Visits this replica's retained wins, in order, from row {@code fromRow} to the present end. Once begun, it skips none. */
     void scanWins(long fromRow, WinVisitor visitor) throws IOException;
+
+    /** No win that has expired here was bid after this wall time. Empty if none has. */
+    OptionalLong winsExpiredUntilMillis() throws IOException;
 
     /** One campaign's or group's edit, for one thread. Bids that it forbids end within a permit of its arrival, however long it takes. */
     interface EmbargoedEdit extends AutoCloseable {

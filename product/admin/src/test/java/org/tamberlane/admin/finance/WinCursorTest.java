@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,11 @@ class WinCursorTest {
         @Override
         public EditPosition position() {
             return read(books -> books.state().editPosition());
+        }
+
+        @Override
+        public OptionalLong winsExpiredUntilMillis() {
+            throw new UnsupportedOperationException();
         }
 
         @Override

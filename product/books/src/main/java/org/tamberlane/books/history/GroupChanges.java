@@ -1,8 +1,6 @@
 package org.tamberlane.books.history;
 
 import java.time.LocalDate;
-import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.codec.GroupCodec;
@@ -47,14 +45,14 @@ public final class GroupChanges {
         return new GroupChanges(chain.add(history, format, Chain.Kind.GROUP_CHANGE, group, change.day, change::write));
     }
 
-    /** Those between two dates, both included, oldest first. The supplier reads the log, so call it after letting go of the books. */
-    public Supplier<List<Change>> between(History history, LocalDate from, LocalDate to) {
+    /** Those between two dates, both included, oldest first. Each is read from the log in its turn, so let go of the books first. */
+    public Iterable<Change> between(History history, LocalDate from, LocalDate to) {
         HistoryLog log = history.log();
         long firstShown = history.firstShown();
         return () -> chain.find(log, firstShown, from, to)
                 .longStream()
                 .mapToObj(address -> Chain.readRecord(log, address, Change::read))
-                .toList();
+                .iterator();
     }
 
     public static void write(WireWriter out, GroupChanges changes) {

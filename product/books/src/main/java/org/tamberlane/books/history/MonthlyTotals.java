@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.report.MonthSpend;
 import org.tamberlane.books.report.Refused;
@@ -36,8 +38,10 @@ public final class MonthlyTotals {
     /** One month as of some moment, for any thread. */
     @SuppressWarnings("ArrayRecordComponent")
     public record Packed(YearMonth month, byte[] bytes) {
-        public List<MonthSpend> rows() {
-            return new WireReader(bytes).records(MonthSpend::read);
+        /** Each is decoded when its turn comes. */
+        public Stream<MonthSpend> rows() {
+            var in = new WireReader(bytes);
+            return IntStream.range(0, in.index()).mapToObj(_ -> in.record(MonthSpend::read));
         }
 
         @Override

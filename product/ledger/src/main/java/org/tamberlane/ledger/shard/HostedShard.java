@@ -5,6 +5,7 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -45,6 +46,9 @@ public final class HostedShard implements Shard {
 
     /** A restarted follower gets what it missed in one burst, and that should not make its readiness flap. */
     private static final Duration BRIEF_REPLAY = Duration.ofSeconds(1);
+
+    /** A bid is dated by its bidder's clock, and the win log by the ledger's, which may be behind that. */
+    private static final long CLOCK_SLACK_MILLIS = 60_000;
 
     private static final String NOT_IN_SERVICE = "the ledger is starting, or an older release leads it below format 6";
 
@@ -217,6 +221,18 @@ public final class HostedShard implements Shard {
     public void scanWins(long fromRow, WinVisitor visitor) throws IOException {
         try {
             books.scanWins(fromRow, visitor);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+    }
+
+    @Override
+    public OptionalLong winsExpiredUntilMillis() throws IOException {
+        try {
+            return books.winLog().expiredUntilMillis().stream()
+                    .map(millis -> millis + CLOCK_SLACK_MILLIS)
+                    .findAny();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();
