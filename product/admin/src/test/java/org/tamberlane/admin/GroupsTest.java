@@ -309,7 +309,7 @@ class GroupsTest {
         api.bulk("PATCH", "", "id,labels,name\na,x|y,").expect(200);
         assertThat(api.get("/v1/campaigns/a").body())
                 .contains("\"labels\":[\"x\",\"y\"]")
-                .doesNotContain("1-2");
+                .contains("\"name\":\"1-2\"");
     }
 
     @ParameterizedTest
