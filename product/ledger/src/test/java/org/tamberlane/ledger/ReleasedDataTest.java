@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.campaign.json.Json;
 
 /**
- * What 0.1.0 (commit 6ab5048) and commits f5b803d, 346d2d1, 8187283, b6e10370, b37adb33 and 3ed93135 stored must open
+ * What 0.1.0 (commit 6ab5048) and commits f5b803d, 346d2d1, 8187283, b6e10370, b37adb33, 3ed93135 and 996f03a2 stored must open
  * whole. Never make an archive again with a later version.
  *
  * <p>Each holds the data folders of three ledger nodes that were killed after real bidding and edits, with wins and edits
@@ -34,6 +34,7 @@ import org.tamberlane.campaign.json.Json;
  * across the date line, late wins, corrections and write-offs. That of 8187283 has a midnight, and those too.
  * That of b6e10370 has a midnight, zeros, wins without a price or a multiplier, corrections and keyed edits.
  * Those of b37adb33 and 3ed93135 have those in format 6, a late win, and a stop and a start.
+ * That of 996f03a2 has an order, joinings, audiences, erasures, a model, caps, wins in euros and long windows.
  */
 @ParameterizedClass
 @CsvSource({
@@ -43,7 +44,8 @@ import org.tamberlane.campaign.json.Json;
     "8187283, &from=2097-12-27&to=2098-01-03",
     "b6e10370, &from=2097-12-27&to=2098-01-03",
     "b37adb33, &from=2097-12-27&to=2098-01-03",
-    "3ed93135, &from=2097-12-27&to=2098-01-03"
+    "3ed93135, &from=2097-12-27&to=2098-01-03",
+    "996f03a2, &from=2097-12-27&to=2098-01-03"
 })
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("cluster")
@@ -127,6 +129,7 @@ class ReleasedDataTest {
                         .containsExactlyElementsOf(released);
             }
         }
+        compareObjects();
         List<JsonNode> wins = released("wins");
         int middle = wins.size() / 2;
         String rest = "/v1/wins?format=jsonl" + days + "&after="
@@ -134,6 +137,17 @@ class ReleasedDataTest {
         assertThat(fleet.json(ALL[0], "GET", rest, ""))
                 .map(ReleasedDataTest::lasting)
                 .containsExactlyElementsOf(wins.subList(middle + 1, wins.size()));
+    }
+
+    /** Each stored field of the objects that the API showed at these paths. Releases before format 7 have none. */
+    private void compareObjects() throws Exception {
+        Path file = folder.resolve("objects.json");
+        for (var object : Json.parseObject(Files.exists(file) ? Files.readString(file) : "{}")
+                .properties()) {
+            JsonNode shown = fleet.json(ALL[0], "GET", object.getKey(), "").getFirst();
+            ObjectNode stored = ((ObjectNode) object.getValue()).remove(List.of("ready", "waiting_for", "stale"));
+            assertThat(shown.properties()).as(object.getKey()).containsAll(stored.properties());
+        }
     }
 
     private List<JsonNode> released(String report) throws IOException {
