@@ -1,7 +1,5 @@
 package org.tamberlane.auction;
 
-import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.index.CampaignIndex;
@@ -27,16 +25,12 @@ import org.tamberlane.auction.text.Text;
  * where it can, since storing a reference costs a collector's barrier.
  */
 public final class Bid {
-    private static final long IMPRESSIONS_PER_PRICE = 1000;
 
-    /** A first price that is so many times below the bid, and under the floor, is one impression's price and not a CPM. */
+    /** A first price that is so many times below the bid, and under the floor, may be one impression's price and not a CPM. */
     private static final long DEEPEST_DISCOUNT = 500;
 
     /** Exchanges may retry a notice for a minute, and it should still arrive within the win window. */
     private static final int RETRY_SECONDS = 60;
-
-    /** Costs stop here, so that sums of a few cannot overflow. */
-    public static final BigDecimal BEYOND_ANY_BUDGET = BigDecimal.valueOf(Long.MAX_VALUE / 4);
 
     public final Fit fit = new Fit();
 
@@ -60,24 +54,11 @@ public final class Bid {
         request = opportunity.request;
     }
 
-    /** What a win at this price costs: a thousandth of it for each impression billed, rounded up. */
-    public static long costNanoUsd(long cpmNanoUsd, long multiplierMillionths) {
-        long product = cpmNanoUsd * multiplierMillionths;
-        if (Math.multiplyHigh(cpmNanoUsd, multiplierMillionths) == 0 && product >= 0) {
-            return Math.ceilDiv(product, IMPRESSIONS_PER_PRICE * Imp.ONE_IN_MILLIONTHS);
-        }
-        return BigDecimal.valueOf(cpmNanoUsd, 3)
-                .multiply(BigDecimal.valueOf(multiplierMillionths, 6))
-                .setScale(0, RoundingMode.CEILING)
-                .min(BEYOND_ANY_BUDGET)
-                .longValueExact();
-    }
-
     /** Once a campaign has matched the imp at this place in the request. */
     void workOutCost(int impPlace) {
         imp = impPlace;
         multiplierMillionths = request.multiplierMillionths(imp(), fit.durationSeconds);
-        costNanoUsd = costNanoUsd(opportunity.conversion.worthNanoUsd(fit.cpmNanoUsd), multiplierMillionths);
+        costNanoUsd = opportunity.conversion.mostCostNanoUsd(fit.cpmNanoUsd, multiplierMillionths);
     }
 
     void workOutWindow(Buyer buyer) {
@@ -149,6 +130,11 @@ public final class Bid {
         return opportunity.conversion.bidNanos(fit.cpmNanoUsd);
     }
 
+    /** What a unit of the exchange's currency is worth. */
+    public long ratePicoUsd() {
+        return opportunity.conversion.ratePicoUsd();
+    }
+
     /** Its creative's texts. The bids share one view, so it is valid until another is asked. */
     public AdView ad() {
         return ad.of(page(), row(), fit);
@@ -197,7 +183,7 @@ public final class Bid {
     }
 
     /**
-     * The least price that a notice can rightly state. Sellers discount prices and clear under soft floors, so any above zero can
+     * The least price that a notice can state without being doubted. Sellers discount prices and clear under soft floors, so any above zero can
      * be right. Only a second-price auction with no floor can clear at zero.
      */
     public long leastCpmNanoUsd() {

@@ -72,6 +72,42 @@ class LateBillTest {
         assertThat(story.book().budget().isSpentByWriteOffs()).isTrue();
     }
 
+    /** The delays are in the window, after it, and past the horizon. */
+    @ParameterizedTest
+    @CsvSource({"5,,0", "1000,5,0", "5,,400000", "5,,3700000"})
+    void pricesInTheWrongUnitUseUpABudgetAsTheirBidsWould(long daily, @Nullable Long total, long delayMillis)
+            throws IOException {
+        story.put(Story.campaign(Story.ID, daily, total, "UTC", null, null));
+        Story.Holder holder = story.holder().want(5);
+        List<Bid> bids = List.of(holder.bid(), holder.bid(), holder.bid());
+        story.pass(delayMillis);
+        for (int repeat = 0; repeat < 2; repeat++) {
+            bids.forEach(bid -> story.notify(new Notice(Notice.Kind.UNPRICED_WIN, bid, DOLLAR / 1_000, 0)));
+        }
+        story.books = Books.read(new ByteArrayInputStream(Story.bytes(story.books.capture())));
+        story.pass(400_000);
+
+        assertThat(story.spend().totals().chargedNanoUsd()).isEqualTo(delayMillis < 3_600_000 ? 3 * DOLLAR / 1_000 : 0);
+        assertThat(story.spend().totals().writtenOffNanoUsd()).isZero();
+        assertThat(story.book().budget().grantableNanoUsd()).isEqualTo(2 * DOLLAR);
+    }
+
+    @Test
+    void aDoubtedPriceCorrectsAMissingOneAndABelievableOneEndsTheDoubt() {
+        Bid bid = story.holder().want(1).bid();
+        for (long cost : new long[] {DOLLAR, DOLLAR / 1_000, DOLLAR}) {
+            story.notify(new Notice(Notice.Kind.UNPRICED_WIN, bid, cost, 0));
+        }
+        story.pass(400_000);
+        assertThat(story.spend().totals().chargedNanoUsd()).isEqualTo(DOLLAR / 1_000);
+        assertThat(story.book().budget().grantableNanoUsd()).isEqualTo(4 * DOLLAR);
+
+        story.win(bid, 0.25);
+
+        assertThat(story.spend().totals().chargedNanoUsd()).isEqualTo(DOLLAR / 4);
+        assertThat(story.book().budget().grantableNanoUsd()).isEqualTo(4_750_000_000L);
+    }
+
     @Test
     void aRefusedWinCountsOnceForItsPriceUpToItsBidAndARepeatOfARecordedOneNotAtAll() {
         Story.Holder holder = story.holder().want(3);

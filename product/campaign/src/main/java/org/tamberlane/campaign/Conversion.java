@@ -1,5 +1,8 @@
 package org.tamberlane.campaign;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+
 /**
  * Converts between dollars, in which auctions are held, and the currency that one exchange is bid in. A floor is rounded up
  * and a price down, both to a whole <em>step</em> of that currency. So a price meets a floor in dollars just if it does there, and
@@ -11,6 +14,9 @@ public final class Conversion {
 
     /** In billionths of a unit. */
     private static final long USUAL_STEP = 1000;
+
+    private static final long IMPRESSIONS_PER_PRICE = 1000;
+    private static final long MILLION = 1_000_000;
 
     private Rates rates = Rates.NONE;
     private int currency;
@@ -33,14 +39,18 @@ public final class Conversion {
         return rate != Rates.MISSING;
     }
 
+    public long ratePicoUsd() {
+        return rate;
+    }
+
     /** What is bid for a price in dollars, in billionths of the exchange's currency. */
     public long bidNanos(long nanoUsd) {
         return currency == Currencies.USD ? nanoUsd : Rates.scaleDown(nanoUsd, Rates.OF_DOLLAR, rate) / step * step;
     }
 
-    /** What the bid for a price in dollars is worth, which is less by its rounding. */
-    public long worthNanoUsd(long nanoUsd) {
-        return currency == Currencies.USD ? nanoUsd : Rates.scaleUp(bidNanos(nanoUsd), rate, Rates.OF_DOLLAR);
+    /** What the bid for a price in dollars reserves: the cost of a win at that bid, which is less by its rounding. */
+    public long mostCostNanoUsd(long cpmNanoUsd, long multiplierMillionths) {
+        return costNanos(bidNanos(cpmNanoUsd), multiplierMillionths, rate);
     }
 
     /** Whether the bid is above zero, and no more than a notice can state. */
@@ -66,8 +76,31 @@ public final class Conversion {
         return leastBid >= Rates.LARGEST ? Rates.LARGEST : Rates.scaleUp(leastBid, rate, Rates.OF_DOLLAR);
     }
 
-    /** A win's cost is the share of its reservation that its bill is of its bid. So it needs no rate, and passes the one only if it passes the other. */
-    public static long costNanoUsd(long reservedNanoUsd, long billedNanos, long bidNanos) {
-        return Rates.scaleUp(reservedNanoUsd, billedNanos, bidNanos);
+    /** What a win at this price is billed at, in billionths of the price's currency. */
+    public static long billNanos(long cpmNanos, long multiplierMillionths) {
+        return costNanos(cpmNanos, multiplierMillionths, Rates.OF_DOLLAR);
+    }
+
+    /** A thousandth of the price for each impression billed, times the rate. It is exact until it is rounded up, and at most {@link Rates#LARGEST}. */
+    public static long costNanos(long cpmNanos, long multiplierMillionths, long ratePicos) {
+        boolean isOne = multiplierMillionths == MILLION;
+        long times = isOne ? 1 : multiplierMillionths;
+        long product = cpmNanos * times;
+        if (Math.multiplyHigh(cpmNanos, times) == 0 && product >= 0) {
+            long converted =
+                    ratePicos == Rates.OF_DOLLAR ? product : Rates.scaleUp(product, ratePicos, Rates.OF_DOLLAR);
+            if (converted < Rates.LARGEST) {
+                // Rounding up after each of two divisions is the same as rounding up once.
+                return isOne
+                        ? Math.ceilDiv(converted, IMPRESSIONS_PER_PRICE)
+                        : Math.ceilDiv(converted, IMPRESSIONS_PER_PRICE * MILLION);
+            }
+        }
+        return BigDecimal.valueOf(cpmNanos, 3)
+                .multiply(BigDecimal.valueOf(multiplierMillionths, 6))
+                .multiply(BigDecimal.valueOf(ratePicos, Rates.DECIMALS))
+                .setScale(0, RoundingMode.CEILING)
+                .min(BigDecimal.valueOf(Rates.LARGEST))
+                .longValueExact();
     }
 }

@@ -34,14 +34,16 @@ final class Corrections {
         correctableByBidId.values().forEach(wins);
     }
 
-    /** Only a missing price or a zero may be replaced. Any other correction charges what was written off. */
+    /** Only a missing or doubted price or a zero may be replaced, and by another doubted one only if that is lower. Any other correction charges what was written off. */
     private void correct(WinLine correction) {
         WinLine win = correctableByBidId.get(correction.bidId());
         boolean allowed = win != null
                 && (win.campaignDay().equals(correction.campaignDay()) || followsFinalDay(win, correction))
                 && (correction.cost() == 0
                         ? win.charged() == 0 && correction.charged() > 0
-                        : mayBeRepriced(win) && !correction.has("unpriced"));
+                        : correction.has("unpriced")
+                                ? win.has("unpriced") && correction.cost() < 0
+                                : mayBeRepriced(win));
         if (win == null || !allowed) {
             offences.add(() -> correction + " has nothing to correct");
             return;

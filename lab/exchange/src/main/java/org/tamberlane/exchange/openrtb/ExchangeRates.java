@@ -80,14 +80,14 @@ public record ExchangeRates(List<Rate> rates, Map<String, Long> nanoUsdByCampaig
         return rateOf(currency, bid).map(_ -> priceOf(bid)).orElse(0L);
     }
 
-    /** What the bid is worth after its rounding, and so reserves. */
-    public long worthNanoUsd(String currency, SeatBid bid) {
+    /** What an amount in the bid's currency is worth at the bid's rate. */
+    public long worthNanoUsd(String currency, SeatBid bid, long nanos) {
         return rateOf(currency, bid)
                 .map(rate -> rate.dollars
-                        .multiply(BigDecimal.valueOf(bid.priceNanoUsd()))
+                        .multiply(BigDecimal.valueOf(nanos))
                         .setScale(0, RoundingMode.CEILING)
                         .longValue())
-                .orElse(bid.priceNanoUsd());
+                .orElse(nanos);
     }
 
     private Optional<Rate> rateOf(String currency, SeatBid bid) {

@@ -209,7 +209,7 @@ final class Auctions {
                 notices.won(
                         bid,
                         sent.priceNanoUsd(),
-                        rates.worthNanoUsd(currency, sent),
+                        nanos -> rates.worthNanoUsd(currency, sent, nanos),
                         sent.burl(),
                         outcome,
                         delayMillis,

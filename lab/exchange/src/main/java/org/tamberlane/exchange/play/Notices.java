@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.tamberlane.exchange.net.Call;
 import org.tamberlane.exchange.net.Pool;
@@ -61,7 +62,7 @@ final class Notices {
     void won(
             Bid bid,
             long bidNanos,
-            long worthNanoUsd,
+            LongUnaryOperator worthNanoUsd,
             String burl,
             Outcome outcome,
             int delayMillis,
@@ -69,7 +70,7 @@ final class Notices {
             long bidMicros) {
         long billedNanos = ExchangeRates.share(
                 bidNanos, outcome.clearingNanoUsd(bid.priceNanoUsd()), bid.priceNanoUsd(), RoundingMode.FLOOR);
-        long clearingNanoUsd = ExchangeRates.share(worthNanoUsd, billedNanos, bidNanos, RoundingMode.CEILING);
+        long clearingNanoUsd = worthNanoUsd.applyAsLong(billedNanos);
         var message = new Message(bid, bidMicros, clearingNanoUsd, NoticeUrl.win(burl, billedNanos), outcome.retried());
         scheduleFirst(Kind.WIN, message, outcome.toOtherRegion() ? elsewhere(bidder) : bidder, delayMillis);
         if (outcome.repeatDelayMillis() >= 0) {

@@ -2,9 +2,11 @@ package org.tamberlane.simulator.check;
 
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.books.wins.WinRow;
@@ -31,6 +33,10 @@ final class WinChecks {
     private final long horizonMillis;
     private final Map<Source, Integer> winsBySource = new HashMap<>();
     private final Map<Source, Integer> winsAfterLossBySource = new HashMap<>();
+    /** The evidence against a source starts with its first win after a loss. */
+    private final Map<Source, Integer> winsInEvidenceBySource = new HashMap<>();
+
+    private final Set<Source> everDoubted = new HashSet<>();
 
     WinChecks(SentBids bids, TakenWins taken, Tally tally, long horizonMillis) {
         this.bids = bids;
@@ -86,7 +92,16 @@ final class WinChecks {
         if (afterLoss < 20 || 100 * afterLoss <= wins || wins >= 10_000) {
             tally.add(Figure.FINAL_LOSSES, sent.lost ? 0 : 1);
             sent.lost = true;
-            sent.lostInWindow |= sent.isInWindow() && afterLoss < 20;
+            sent.lostInWindow |= sent.isInWindow() && !everDoubted.contains(new Source(sent.bid));
+        }
+    }
+
+    private void weigh(Source source, boolean isAfterLoss) {
+        winsBySource.merge(source, 1, Integer::sum);
+        int afterLoss = winsAfterLossBySource.merge(source, isAfterLoss ? 1 : 0, Integer::sum);
+        int wins = winsInEvidenceBySource.merge(source, afterLoss > 0 ? 1 : 0, Integer::sum);
+        if (afterLoss >= 20 && 100 * afterLoss > wins) {
+            everDoubted.add(source);
         }
     }
 
@@ -95,7 +110,8 @@ final class WinChecks {
             throw new Violation("the win of %s was refused %d ms after its bid", sent.bid.id(), sent.ageMillis());
         }
         if (sent.recorded == null) {
-            long price = Math.min(notice.costNanoUsd(), sent.bid.reservedNanoUsd());
+            long most = notice.kind() == Notice.Kind.UNPRICED_WIN ? Long.MAX_VALUE : notice.costNanoUsd();
+            long price = Math.min(most, sent.bid.reservedNanoUsd());
             billRefused(sent, sent.refused ? Math.min(price, sent.refusedNanoUsd) : price);
         }
         sent.refused = true;
@@ -121,7 +137,7 @@ final class WinChecks {
             return;
         }
         tally.add(Figure.REPEATED_WINS, 1);
-        boolean prices = saysMore(notice.kind(), before);
+        boolean prices = saysMore(notice.kind(), notice.costNanoUsd(), before);
         // A later notice of the same bid may have written the row, and is then checked against it in its turn.
         while ((row = rows.peek()) != null && row.bid().equals(sent.bid)) {
             checkCorrection(sent, Objects.requireNonNull(sent.recorded), row);
@@ -155,9 +171,7 @@ final class WinChecks {
             throw new Violation("the late win of %s was written off, though free money covered it", sent.bid.id());
         }
         tally.add(Figure.WINS, 1);
-        winsBySource.merge(new Source(sent.bid), 1, Integer::sum);
-        winsAfterLossBySource.merge(
-                new Source(sent.bid), row.timing() == WinRow.Timing.AFTER_LOSS ? 1 : 0, Integer::sum);
+        weigh(new Source(sent.bid), row.timing() == WinRow.Timing.AFTER_LOSS);
         tally.add(Figure.WINS_AFTER_LOSS, row.timing() == WinRow.Timing.AFTER_LOSS ? 1 : 0);
         tally.add(Figure.WINS_AFTER_WINDOW, row.timing() == WinRow.Timing.AFTER_WINDOW ? 1 : 0);
         tally.add(Figure.WINS_PAST_HORIZON, sent.horizonAgeMillis() > horizonMillis + HORIZON_MARGIN_MILLIS ? 1 : 0);
@@ -173,7 +187,7 @@ final class WinChecks {
         long price = Math.min(cost, sent.bid.reservedNanoUsd());
         Notice.Kind basis = row.recorded().basis();
         boolean named = sent.wins.stream().anyMatch(win -> win.kind() == basis && win.costNanoUsd() == cost);
-        boolean reprices = saysMore(basis, before) && named;
+        boolean reprices = saysMore(basis, cost, before) && named;
         // All that a late notice adds may be written off, and what had been may stay so.
         boolean mayFallShort = before.timing() != WinRow.Timing.IN_WINDOW || !sent.isInWindow();
         boolean fallsShort = charged < price && charged == before.chargedNanoUsd();
@@ -196,16 +210,23 @@ final class WinChecks {
         tally.add(Figure.CORRECTIONS, 1);
     }
 
+    /** A notice that confirms the cost writes no row, yet from then on only one that says more may change it. */
     private static void checkPriced(SentBid sent, Notice notice) {
         RecordedWin win = Objects.requireNonNull(sent.recorded);
-        if (saysMore(notice.kind(), win) && win.costNanoUsd() != notice.costNanoUsd()) {
+        if (!saysMore(notice.kind(), notice.costNanoUsd(), win)) {
+            return;
+        }
+        if (win.costNanoUsd() != notice.costNanoUsd()) {
             throw new Violation("a readable price or multiplier did not correct the win of %s", sent.bid.id());
         }
+        sent.recorded = new RecordedWin(
+                win.day(), win.costNanoUsd(), win.chargedNanoUsd(), win.aboveBidNanoUsd(), win.timing(), notice.kind());
     }
 
-    private static boolean saysMore(Notice.Kind kind, RecordedWin win) {
+    private static boolean saysMore(Notice.Kind kind, long costNanoUsd, RecordedWin win) {
         boolean replacesZero = win.lacksMultiplier() && win.costNanoUsd() == 0 && kind == win.basis();
-        return replacesZero || detail(kind) > detail(win.basis());
+        boolean lowersDoubt = win.unpriced() && kind == win.basis() && costNanoUsd < win.costNanoUsd();
+        return replacesZero || lowersDoubt || detail(kind) > detail(win.basis());
     }
 
     /** How much a kind of notice says of a win's cost. */
@@ -222,15 +243,21 @@ final class WinChecks {
         billRefused(sent, 0);
         sent.recorded = row.recorded();
         long lateNanoUsd = uncoveredNanoUsd(row.recorded()) - uncoveredNanoUsd(row.corrected());
+        long doubtedNanoUsd = doubtedNanoUsd(sent, row.recorded()) - doubtedNanoUsd(sent, row.corrected());
         if (row.recorded().day() == sent.bid.day()) {
             sent.campaign.charge(day, row.chargedNanoUsd());
-            day.lateWriteOffsNanoUsd += lateNanoUsd;
+            day.lateWriteOffsNanoUsd += lateNanoUsd + doubtedNanoUsd;
         } else {
             day.creditedNanoUsd -= row.chargedNanoUsd();
-            day.lateWriteOffsNanoUsd += Math.max(0, lateNanoUsd);
+            day.lateWriteOffsNanoUsd += Math.max(0, lateNanoUsd) + Math.max(0, doubtedNanoUsd);
         }
         day.writtenOffNanoUsd += row.costNanoUsd() - row.chargedNanoUsd();
         day.wins += row.isCorrection() ? 0 : 1;
+    }
+
+    /** The exchange may bill an unpriced win for its whole bid, so grants must leave room for that too. */
+    private static long doubtedNanoUsd(SentBid sent, @Nullable RecordedWin win) {
+        return win == null || !win.unpriced() ? 0 : Math.max(0, sent.bid.reservedNanoUsd() - win.costNanoUsd());
     }
 
     private static long uncoveredNanoUsd(@Nullable RecordedWin win) {

@@ -102,10 +102,13 @@ final class Exchange implements Observer {
                 world.scheduler()
                         .after(delayMillis(windowMillis), new Delivery(Notice.Kind.WIN_WITHOUT_MULTIPLIER, bid, 0));
             }
+            long unpricedNotices = cost;
             do {
                 Delivery delivery;
                 if (dice.chance(unpricedRate)) {
-                    delivery = new Delivery(Notice.Kind.UNPRICED_WIN, bid, unpricedCost);
+                    // Every third states a price in the wrong unit.
+                    long stated = unpricedNotices++ % 3 == 0 ? Math.ceilDiv(cost, 1_000) : unpricedCost;
+                    delivery = new Delivery(Notice.Kind.UNPRICED_WIN, bid, stated);
                 } else if (multiplied && dice.chance(0.5)) {
                     delivery = new Delivery(Notice.Kind.WIN_WITHOUT_MULTIPLIER, bid, reservedCountCost);
                 } else {

@@ -47,6 +47,8 @@ final class RatesScript extends Script implements Observer {
     private final ExchangeBooks books = new ExchangeBooks(world, tally);
     private final List<SortedMap<Integer, Long>> tables = new ArrayList<>();
     private final Map<String, Long> billedByBid = new HashMap<>();
+    private final Map<String, Long> costByBid = new HashMap<>();
+    private final Map<String, Long> priceByCampaign = new HashMap<>();
     private int unanswered;
 
     RatesScript(Setup setup) {
@@ -65,7 +67,11 @@ final class RatesScript extends Script implements Observer {
 
     @Override
     void play() {
-        CAMPAIGNS.forEach(id -> operator.put(campaign(id, dice.count(1, 9) + "." + dice.count(0, 999_999), "0.4")));
+        for (String id : CAMPAIGNS) {
+            String cpm = dice.count(1, 9) + "." + dice.count(0, 999_999);
+            priceByCampaign.put(id, new BigDecimal(cpm).movePointRight(6).longValueExact());
+            operator.put(campaign(id, cpm, "0.4"));
+        }
         awaitBids(CAMPAIGNS, LIMIT_MILLIS);
         requireEuroBids(false, "before any rate was set");
         for (int step = 0; step < 600; step++) {
@@ -144,39 +150,42 @@ final class RatesScript extends Script implements Observer {
     @Override
     public void sent(String campaign, Bid bid, long windowMillis) {
         long bidNanos = bid.foreign().exists() ? bid.foreign().costNanos() : bid.reservedNanoUsd();
-        if (bid.foreign().exists()
-                && tables.stream()
-                        .noneMatch(table -> bidNanos
-                                == exactly(
-                                        bid.reservedNanoUsd(),
-                                        Rates.OF_DOLLAR,
-                                        table.getOrDefault(bid.foreign().currency(), 1L),
-                                        RoundingMode.FLOOR))) {
-            throw new Violation("%s is not the most that its reservation covers, at any rate that was set", bid);
-        }
+        long rate = bid.foreign().exists() ? rateOf(campaign, bid) : Rates.OF_DOLLAR;
         if (dice.chance(0.8)) {
-            long billed = dice.chance(0.4) ? bidNanos : dice.between(1, dice.chance(0.1) ? 2 * bidNanos : bidNanos);
-            billedByBid.put(bid.id(), billed);
+            long bidCpm = 1000 * bidNanos;
+            long cpm = dice.chance(0.4) ? bidCpm : dice.between(1, dice.chance(0.1) ? 2 * bidCpm : bidCpm);
+            billedByBid.put(bid.id(), exactly(cpm, 1, 1000, RoundingMode.CEILING));
+            costByBid.put(bid.id(), exactly(cpm, rate, 1000 * Rates.OF_DOLLAR, RoundingMode.CEILING));
             if (dice.chance(0.3)) {
-                send(Notice.Kind.UNPRICED_WIN, bid, bidNanos);
+                send(Notice.Kind.UNPRICED_WIN, bid, bidCpm, rate);
             }
             do {
-                send(Notice.Kind.WIN, bid, billed);
+                send(Notice.Kind.WIN, bid, cpm, rate);
             } while (dice.chance(0.2));
         }
     }
 
-    private void send(Notice.Kind kind, Bid bid, long billed) {
-        var notice = bid.foreign().exists()
-                ? new Notice(
-                        kind,
-                        bid,
-                        Conversion.costNanoUsd(
-                                bid.reservedNanoUsd(), billed, bid.foreign().costNanos()),
-                        world.wallMillis(),
-                        TakenBy.NONE,
-                        billed)
-                : new Notice(kind, bid, billed, world.wallMillis());
+    private long rateOf(String campaign, Bid bid) {
+        long price = priceByCampaign.getOrDefault(campaign, 0L);
+        long bidNanos = bid.foreign().costNanos();
+        return tables.stream()
+                .map(table -> table.getOrDefault(bid.foreign().currency(), 1L))
+                .filter(rate -> bidNanos == exactly(price, Rates.OF_DOLLAR, rate, RoundingMode.FLOOR))
+                .filter(rate -> bid.reservedNanoUsd() == exactly(bidNanos, rate, Rates.OF_DOLLAR, RoundingMode.CEILING))
+                .findFirst()
+                .orElseThrow(() -> new Violation(
+                        "%s does not bid the most that its price covers and reserve just that, at any rate that was set",
+                        bid));
+    }
+
+    private void send(Notice.Kind kind, Bid bid, long cpmNanos, long rate) {
+        var notice = new Notice(
+                kind,
+                bid,
+                Conversion.costNanos(cpmNanos, bid.quantityMillionths(), rate),
+                world.wallMillis(),
+                TakenBy.NONE,
+                bid.foreign().exists() ? Conversion.billNanos(cpmNanos, bid.quantityMillionths()) : 0);
         unanswered++;
         scheduler.after(dice.between(0, 7_000), () -> retry(notice, new AtomicBoolean()));
     }
@@ -193,20 +202,15 @@ final class RatesScript extends Script implements Observer {
 
     private void checkBills() {
         Map<String, Long> listed = new HashMap<>();
+        Map<String, Long> costs = new HashMap<>();
         for (ShardLog shard : world.shards()) {
             for (WinRow row : shard.store().winLog()) {
-                Bid bid = row.bid();
-                long billed = listed.merge(bid.id(), row.exchangeCostNanos(), Long::sum);
-                if (bid.foreign().exists()
-                        && row.recorded().costNanoUsd()
-                                != exactly(
-                                        bid.reservedNanoUsd(),
-                                        billed,
-                                        bid.foreign().costNanos(),
-                                        RoundingMode.CEILING)) {
-                    throw new Violation("%s does not cost its bill at the rate of its bid", row);
-                }
+                listed.merge(row.bid().id(), row.exchangeCostNanos(), Long::sum);
+                costs.merge(row.bid().id(), row.costNanoUsd(), Long::sum);
             }
+        }
+        if (!costs.equals(costByBid)) {
+            throw new Violation("a win does not cost its bill at the rate of its bid, rounded up once");
         }
         if (!listed.equals(billedByBid)) {
             throw new Violation("the win log does not sum to the exchanges' bills");

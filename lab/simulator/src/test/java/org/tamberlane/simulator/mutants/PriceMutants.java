@@ -8,6 +8,7 @@ import org.tamberlane.simulator.scenario.Scenario;
 /** The rules for paced prices and for models. */
 final class PriceMutants {
     private static final String TABLE = "books/state/CampaignTable";
+    private static final String TOTALS = "books/state/WinTotals";
     private static final String FEED = "escrow/message/ModelFeed";
 
     private PriceMutants() {}
@@ -34,9 +35,21 @@ final class PriceMutants {
                 new Mutant(
                         "a broker fetches the models that the ledger names",
                         new Edit("escrow/broker/ShardBroker", "reply.terms().modelSequence()", "0")));
-        return Stream.concat(
+        Stream<Mutant> doubts = Stream.of(
+                new Mutant(
+                        "a doubted win counts for its bid",
+                        new Edit(TOTALS, "win.doubtedNanoUsd(notice, timeline.format())", "0")),
+                new Mutant(
+                        "a correction to a doubted price frees nothing",
+                        new Edit(TOTALS, "Math.max(0, doubted) : doubted", "0 : Math.min(0, doubted)")),
+                new Mutant(
+                        "a doubted price corrects a missing one",
+                        new Edit("books/wins/RecordedWin", "notice.costNanoUsd() < costNanoUsd", "false")));
+        return Stream.of(
                         prices.map(mutant -> mutant.in(Scenario.PRICES)),
-                        models.map(mutant -> mutant.in(Scenario.MODELS)))
+                        models.map(mutant -> mutant.in(Scenario.MODELS)),
+                        doubts)
+                .flatMap(mutants -> mutants)
                 .toList();
     }
 }

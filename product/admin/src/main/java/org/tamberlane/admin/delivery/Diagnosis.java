@@ -184,9 +184,10 @@ final class Diagnosis {
         } else if (standing.budgetNanoUsd() - standing.chargedNanoUsd() < bidNanoUsd) {
             obstacles.add(new Obstacle("daily_budget_spent", "Today's budget is spent."));
         } else if (standing.spentByWriteOffs()) {
-            obstacles.add(new Obstacle(
-                    "budget_written_off",
-                    "The rest of its budget went to wins that were written off, as late or after a restore."));
+            obstacles.add(
+                    new Obstacle(
+                            "budget_written_off",
+                            "The rest of its budget went to wins that were written off, as late or after a restore, or to unpriced wins, which count for their whole bids."));
         } else if (situation.ownFreeNanoUsd() + situation.leasedNanoUsd() < bidNanoUsd) {
             obstacles.add(
                     standing.limitedByOtherDates()

@@ -5,8 +5,10 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HexFormat;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Google's price encryption. A message is web-safe base64 of {@code iv(16) | price ^ pad(8) | signature(4)}, where the
@@ -18,10 +20,20 @@ public final class PriceCipher {
     private static final int SIGNATURE_BYTES = 4;
     private static final int SIGNATURE_AT = IV_BYTES + Long.BYTES;
 
-    private final SecretKeySpec encryptionKey;
-    private final SecretKeySpec integrityKey;
+    private static final int KEY_BYTES = 32;
 
-    /** Takes the keys as the exchange hands them out, in base64 of either alphabet. */
+    /** For an exchange whose keys have left the settings. It reads nothing. */
+    static final PriceCipher KEYLESS = new PriceCipher();
+
+    private final @Nullable SecretKeySpec encryptionKey;
+    private final @Nullable SecretKeySpec integrityKey;
+
+    private PriceCipher() {
+        encryptionKey = null;
+        integrityKey = null;
+    }
+
+    /** Takes the keys as the exchange hands them out, in hex or in base64 of either alphabet. */
     public PriceCipher(String encryptionKey, String integrityKey) {
         this.encryptionKey = key(encryptionKey, "encryption");
         this.integrityKey = key(integrityKey, "integrity");
@@ -30,7 +42,7 @@ public final class PriceCipher {
     /** The number in the message, or a negative one if it is malformed or was not signed with these keys. */
     long decrypt(String text) {
         byte[] message = base64(text);
-        if (message.length != SIGNATURE_AT + SIGNATURE_BYTES) {
+        if (encryptionKey == null || integrityKey == null || message.length != SIGNATURE_AT + SIGNATURE_BYTES) {
             return -1;
         }
         byte[] iv = Arrays.copyOf(message, IV_BYTES);
@@ -44,9 +56,11 @@ public final class PriceCipher {
     }
 
     private static SecretKeySpec key(String text, String purpose) {
-        byte[] key = base64(text.strip());
-        if (key.length == 0) {
-            throw new IllegalArgumentException("the price " + purpose + " key is not base64");
+        String digits = text.strip();
+        boolean isHex = digits.length() == 2 * KEY_BYTES && digits.chars().allMatch(HexFormat::isHexDigit);
+        byte[] key = isHex ? HexFormat.of().parseHex(digits) : base64(digits);
+        if (key.length != KEY_BYTES) {
+            throw new IllegalArgumentException("the price " + purpose + " key is not base64 or hex of 32 bytes");
         }
         return new SecretKeySpec(key, HMAC);
     }

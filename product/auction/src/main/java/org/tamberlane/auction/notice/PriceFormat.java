@@ -2,6 +2,7 @@ package org.tamberlane.auction.notice;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,12 @@ public record PriceFormat(
     /** Anything else is a real call, since taking one for a scan would lose a win. */
     private static final Pattern SCAN = Pattern.compile("(?i)-?1|true|yes|audit");
 
+    // The bits of the terms.
+    private static final int STATED = 1;
+    private static final int ENCRYPTED = 2;
+    private static final int MARKS_SCANS = 4;
+    private static final int UNIT_SHIFT = 3;
+
     public static final PriceFormat STANDARD = new PriceFormat("${AUCTION_PRICE}", PriceUnit.CPM, null);
 
     public PriceFormat {
@@ -49,6 +56,25 @@ public record PriceFormat(
 
     public PriceFormat(String macro, PriceUnit unit, @Nullable PriceCipher cipher) {
         this(macro, unit, cipher, null);
+    }
+
+    /** All that says how a notice is read, but for the keys, as a number above zero for a token to carry. */
+    public int terms() {
+        return unit.ordinal() << UNIT_SHIFT
+                | (verificationMacro == null ? 0 : MARKS_SCANS)
+                | (cipher == null ? 0 : ENCRYPTED)
+                | STATED;
+    }
+
+    /** The format of a bid that was made under those {@link #terms}, with this one's keys. */
+    public PriceFormat under(int terms) {
+        return terms == terms()
+                ? this
+                : new PriceFormat(
+                        macro,
+                        PriceUnit.values()[terms >> UNIT_SHIFT],
+                        (terms & ENCRYPTED) == 0 ? null : Objects.requireNonNullElse(cipher, PriceCipher.KEYLESS),
+                        (terms & MARKS_SCANS) == 0 ? null : macro);
     }
 
     /** Whether the text in the verification macro's place says that a scanner made the call. */

@@ -1,6 +1,6 @@
 package org.tamberlane.auction.notice;
 
-/** What the number in an exchange's price macro counts. */
+/** What the number in an exchange's price macro counts. Tokens carry the ordinal, so a new one goes last. */
 public enum PriceUnit {
     /** Dollars per thousand impressions, as OpenRTB specifies. */
     CPM(9),

@@ -4,11 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PriceFormatTest {
     private static final PriceFormat GOOGLE =
@@ -91,6 +95,26 @@ class PriceFormatTest {
     }
 
     @Test
+    void keysInHexAreTheSameKeys() {
+        var cipher = new PriceCipher(
+                hex("skU7Ax_NL5pPAFyKdkfZjZz2-VhIN8bjj1rVFOaJ_5o=") + "\r\n",
+                hex("arO23ykdNqUQ5LEoQ0FVmPkBd7xB5CO89PDZlSjpFxo=").toUpperCase(Locale.ROOT));
+        var format = new PriceFormat("${P}", PriceUnit.IMPRESSION_MICROS, cipher);
+        assertThat(read(format, "YWJjMTIzZGVmNDU2Z2hpN7fhCuPemCce_6msaw")).isEqualTo(100_000_000);
+    }
+
+    private static String hex(String base64) {
+        return HexFormat.of().formatHex(Base64.getUrlDecoder().decode(base64));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {32, 40, 60, 63})
+    void aKeyThatWasCutShortIsRefused(int length) {
+        assertThatThrownBy(() -> new PriceCipher("a".repeat(64), "a".repeat(length)))
+                .hasMessageContaining("integrity key");
+    }
+
+    @Test
     void anEncryptingExchangeCannotBeToldAPlainPrice() {
         assertThat(read(GOOGLE, "0.01")).isEqualTo(PriceFormat.UNREADABLE);
         assertThat(read(GOOGLE, "%%WINNING_PRICE%%")).isEqualTo(PriceFormat.UNEXPANDED);
@@ -99,7 +123,7 @@ class PriceFormatTest {
     @Test
     void badSettingsAreRefusedWithoutShowingKeys() {
         assertThatThrownBy(() -> new PriceCipher("secret!", "AAAA"))
-                .hasMessage("the price encryption key is not base64");
+                .hasMessage("the price encryption key is not base64 or hex of 32 bytes");
         assertThatThrownBy(() -> new PriceFormat("\"}", PriceUnit.CPM, null)).hasMessageContaining("price macro");
     }
 

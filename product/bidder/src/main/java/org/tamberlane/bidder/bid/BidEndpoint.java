@@ -224,6 +224,12 @@ public final class BidEndpoint {
         return shard < parts.wallets().size() ? parts.wallets().get(shard).epoch() : 0;
     }
 
+    public int formatOf(int shard) {
+        return shard < parts.wallets().size()
+                ? parts.wallets().get(shard).permit().format()
+                : 0;
+    }
+
     public void logTo(@Nullable AuctionLines lines) {
         log = lines;
     }

@@ -4,6 +4,7 @@ import org.tamberlane.auction.Bid;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.auction.text.Text;
 import org.tamberlane.bidder.settings.Exchange;
+import org.tamberlane.campaign.Conversion;
 import org.tamberlane.campaign.Currencies;
 import org.tamberlane.escrow.bidder.Source;
 import org.tamberlane.escrow.message.BidField;
@@ -44,8 +45,9 @@ final class BidTokens {
         token.set(BidField.CURRENCY, currency);
         token.set(
                 BidField.FOREIGN_COST,
-                currency == Currencies.USD ? 0 : Bid.costNanoUsd(bid.priceNanos(), bid.multiplierMillionths()));
+                currency == Currencies.USD ? 0 : Conversion.billNanos(bid.priceNanos(), bid.multiplierMillionths()));
         token.leastCpmNanoUsd = bid.leastPriceNanos();
+        token.ratePicoUsd = currency == Currencies.USD ? 0 : bid.ratePicoUsd();
         return token;
     }
 

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.bidder.log.AuctionLines;
@@ -31,6 +32,7 @@ public final class NoticeEndpoint {
     private final NoticeCommitter.Sender winSender;
     private final NoticeCommitter.Sender lossSender;
     private final Predicate<NoticeFields> isPastWindow;
+    private final IntUnaryOperator formatOfShard;
     private final Meters meters;
     private final Function<String, ExchangeMeters> newMeters;
     private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
@@ -40,12 +42,14 @@ public final class NoticeEndpoint {
             List<NoticeCommitter> committersByShard,
             Answers answers,
             Predicate<NoticeFields> isPastWindow,
+            IntUnaryOperator formatOfShard,
             Meters meters) {
         // One kind of list, whoever calls, keeps the code that the rehearsal compiled.
         this.committersByShard = new ArrayList<>(committersByShard);
         winSender = senderOf(NoticeUrls.WIN, answers);
         lossSender = senderOf(NoticeUrls.LOSS, answers);
         this.isPastWindow = isPastWindow;
+        this.formatOfShard = formatOfShard;
         this.meters = meters;
         newMeters = meters::forExchange;
     }
@@ -56,7 +60,7 @@ public final class NoticeEndpoint {
 
     /** Returns whether the token is ours. */
     public boolean handle(Target target, NoticeUrls urls, Responder responder) {
-        NoticeOutcome atOnce = urls.read(target, System.currentTimeMillis());
+        NoticeOutcome atOnce = urls.read(target, System.currentTimeMillis(), formatOfShard);
         NoticeFields notice = urls.notice();
         if (atOnce != null || notice.shard() >= committersByShard.size()) {
             // A bidder with too few shards in its fleet file stops as soon as the ledger says so.
@@ -79,7 +83,7 @@ public final class NoticeEndpoint {
     }
 
     public boolean isOurs(Target target, NoticeUrls urls) {
-        return urls.read(target, 0) != NoticeOutcome.NOT_OURS;
+        return urls.read(target, 0, formatOfShard) != NoticeOutcome.NOT_OURS;
     }
 
     /** False while further notices should wait in their sockets. */

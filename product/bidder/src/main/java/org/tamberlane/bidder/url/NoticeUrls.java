@@ -1,11 +1,9 @@
 package org.tamberlane.bidder.url;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static org.tamberlane.auction.Bid.BEYOND_ANY_BUDGET;
-import static org.tamberlane.auction.Bid.costNanoUsd;
 
-import java.math.BigDecimal;
-import java.math.RoundingMode;
+import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.notice.LossReason;
 import org.tamberlane.auction.notice.NoticeMultiplier;
@@ -16,7 +14,7 @@ import org.tamberlane.auction.text.Output;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.campaign.Conversion;
-import org.tamberlane.campaign.Currencies;
+import org.tamberlane.campaign.Rates;
 import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
@@ -25,6 +23,7 @@ import org.tamberlane.escrow.token.FeedbackTokens;
 import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.token.Tokens;
 import org.tamberlane.escrow.token.Tokens.Purpose;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.NewerFormatException;
 
 /**
@@ -56,6 +55,7 @@ public final class NoticeUrls {
     }
 
     public void writeWin(Token token, PriceFormat price, Output<?> out) {
+        token.priceTerms = price.terms();
         out.raw(winStart).raw(tokens.sign(Purpose.WIN, token)).raw(PRICE).raw(price.macro());
         if (token.quantityMillionths() != Imp.ONE_IN_MILLIONTHS) {
             out.raw(";qty=" + NoticeMultiplier.MACRO);
@@ -89,7 +89,7 @@ public final class NoticeUrls {
     }
 
     /** Null if the URL settles a bid, which {@link #notice} then has until the next call. Otherwise, why it does not. */
-    public @Nullable NoticeOutcome read(Target target, long wallMillis) {
+    public @Nullable NoticeOutcome read(Target target, long wallMillis, IntUnaryOperator formatOfShard) {
         Purpose purpose = target.kind().equals(WIN) ? Purpose.WIN : Purpose.LOSS;
         Token token;
         try {
@@ -112,7 +112,7 @@ public final class NoticeUrls {
             token.setOutcome(Notice.Kind.FINAL_LOSS, 0, token.bidTimeMillis(), wallMillis);
             return null;
         }
-        return readWin(token, target, from, to, wallMillis);
+        return readWin(token, target, from, to, wallMillis, formatOfShard.applyAsInt(token.shard()));
     }
 
     /** For the losses that come in bid requests. */
@@ -124,57 +124,64 @@ public final class NoticeUrls {
         return tokens.lastVerified();
     }
 
-    private @Nullable NoticeOutcome readWin(Token token, Target target, int priceFrom, int priceTo, long wallMillis) {
+    private @Nullable NoticeOutcome readWin(
+            Token token, Target target, int priceFrom, int priceTo, long wallMillis, int format) {
         byte[] terms = target.bytes();
         int quantityFrom = target.attachedValueFrom("qty", priceTo);
         int quantityTo = target.valueTo(quantityFrom);
         long stated = NoticeMultiplier.millionths(terms, quantityFrom, quantityTo);
         long millionths = stated > 0 ? stated : token.quantityMillionths();
-        // An exchange that has left the fleet file takes its price unit with it.
-        Exchange exchange = settings.exchangesByName().get(token.exchange());
+        PriceFormat price = priceFormatOf(token);
         long cpmNanoUsd = PriceFormat.UNREADABLE;
-        if (exchange != null) {
-            PriceFormat price = exchange.auction().price();
+        if (price != null) {
             int scanFrom = target.attachedValueFrom("scan", quantityTo);
             cpmNanoUsd = price.read(terms, priceFrom, priceTo);
             if (cpmNanoUsd == PriceFormat.AUDIT || price.marksScan(terms, scanFrom, target.valueTo(scanFrom))) {
                 return NoticeOutcome.NOT_BILLABLE;
             }
         }
-        if (cpmNanoUsd < 0 || cpmNanoUsd < token.leastCpmNanoUsd) {
-            setWin(token, Notice.Kind.UNPRICED_WIN, billAtBidNanos(millionths, token), wallMillis);
+        // A price under the least is a deep discount or a wrong unit. Older books would not count the bid beside it.
+        boolean doubted = cpmNanoUsd < token.leastCpmNanoUsd;
+        if (cpmNanoUsd < 0 || (doubted && (cpmNanoUsd == 0 || format < Format.DOUBTED_PRICES))) {
+            long costNanoUsd = atBid(BidField.RESERVED, millionths, token);
+            token.setOutcome(Notice.Kind.UNPRICED_WIN, costNanoUsd, token.bidTimeMillis(), wallMillis)
+                    .setBilled(atBid(BidField.FOREIGN_COST, millionths, token));
         } else {
             // Zero may only stand in for a price that is not known yet, so a later notice can correct it.
             boolean isFinal = cpmNanoUsd > 0 && (stated > 0 || token.quantityMillionths() == Imp.ONE_IN_MILLIONTHS);
             Notice.Kind kind = isFinal ? Notice.Kind.WIN : Notice.Kind.WIN_WITHOUT_MULTIPLIER;
-            setWin(token, kind, costNanoUsd(cpmNanoUsd, millionths), wallMillis);
+            long billedNanos = Conversion.billNanos(cpmNanoUsd, millionths);
+            boolean inDollars = token.get(BidField.FOREIGN_COST) == 0;
+            long costNanoUsd = inDollars ? billedNanos : converted(cpmNanoUsd, millionths, token);
+            token.setOutcome(doubted ? Notice.Kind.UNPRICED_WIN : kind, costNanoUsd, token.bidTimeMillis(), wallMillis)
+                    .setBilled(inDollars ? 0 : billedNanos);
         }
         return null;
     }
 
-    /** The bill is in the currency that was bid in. */
-    private static void setWin(Token token, Notice.Kind kind, long billedNanos, long wallMillis) {
-        long foreignNanos = token.get(BidField.FOREIGN_COST);
-        if (foreignNanos == 0) {
-            token.setOutcome(kind, billedNanos, token.bidTimeMillis(), wallMillis);
-        } else {
-            long costNanoUsd = Conversion.costNanoUsd(token.reservedNanoUsd(), billedNanos, foreignNanos);
-            token.setOutcome(kind, costNanoUsd, token.bidTimeMillis(), wallMillis)
-                    .setBilled(billedNanos);
-        }
+    /** Null if neither the token nor the settings say. */
+    private @Nullable PriceFormat priceFormatOf(Token token) {
+        Exchange exchange = settings.exchangesByName().get(token.exchange());
+        PriceFormat present = exchange == null ? null : exchange.auction().price();
+        return token.priceTerms == 0
+                ? present
+                : Objects.requireNonNullElse(present, PriceFormat.STANDARD).under(token.priceTerms);
     }
 
-    /** What the impressions won cost at the price bid, in its currency. */
-    private static long billAtBidNanos(long millionths, Token token) {
-        long bidNanos =
-                token.get(token.get(BidField.CURRENCY) == Currencies.USD ? BidField.RESERVED : BidField.FOREIGN_COST);
-        if (millionths == token.quantityMillionths()) {
-            return bidNanos;
-        }
-        return BigDecimal.valueOf(bidNanos)
-                .multiply(BigDecimal.valueOf(millionths))
-                .divide(BigDecimal.valueOf(token.quantityMillionths()), 0, RoundingMode.CEILING)
-                .min(BEYOND_ANY_BUDGET)
-                .longValueExact();
+    /** A token of 0.3.0-beta.2 has no rate, but only its bid in both currencies. */
+    private static long converted(long cpmNanos, long millionths, Token token) {
+        return token.ratePicoUsd != 0
+                ? Conversion.costNanos(cpmNanos, millionths, token.ratePicoUsd)
+                : Rates.scaleUp(
+                        token.reservedNanoUsd(),
+                        Conversion.billNanos(cpmNanos, millionths),
+                        token.get(BidField.FOREIGN_COST));
+    }
+
+    /** One of the bid's amounts, for the impressions won. */
+    private static long atBid(BidField amount, long millionths, Token token) {
+        return millionths == token.quantityMillionths()
+                ? token.get(amount)
+                : Rates.scaleUp(token.get(amount), millionths, token.quantityMillionths());
     }
 }

@@ -7,10 +7,12 @@ import java.util.Base64;
 import java.util.List;
 import org.tamberlane.bidder.url.NoticeUrls;
 import org.tamberlane.bidder.url.Target;
+import org.tamberlane.campaign.Rates;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.token.Tokens;
+import org.tamberlane.escrow.wire.Format;
 
 /** A Jazzer target: no URL throws, none but our own tokens settle anything, and no price gives a negative cost. */
 public final class NoticeFuzzer {
@@ -42,11 +44,11 @@ public final class NoticeFuzzer {
 
     private static void check(String url) {
         Target target = Target.parse(url);
-        if (URLS.read(target, 0) == null) {
+        if (URLS.read(target, 0, _ -> Format.NEWEST) == null) {
             Notice notice = URLS.notice().notice();
             boolean isLoss = notice.kind() == Notice.Kind.FINAL_LOSS;
             assertThat(isLoss ? List.of(LOSS_TOKEN) : WIN_TOKENS).contains(target.name());
-            assertThat(notice.costNanoUsd()).isBetween(0L, org.tamberlane.auction.Bid.BEYOND_ANY_BUDGET.longValue());
+            assertThat(notice.costNanoUsd()).isBetween(0L, Rates.LARGEST);
         }
     }
 

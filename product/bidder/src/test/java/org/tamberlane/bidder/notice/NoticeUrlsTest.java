@@ -2,6 +2,8 @@ package org.tamberlane.bidder.notice;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -9,13 +11,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.auction.json.JsonOutput;
+import org.tamberlane.auction.notice.PriceCipher;
 import org.tamberlane.auction.notice.PriceFormat;
+import org.tamberlane.auction.notice.PriceUnit;
 import org.tamberlane.bidder.url.NoticeUrls;
 import org.tamberlane.bidder.url.Target;
+import org.tamberlane.campaign.Currencies;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.escrow.token.Token;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.knownissues.KnownIssues;
 
 class NoticeUrlsTest {
     private final NoticeUrls urls = new NoticeUrls(Samples.SETTINGS);
@@ -51,6 +59,101 @@ class NoticeUrlsTest {
     }
 
     @Test
+    void aForeignWinCostsItsBillTimesItsRateRoundedUpOnce() {
+        var random = new Random(1);
+        for (int i = 0; i < 3000; i++) {
+            BigDecimal rate = BigDecimal.valueOf(random.nextLong(1L << 26, 1L << random.nextInt(27, 49)), 12);
+            BigDecimal quantity = BigDecimal.valueOf(i % 2 == 0 ? 1_000_000 : random.nextLong(1, 90_000_000), 6);
+            long bidNanos = random.nextLong(1000, 1L << random.nextInt(20, 46));
+            BigDecimal price = BigDecimal.valueOf(i % 3 == 0 ? bidNanos : random.nextLong(1, bidNanos), 9);
+            BigDecimal mostBilled = BigDecimal.valueOf(bidNanos, 3).multiply(quantity);
+            Token token = Token.of(bid, 0);
+            token.setAmounts(
+                    roundedUp(mostBilled.multiply(rate)),
+                    quantity.unscaledValue().longValue());
+            token.set(BidField.CURRENCY, Currencies.of("EUR"));
+            token.set(BidField.FOREIGN_COST, roundedUp(mostBilled));
+            token.ratePicoUsd = rate.unscaledValue().longValue();
+            var out = new JsonOutput();
+            urls.writeWin(token, PriceFormat.STANDARD, out);
+
+            var win = (Notice) read(
+                    urls,
+                    out.toString()
+                            .replace("${AUCTION_PRICE}", price.toPlainString())
+                            .replace("${AUCTION_MULTIPLIER}", quantity.toPlainString()));
+
+            BigDecimal billed = price.movePointRight(6).multiply(quantity);
+            assertThat(win.billedNanos()).isEqualTo(roundedUp(billed));
+            assertThat(win.costNanoUsd()).as("%s at %s", billed, rate).isEqualTo(roundedUp(billed.multiply(rate)));
+        }
+    }
+
+    /** The first bids have the default settings, which have since changed. */
+    @ParameterizedTest
+    @CsvSource({
+        "encrypted, CPM, 0.5",
+        "renamed, CPM, 0.5",
+        "plain, CPM_MICROS, 500000",
+        "plain, IMPRESSION_MICROS, 500",
+        "renamed, IMPRESSION, 0.0005"
+    })
+    void aPriceIsReadAsItsBidAskedForIt(String exchange, PriceUnit unit, String price) {
+        Bid open = Samples.bid(1, exchange, 1_000_000);
+        assertThat(read(urls, winUrl(open, new PriceFormat("${P}", unit, null)).replace("${P}", price)))
+                .isEqualTo(new Notice(Notice.Kind.WIN, open, 500_000, 0));
+    }
+
+    @Test
+    void aScanIsNotChargedAfterItsMacroHasLeftTheSettings() {
+        String url = winUrl(bid, new PriceFormat("${P}", PriceUnit.CPM, null, "${V}"));
+        assertThat(read(urls, url.replace("${P}", "1").replace("${V}", "1"))).isEqualTo(NoticeOutcome.NOT_BILLABLE);
+    }
+
+    @Test
+    void aBidThatAskedForAnEncryptedPriceTakesNoPlainOne() {
+        assertThat(read(urls, winUrl(bid, Samples.ENCRYPTED).replace("${P}", "1")))
+                .isEqualTo(new Notice(Notice.Kind.UNPRICED_WIN, bid, 2_500_000, 0));
+    }
+
+    /** The keys and the price of 100 are Google's published example. */
+    @Test
+    void aPriceUnderKeysThatHaveBeenReplacedIsNotRead() {
+        var keys = new PriceCipher(
+                "skU7Ax_NL5pPAFyKdkfZjZz2-VhIN8bjj1rVFOaJ_5o=", "arO23ykdNqUQ5LEoQ0FVmPkBd7xB5CO89PDZlSjpFxo=");
+        Bid open = Samples.bid(1, "encrypted", 1_000_000);
+        String url = winUrl(open, new PriceFormat("${P}", PriceUnit.IMPRESSION_MICROS, keys));
+
+        var win = (Notice) read(urls, url.replace("${P}", "YWJjMTIzZGVmNDU2Z2hpN7fhCuPemCce_6msaw"));
+
+        KnownIssues.expectToFail(() -> assertThat(win.costNanoUsd()).isEqualTo(100_000));
+    }
+
+    @Test
+    void aForeignTokenWithoutARateCostsItsShareOfTheReservation() {
+        Token token = Token.of(bid, 0);
+        token.set(BidField.CURRENCY, Currencies.of("EUR"));
+        token.set(BidField.FOREIGN_COST, 2_000_000);
+        var out = new JsonOutput();
+        urls.writeWin(token, PriceFormat.STANDARD, out);
+
+        var win = (Notice) read(urls, out.toString().replace("${AUCTION_PRICE}", "1"));
+
+        assertThat(win.billedNanos()).isEqualTo(1_000_000);
+        assertThat(win.costNanoUsd()).isEqualTo(1_250_000);
+    }
+
+    private String winUrl(Bid open, PriceFormat askedFor) {
+        var out = new JsonOutput();
+        urls.writeWin(Token.of(open, 0), askedFor, out);
+        return out.toString();
+    }
+
+    private static long roundedUp(BigDecimal amount) {
+        return amount.setScale(0, RoundingMode.CEILING).longValueExact();
+    }
+
+    @Test
     void multipliesByTheQuantity() {
         Bid several = Samples.bid(1, "plain", 30_300_000);
         assertThat(read(urls, winUrl(several, "2.50")))
@@ -59,14 +162,15 @@ class NoticeUrlsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "0, UNPRICED_WIN, 2500000",
-        "0.999, UNPRICED_WIN, 2500000",
-        "1, WIN, 1000000",
+        "0, 8, UNPRICED_WIN, 2500000",
+        "0.999, 8, UNPRICED_WIN, 999000",
+        "0.999, 7, UNPRICED_WIN, 2500000",
+        "1, 8, WIN, 1000000",
     })
-    void aPriceUnderTheLeastIsUnreadable(String price, Notice.Kind kind, long costNanoUsd) {
+    void aPriceUnderTheLeastIsDoubted(String price, int format, Notice.Kind kind, long costNanoUsd) {
         var out = new JsonOutput();
         urls.writeWin(Token.of(bid, 1_000_000_000), PriceFormat.STANDARD, out);
-        assertThat(read(urls, out.toString().replace("${AUCTION_PRICE}", price)))
+        assertThat(read(urls, out.toString().replace("${AUCTION_PRICE}", price), format))
                 .isEqualTo(new Notice(kind, bid, costNanoUsd, 0));
     }
 
@@ -189,9 +293,7 @@ class NoticeUrlsTest {
     }
 
     private String winUrl(Bid won, String price) {
-        var out = new JsonOutput();
-        urls.writeWin(Token.of(won, 0), PriceFormat.STANDARD, out);
-        return out.toString().replace("${AUCTION_PRICE}", price);
+        return winUrl(won, PriceFormat.STANDARD).replace("${AUCTION_PRICE}", price);
     }
 
     private String lossUrl(String reason) {
@@ -202,7 +304,11 @@ class NoticeUrlsTest {
 
     /** The notice, or why there is none. */
     private static Object read(NoticeUrls reader, String url) {
-        NoticeOutcome outcome = reader.read(Target.parse(url), 0);
+        return read(reader, url, Format.NEWEST);
+    }
+
+    private static Object read(NoticeUrls reader, String url, int format) {
+        NoticeOutcome outcome = reader.read(Target.parse(url), 0, _ -> format);
         return outcome == null ? reader.notice().notice() : outcome;
     }
 }

@@ -17,7 +17,10 @@ import org.tamberlane.escrow.message.Notice;
 final class Samples {
     static final long RESERVED_NANO_USD = 2_500_000;
     static final PriceFormat ENCRYPTED = new PriceFormat(
-            "${P}", PriceUnit.IMPRESSION_MICROS, new PriceCipher("AAAA", "BBBB"), "%%?VERIFICATION:1:0%%");
+            "${P}",
+            PriceUnit.IMPRESSION_MICROS,
+            new PriceCipher("A".repeat(43), "E".repeat(43)),
+            "%%?VERIFICATION:1:0%%");
     static final Settings SETTINGS = settings(Map.of("1", new byte[] {1}), "1");
 
     private Samples() {}

@@ -103,7 +103,7 @@ final class Charges {
             boolean afterLoss,
             CampaignBook book,
             Day day) {
-        boolean reprices = before.isRepricedBy(notice);
+        boolean reprices = before.isRepricedBy(notice, timeline.format());
         long cost = reprices ? notice.costNanoUsd() : before.costNanoUsd();
         long price = reprices ? RecordedWin.priceNanoUsd(notice) : before.priceNanoUsd();
         boolean ofItsDay = before.day() == notice.day();
@@ -156,7 +156,7 @@ final class Charges {
      * @param day the one that shows the difference
      */
     RecordedWin correctUnpaid(RecordedWin before, NoticeFields notice, CampaignBook book, Day day) {
-        if (!before.isRepricedBy(notice)) {
+        if (!before.isRepricedBy(notice, timeline.format())) {
             return before;
         }
         long charged = Math.min(before.chargedNanoUsd(), RecordedWin.priceNanoUsd(notice));

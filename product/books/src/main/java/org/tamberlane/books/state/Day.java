@@ -35,6 +35,7 @@ public final class Day {
     final ExchangeTotals credits = new ExchangeTotals();
 
     private Refused refused = Refused.NONE;
+    private long doubtedNanoUsd;
 
     /** Null unless a restore has written off some of its wins. */
     @Nullable
@@ -179,6 +180,11 @@ public final class Day {
         return refused;
     }
 
+    /** What the bids of its unpriced wins reserved beyond their prices. It counts against the budgets as a late write-off does. */
+    public long doubtedNanoUsd() {
+        return doubtedNanoUsd;
+    }
+
     /** Whether nothing is held or awaits an operator, and any further notice would be past the horizon. */
     public boolean isFinal(long oldestStampMillis) {
         return isPastHorizon(oldestStampMillis)
@@ -243,6 +249,11 @@ public final class Day {
         sumLateWriteOffs();
     }
 
+    void addDoubted(long nanoUsd) {
+        doubtedNanoUsd = Math.max(0, boundedSum(doubtedNanoUsd, nanoUsd));
+        sumLateWriteOffs();
+    }
+
     private static long boundedSum(long nanoUsd, long moreNanoUsd) {
         long most = MOST_WRITE_OFFS_NANO_USD;
         return Math.clamp(nanoUsd + Math.clamp(moreNanoUsd, -most, most), -most, most);
@@ -256,7 +267,7 @@ public final class Day {
     /** Must follow each change of what its totals show as written off for want of money. */
     void sumLateWriteOffs() {
         Totals all = totals.toMap().values().stream().reduce(Totals.NONE, Totals::plus);
-        BigInteger late = all.uncoveredNanoUsd().add(BigInteger.valueOf(refused.nanoUsd()));
+        BigInteger late = all.uncoveredNanoUsd().add(BigInteger.valueOf(refused.nanoUsd() + doubtedNanoUsd));
         if (all.restoreNanoUsd().signum() == 0) {
             unsettled = null;
         }
@@ -279,14 +290,14 @@ public final class Day {
         Totals.writeByExchange(out, totals.toMap());
         out.flag(awaited).number(sharedNanoUsd).number(sharedUntilStampMillis);
         out.optional(planMark, PlanMark::write);
-        boolean hasMore = unsettled != null || lastLongStampMillis > 0;
+        boolean hasMore = unsettled != null || lastLongStampMillis > 0 || doubtedNanoUsd > 0;
         if (credits.size() > 0 || !refused.equals(Refused.NONE) || hasMore) {
             Totals.writeByExchange(out, credits.toMap());
             refused.write(out);
         }
         if (hasMore) {
             out.number(0).number(0).optional(unsettled, (item, each) -> each.write(item));
-            out.number(lastLongStampMillis).number(keptLongNanoUsd);
+            out.number(lastLongStampMillis).number(keptLongNanoUsd).number(doubtedNanoUsd);
         }
     }
 
@@ -322,6 +333,7 @@ public final class Day {
             day.unsettled = in.optional(Unsettled::read);
             day.lastLongStampMillis = in.amount();
             day.keptLongNanoUsd = in.amount();
+            day.addDoubted(in.more() ? in.amount() : 0);
         }
         return day;
     }

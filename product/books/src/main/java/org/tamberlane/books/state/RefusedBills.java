@@ -37,7 +37,9 @@ final class RefusedBills {
         if (before != null) {
             takeBack(before, book);
         }
-        long price = RecordedWin.priceNanoUsd(notice);
+        RecordedWin stated = RecordedWin.of(notice, notice.day(), 0, Timing.AFTER_WINDOW);
+        long doubted = stated.doubtedNanoUsd(notice, timeline.format());
+        long price = stated.priceNanoUsd() + doubted;
         int paidBy = notice.day();
         if (ofBid != null) {
             ofBid.addRefused(price, 0);
@@ -47,7 +49,15 @@ final class RefusedBills {
             book.today().addRefused(price, 0);
             paidBy = book.today().epochDay();
         }
-        known.putRefused(notice, RecordedWin.of(notice, paidBy, 0, Timing.AFTER_WINDOW));
+        known.putRefused(
+                notice,
+                new RecordedWin(
+                        paidBy,
+                        stated.costNanoUsd() + doubted,
+                        0,
+                        stated.aboveBidNanoUsd(),
+                        stated.timing(),
+                        stated.basis()));
         book.budget.copyToSums();
     }
 

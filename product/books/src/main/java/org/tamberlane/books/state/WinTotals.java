@@ -39,7 +39,15 @@ final class WinTotals {
         } else {
             count(exchange, win.totals(), book, day);
         }
+        addDoubted(win.doubtedNanoUsd(notice, timeline.format()), book, day);
         winLog.add(book.id, notice, win, timeline.ledgerMillis());
+    }
+
+    private static void addDoubted(long nanoUsd, CampaignBook book, Day day) {
+        if (nanoUsd != 0) {
+            day.addDoubted(nanoUsd);
+            book.budget.copyToSums();
+        }
     }
 
     /** @param unpaid whether the day's budget does not pay for the win, and so gains nothing if that costs less */
@@ -51,6 +59,9 @@ final class WinTotals {
             CampaignBook book,
             Day day,
             WinSink winLog) {
+        long doubted =
+                after.doubtedNanoUsd(notice, timeline.format()) - before.doubtedNanoUsd(notice, timeline.format());
+        addDoubted(unpaid ? Math.max(0, doubted) : doubted, book, day);
         if (after.totals().equals(before.totals())) {
             return;
         }

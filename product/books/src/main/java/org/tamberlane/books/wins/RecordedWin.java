@@ -5,6 +5,7 @@ import org.tamberlane.books.report.Totals;
 import org.tamberlane.books.wins.WinRow.Timing;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -38,7 +39,12 @@ public record RecordedWin(
         return costNanoUsd - aboveBidNanoUsd;
     }
 
-    /** No notice has given a readable price. */
+    /** What counts against its budgets beyond its price, since an unpriced win may be billed for its whole bid. */
+    public long doubtedNanoUsd(NoticeFields bid, int format) {
+        return unpriced() && format >= Format.DOUBTED_PRICES ? Math.max(0, bid.reservedNanoUsd() - priceNanoUsd()) : 0;
+    }
+
+    /** No notice has given a believable price. */
     public boolean unpriced() {
         return basis == Notice.Kind.UNPRICED_WIN;
     }
@@ -60,6 +66,12 @@ public record RecordedWin(
     /** Whether a notice says more of its cost. A price does so after a zero, even if neither has a multiplier. */
     public boolean isRepricedBy(NoticeFields notice) {
         return notice.kind().corrects(basis) || (lacksMultiplier() && costNanoUsd == 0 && notice.kind() == basis);
+    }
+
+    /** The same, and of unpriced notices the cheapest counts. */
+    public boolean isRepricedBy(NoticeFields notice, int format) {
+        boolean lowersDoubt = unpriced() && notice.kind() == basis && notice.costNanoUsd() < costNanoUsd;
+        return isRepricedBy(notice) || (lowersDoubt && format >= Format.DOUBTED_PRICES);
     }
 
     /** The part of its price that was written off, since it came after its window, a final loss or a restore. */

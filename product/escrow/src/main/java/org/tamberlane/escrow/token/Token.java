@@ -7,8 +7,14 @@ import org.tamberlane.escrow.message.NoticeFields;
 
 /** What a token says: a notice's {@link BidField}s, and a least price. With an outcome, it is the notice. One thread fills it again and again. */
 public final class Token extends NoticeFields {
-    /** A notice's price below this, in the bid's currency, is unreadable. It goes no further than the bidder that reads it. */
+    /** A notice's price below this, in the bid's currency, is doubted. It goes no further than the bidder that reads it. */
     public long leastCpmNanoUsd;
+
+    /** For a bid in another currency, its rate in trillionths of a dollar, and otherwise zero. It goes no further either. */
+    public long ratePicoUsd;
+
+    /** How the bid's URL asks for the price, as the bidder numbers that, or zero if the token does not say. */
+    public int priceTerms;
 
     public static Token of(Bid bid, long leastCpmNanoUsd) {
         var token = new Token();
@@ -33,5 +39,7 @@ public final class Token extends NoticeFields {
         requestIdText().set("");
         impIdText().set("");
         leastCpmNanoUsd = 0;
+        ratePicoUsd = 0;
+        priceTerms = 0;
     }
 }

@@ -26,7 +26,7 @@ final class TokenBytes {
     /** Where the next number is read. */
     int position;
 
-    /** Writes the bid as a record, and then its least price. Returns where they end. */
+    /** Writes the bid as a record, and then what is needed to read a price. Returns where they end. */
     int write(Token token, int start) {
         int at = start + 1;
         for (BidField field : FIELDS) {
@@ -44,7 +44,12 @@ final class TokenBytes {
             bytes[start + 1] = (byte) (length >>> 7);
             at++;
         }
-        return put(token.leastCpmNanoUsd, at);
+        at = put(token.leastCpmNanoUsd, at);
+        if (token.priceTerms == 0) {
+            return at;
+        }
+        at = put(token.priceTerms, at);
+        return token.ratePicoUsd == 0 ? at : put(token.ratePicoUsd, at);
     }
 
     /** Reads what {@link #write} of any version wrote, from the position on. It trusts the bytes, since they are signed. */
@@ -62,6 +67,8 @@ final class TokenBytes {
         }
         position = format >= Format.RECORDS ? recordEnd : position;
         token.leastCpmNanoUsd = position < end ? number() : 0;
+        token.priceTerms = position < end ? (int) number() : 0;
+        token.ratePicoUsd = position < end ? number() : 0;
     }
 
     int put(long value, int at) {

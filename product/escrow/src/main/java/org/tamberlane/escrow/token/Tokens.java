@@ -12,7 +12,7 @@ import org.tamberlane.escrow.wire.TextRange;
 /**
  * Signs and verifies the tokens in notice URLs, without garbage. Each thread needs its own.
  *
- * <p>A token is URL-safe base64 of: format, key id, purpose, the bid, its least price, and 128 bits of HMAC-SHA256 over those.
+ * <p>A token is URL-safe base64 of: format, key id, purpose, the bid, its least price, price terms and rate, and 128 bits of HMAC-SHA256 over those.
  */
 public final class Tokens {
     public enum Purpose {

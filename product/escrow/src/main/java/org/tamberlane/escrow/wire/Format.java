@@ -209,6 +209,9 @@ public final class Format {
     /** A claim keeps only the money that its waiting wins could take. */
     public static final int EXACT_CLAIMS = 8;
 
+    /** A win with no believable price counts against its budgets for its whole bid, and costs the least that its notices say. */
+    public static final int DOUBTED_PRICES = 8;
+
     /**
      * No shard runs below this, since a leader's first entry raises it. So the constants up to here matter only where stored
      * bytes are read, and where old entries are replayed.

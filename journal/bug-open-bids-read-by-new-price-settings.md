@@ -1,0 +1,17 @@
+# Open bids were read by their exchange's new price settings
+
+**Found by** an independent tester, which was a model, with `auction_new_price_settings_misread_open_bids`.
+
+**How it showed.** An exchange's `price_unit` or `price_encryption` changed while a $2 bid was open. Its bill of $0.0005 was then charged at $0.002 or at a nano-dollar, and once $499.998 was written off.
+
+**Cause.** `NoticeUrls` took the unit and the cipher from the present settings, by the exchange's name. The URL had been written for the old ones.
+
+**Fix.** The token carries one number with the unit, whether the price is encrypted, and whether the URL has a scan mark. That also mends a renamed exchange and a removed `verification_macro`. A bid that asked for an encrypted price takes no plain one, even once the keys have gone, since anyone who sees its URL could write that.
+
+We thought of also trying the present cipher on a price that the bid's terms can't read. It would help only an exchange that starts to encrypt under an unchanged macro, and we left it out.
+
+**Tests.** Seven cases of `NoticeUrlsTest` failed before the fix.
+
+**Cost.** One byte in each token. Correcting a *wrong* `price_unit` now takes hold with the next bid, and no longer with the next notice.
+
+**Still open.** When the price keys themselves are replaced or removed, the wins that come under the old keys are charged at their bid and flagged `unpriced`. Only a setting that lists the earlier keys could read them. `NoticeUrlsTest` has the case, as an expected failure.
