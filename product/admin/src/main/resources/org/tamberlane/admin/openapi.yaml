@@ -445,7 +445,7 @@ paths:
       summary: Replace all rates, which then last 96 hours
       x-role: write
       parameters:
-        - {name: force, in: query, description: Allows a rate to move by more than 10%, schema: {type: boolean}}
+        - {name: force, in: query, description: Allows an empty table or a move of more than 10%, schema: {type: boolean}}
         - $ref: "#/components/parameters/If-Match"
         - $ref: "#/components/parameters/Idempotency-Key"
         - $ref: "#/components/parameters/Tamberlane-Fence"
@@ -674,14 +674,17 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/audiences:
     get:
-      summary: List the audiences
+      summary: List the audiences by id
       x-role: read
+      parameters:
+        - {name: after, in: query, description: The next of the page before, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}}
       responses:
         "200":
-          description: All of them
+          description: A page
           content:
             application/json:
-              schema: {type: object, required: [audiences], properties: {audiences: {type: array, items: {$ref: "#/components/schemas/Audience"}}}}
+              schema: {type: object, required: [audiences, next], properties: {next: {type: [string, "null"]}, audiences: {type: array, items: {$ref: "#/components/schemas/Audience"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/audiences/{id}:
     parameters:
@@ -699,6 +702,10 @@ paths:
     delete:
       summary: Remove an audience; campaigns that block it stop bidding for known users
       x-role: write
+      parameters:
+        - $ref: "#/components/parameters/If-Match"
+        - $ref: "#/components/parameters/Idempotency-Key"
+        - $ref: "#/components/parameters/Tamberlane-Fence"
       responses:
         "200":
           description: It is gone
@@ -714,15 +721,18 @@ paths:
       x-role: write
       parameters:
         - {name: ttl, in: query, description: "Empties it after this long, such as 30d", schema: {type: string}}
+        - $ref: "#/components/parameters/If-Match"
+        - $ref: "#/components/parameters/Idempotency-Key"
+        - $ref: "#/components/parameters/Tamberlane-Fence"
       requestBody:
         content:
           text/plain: {schema: {type: string, description: One id a line}}
       responses:
         "200":
-          description: The list is saved
+          description: The list is saved. The answer shows the audience as it now is, or that it has been removed since
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Audience"}
+              schema: {oneOf: [{$ref: "#/components/schemas/Audience"}, {type: object, required: [id, deleted]}]}
         default: {$ref: "#/components/responses/Problem"}
   /v1/users/{id}:
     parameters:
@@ -730,9 +740,12 @@ paths:
     delete:
       summary: Erase a user's counts and places in audiences, in every region
       x-role: write
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+        - $ref: "#/components/parameters/Tamberlane-Fence"
       responses:
         "200":
-          description: The erasure is saved, whether or not anything was known
+          description: The ledger and a profiles node have saved the erasure, whether or not anything was known
           content:
             application/json:
               schema: {type: object, required: [erased]}
@@ -1158,9 +1171,10 @@ components:
     Audience:
       type: object
       additionalProperties: false
-      required: [id, members, ready, uploaded_at, waiting_for]
+      required: [id, version, members, ready, uploaded_at, waiting_for]
       properties:
         id: {type: string}
+        version: {type: integer, description: Its ETag}
         members: {$ref: "#/components/schemas/Count"}
         ready: {type: boolean, description: Whether this list is in force in every region that has a profiles node}
         uploaded_at: {$ref: "#/components/schemas/Time"}

@@ -3,11 +3,13 @@ package org.tamberlane.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.admin.TestApi.campaign;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.shard.Shard;
@@ -65,6 +67,26 @@ class AdvertiserTokensTest extends ApiTest {
         call("PATCH", "/v1/campaigns/acme", patch).expect(403);
         api.call("PATCH", "/v1/campaigns/acme", patch).expect(200);
         call("PATCH", "/v1/campaigns/acme", PAUSE).expect(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"audiences, blocked_audiences", "blocked_audiences, audiences"})
+    void itMovesNoAudienceFromOneListToTheOther(String from, String to) {
+        String patch = "{\"targeting\": {\"%s\": [\"buyers\"], \"%s\": null}}";
+        api.call("PATCH", "/v1/campaigns/acme", patch.formatted(from, to)).expect(200);
+        call("PATCH", "/v1/campaigns/acme", patch.formatted(to, from)).expect(403);
+    }
+
+    @Test
+    void aLaggingReplicaLetsItPutNoAudienceBack() {
+        ObjectNode targeted = TestApi.campaign("acme").put("order", "acme");
+        targeted.putObject("targeting").putArray("audiences").add("buyers");
+        api.put(targeted).expect(200);
+        api.shardOf("acme").catchUp();
+        api.put(TestApi.campaign("acme").put("order", "acme")).expect(200);
+
+        call("PUT", "/v1/campaigns/acme", targeted.put("daily_budget", 7).toString())
+                .expect(403);
     }
 
     @Test

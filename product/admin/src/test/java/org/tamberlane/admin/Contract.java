@@ -34,7 +34,7 @@ final class Contract {
     static void check(HttpResponse<String> response) {
         String path = response.uri()
                 .getPath()
-                .replaceFirst("^/v1/(campaigns|advertisers|orders|models|audiences)/[^/]+", "/v1/$1/{id}");
+                .replaceFirst("^/v1/(campaigns|advertisers|orders|models|audiences|users)/[^/]+", "/v1/$1/{id}");
         String method = response.request().method().toLowerCase(Locale.ROOT);
         JsonNode described = response.statusCode() >= 400
                 ? DOCUMENT.at("/components/responses/Problem")

@@ -3,10 +3,13 @@ package org.tamberlane.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.admin.http.Admission;
+import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.escrow.wire.Format;
 
 class RatesTest extends ApiTest {
@@ -58,6 +61,37 @@ class RatesTest extends ApiTest {
         put("", "'EUR':'1.1'").expect(200);
         assertThat(put("?force=true", "'EUR':'11'").expect(200).text("rates/EUR"))
                 .isEqualTo("11");
+    }
+
+    @Test
+    void aCurrencyThatReturnsIsHeldToItsLastRate() {
+        put("", "'JPY':'0.0067'").expect(200);
+        put("", "'EUR':'1'").expect(200);
+        api.shards.forEach(MemoryShard::restart);
+        assertThat(put("", "'JPY':'149'").expect(409).text("field")).isEqualTo("rates.JPY");
+        put("", "'JPY':'0.007'").expect(200);
+    }
+
+    @Test
+    void anEmptyTableMustBeForced() {
+        put("", "").expect(200);
+        put("", "'EUR':'1'").expect(200);
+        put("", "").expect(409);
+        put("", "'USD':1").expect(409);
+        assertThat(put("?force=true", "").expect(200).json().get("rates")).isEmpty();
+    }
+
+    @Test
+    void noVersionOfTheBooksThatARestoreLostIsGivenAgain() throws IOException {
+        List<String> lost = IntStream.range(0, 5)
+                .mapToObj(i -> put("", "'EUR':'1.0" + i + "'").expect(200).text("version"))
+                .toList();
+        api.close();
+        api = new TestApi(dir);
+        api.commit(new EpochCommand.Restore(TestApi.START.plusSeconds(60).toEpochMilli(), 0, 1));
+
+        put("", "'EUR':'1.05'").expect(200);
+        lost.forEach(version -> put("", "'EUR':'1.1'", "If-Match", version).expect(412));
     }
 
     @Test

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
@@ -38,6 +39,7 @@ import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.node.port.ConnectionLimit;
+import org.tamberlane.node.web.WebRequest;
 import org.tamberlane.node.web.WebServer;
 import org.tamberlane.status.Matches;
 import org.tamberlane.status.NodeReport;
@@ -79,6 +81,7 @@ final class TestApi implements AutoCloseable {
     private volatile CompletableFuture<Boolean> webThreadFree = CompletableFuture.completedFuture(true);
     private volatile CompletableFuture<Boolean> answered = new CompletableFuture<>();
     private volatile FleetConfig fleet;
+    private volatile WebRequest held;
     private final WebServer server = new WebServer(null, new ConnectionLimit(() -> {
         webThreadFree.join();
         return mostConnections;
@@ -139,6 +142,7 @@ final class TestApi implements AutoCloseable {
         setWallTime(START);
         shards.forEach(Shard::catchUp);
         server.mount("/", request -> {
+            held = awake.isDone() ? null : request;
             awake.join();
             CompletableFuture<Boolean> done = answered;
             try {
@@ -153,6 +157,13 @@ final class TestApi implements AutoCloseable {
     /** No new connection is read meanwhile, though the node's other threads run. */
     void occupyWebThreadUntil(CompletableFuture<Boolean> free) {
         webThreadFree = free;
+    }
+
+    /** Returns once the hanging node has a request whose sender it knows to have closed. */
+    void awaitSendersClose() {
+        while (held == null || !held.hasClientLeft()) {
+            LockSupport.parkNanos(1_000_000);
+        }
     }
 
     /** For a call whose answer nobody reads. */

@@ -121,6 +121,7 @@ public final class Ledger implements Service {
                     self.name(),
                     () -> booksSettings(node.fleet()),
                     () -> new KeyPins(node.fleet().signing().pinsOfListedKeys()),
+                    () -> UserFeed.fingerprintIn(node.fleet()),
                     shard,
                     dataDir::initClocks));
             node.readiness().add("shard-" + state.shard(), shard::whyNotReady);

@@ -40,4 +40,11 @@ class LedgerRoutesTest {
                 .map(route -> signature(route.method(), route.path(), String.valueOf(route.role()), route.parameters()))
                 .containsExactlyInAnyOrderElementsOf(documented);
     }
+
+    /** One that comes to honour any needs a test like the admin API's {@code WriteConditionsTest}. */
+    @Test
+    void noneClaimsToHonourAVersionAKeyOrAFence() {
+        assertThat(new LedgerRoutes("a", List.of(), List::of, () -> {}).routes())
+                .allMatch(route -> route.conditions().isEmpty());
+    }
 }

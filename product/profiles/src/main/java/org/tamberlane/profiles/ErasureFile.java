@@ -22,7 +22,7 @@ final class ErasureFile implements Closeable {
 
     private final FileChannel file;
     private final Long2LongOpenHashMap wallMillisByUser = new Long2LongOpenHashMap();
-    private long epoch = -1;
+    private volatile long epoch = -1;
 
     ErasureFile(Path dataDir) throws IOException {
         Path path = dataDir.resolve("erasures");
@@ -35,6 +35,7 @@ final class ErasureFile implements Closeable {
         }
     }
 
+    /** Any thread may ask. */
     boolean isKnownTo(long booksEpoch) {
         return epoch == booksEpoch;
     }

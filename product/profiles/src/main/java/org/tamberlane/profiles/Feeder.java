@@ -7,9 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.tamberlane.books.command.Erasure;
 import org.tamberlane.profiles.feed.Ask;
 import org.tamberlane.profiles.feed.Batch;
 import org.tamberlane.profiles.feed.Catalog;
@@ -24,8 +22,6 @@ final class Feeder {
 
     /** While there is more to load, the ledger's leaders are asked no more often. */
     private static final Duration RENEWAL = Duration.ofMillis(200);
-
-    private static final int ERASURES_PER_COMMAND = 256;
 
     /** The ledger. */
     interface Source {
@@ -63,14 +59,12 @@ final class Feeder {
         long askedNanos = System.nanoTime();
         boolean renews = askedNanos - renewAtNanos >= 0;
         if (renews && sealedUntilNanos - askedNanos > 0) {
-            ledger.report(ask(Ask.Kind.REPORT, List.of()));
+            ledger.report(ask(Ask.Kind.REPORT));
         }
-        Batch batch = ledger.ask(ask(renews ? Ask.Kind.LATEST : Ask.Kind.MORE, List.of()));
+        Batch batch = ledger.ask(ask(renews ? Ask.Kind.LATEST : Ask.Kind.MORE));
         if (!erasures.isKnownTo(batch.next().epoch())) {
-            remind(batch.next().epoch());
-            return true;
+            return false; // Those books may lack erasures until the keeper has handed them in.
         }
-        erasures.add(batch.erasures());
         ofLedger = Objects.requireNonNullElse(batch.catalog(), ofLedger);
         apply(batch, renews, renews && batch.hasAllWins() ? askedNanos + SEAL_LIFE.toNanos() : sealedUntilNanos);
         boolean hasMore = !batch.hasAllWins() || !inForce.equals(ofLedger);
@@ -107,16 +101,7 @@ final class Feeder {
         sealedUntilNanos = untilNanos;
     }
 
-    private void remind(long epoch) throws IOException, InterruptedException {
-        for (List<Erasure> some : erasures.all()
-                .gather(Gatherers.windowFixed(ERASURES_PER_COMMAND))
-                .toList()) {
-            ledger.ask(ask(Ask.Kind.LATEST, some));
-        }
-        erasures.markKnownTo(epoch);
-    }
-
-    private Ask ask(Ask.Kind kind, List<Erasure> remembered) {
-        return new Ask(ThreadLocalRandom.current().nextLong(), kind, region, progress, ofLedger.digest(), remembered);
+    private Ask ask(Ask.Kind kind) {
+        return new Ask(ThreadLocalRandom.current().nextLong(), kind, region, progress, ofLedger.digest(), List.of());
     }
 }

@@ -21,6 +21,7 @@ final class ProfilesService implements Service {
     private static final Logger LOG = LoggerFactory.getLogger(ProfilesService.class);
     private static final Duration REST = Duration.ofMillis(150);
     private static final Duration RETRY = Duration.ofMillis(250);
+    private static final String COPYING = "the erasures are being copied from the ledger";
     private static final String CATCHING_UP = "the store is catching up with the ledger";
 
     private final Node<ProfilesConfig> node;
@@ -29,6 +30,7 @@ final class ProfilesService implements Service {
     private final OwnStore ownStore = new OwnStore();
     private volatile long sealedUntilNanos = System.nanoTime();
     private volatile String trouble = CATCHING_UP;
+    private volatile @Nullable String erasureTrouble = COPYING;
 
     ProfilesService(Node<ProfilesConfig> node) throws IOException {
         this.node = node;
@@ -39,16 +41,46 @@ final class ProfilesService implements Service {
         new Links(node.certificate()).listen(self.listenOn(self.linkPort()), self.name(), ownStore);
         node.readiness()
                 .add("store", () -> sealedUntilNanos - System.nanoTime() > 0 ? Optional.empty() : Optional.of(trouble));
-        Thread.ofPlatform()
-                .daemon()
-                .name("feed")
-                .uncaughtExceptionHandler((_, cause) -> Node.crash(cause))
-                .start(this::run);
+        var keeper = new ErasureKeeper(self.region(), new LedgerLinks(node), erasures);
+        node.readiness().add("erasures", () -> Optional.ofNullable(erasureTrouble));
+        start("erasures", () -> copyErasures(keeper));
+        start("feed", this::run);
     }
 
-    /** It holds nothing that the ledger lacks. */
+    private static void start(String name, Runnable work) {
+        Thread.ofPlatform()
+                .daemon()
+                .name(name)
+                .uncaughtExceptionHandler((_, cause) -> Node.crash(cause))
+                .start(work);
+    }
+
+    /** No erasure was confirmed on its word before it was synced. */
     @Override
     public void drain() {}
+
+    private void copyErasures(ErasureKeeper keeper) {
+        try {
+            while (true) {
+                try {
+                    boolean hasMore = keeper.copy();
+                    erasureTrouble = keeper.hasCaughtUp() ? null : COPYING;
+                    if (!hasMore) {
+                        Thread.sleep(REST);
+                    }
+                } catch (IOException | RuntimeException e) {
+                    String reason = String.valueOf(e.getMessage());
+                    if (!reason.equals(erasureTrouble)) {
+                        LOG.warn("Erasures are not being copied: {}", reason);
+                    }
+                    erasureTrouble = reason;
+                    Thread.sleep(RETRY);
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
 
     private void run() {
         try {

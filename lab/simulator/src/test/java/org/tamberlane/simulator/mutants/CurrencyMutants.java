@@ -36,7 +36,7 @@ final class CurrencyMutants {
                         "if (false && table.isStale("),
                 without(
                         "rates are replaced only at the version that was checked",
-                        "books/state/EditHandler",
+                        "books/state/RateEdits",
                         "stored.version() != set.basedOnVersion()",
                         "false"),
                 without(

@@ -100,6 +100,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
     }
 
     private void delete(Call call) throws IOException {
+        var fence = new Fence(call, stalls);
         String id = call.id();
         Shard shard = shards.of(id);
         shard.catchUpOrRefuse();
@@ -110,9 +111,14 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
                 books -> Optional.ofNullable(books.state().campaignsById().get(id))
                         .map(book -> book.terms().version()));
         // One that must fail still goes to the books, which may know it for the repeat of its key.
-        long version = allowed == null ? CampaignWrite.ANY_VERSION : allowed.test(seen) ? seen : CampaignWrite.ABSENT;
+        long version = allowed == null || allowed.test(seen) ? seen : CampaignWrite.ABSENT;
         call.ticket().moveTo(Lane.EDIT, 0);
         long key = EditKeys.of(call, Json.MAPPER.createObjectNode().put("delete", id));
+        // What is set after this check changes the version.
+        fence.require(
+                shard,
+                (state, position) ->
+                        state.knowsKey(key) || state.setSince(id, position).isEmpty());
         var result =
                 (Result.Edited) shard.submit(new EditCommand.Delete(call.actor(), id, version, key, EditKeys.fresh()));
         call.seen().note(shard, result.position());

@@ -3,10 +3,8 @@ package org.tamberlane.admin.campaigns;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Advertisers;
 import org.tamberlane.admin.http.Problem;
@@ -51,7 +49,7 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion, A
         PackedCampaign wanted =
                 stored == null ? wanted(null) : Approvals.after(json, names(stored.version()), stored, wanted(stored));
         advertisers.require(wanted.outline().advertiser());
-        if (advertisers.isLimited() && !audiencesOf(stored).containsAll(audiencesOf(wanted))) {
+        if (advertisers.isLimited() && addsAudience(rulesOf(stored), rulesOf(wanted))) {
             throw new Problem(
                             Status.FORBIDDEN,
                             "audiences belong to the fleet, so this token can't add one to a campaign")
@@ -77,10 +75,18 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion, A
         return new Change(stored, wanted, write(stored, wanted), named(), Set.of());
     }
 
-    private static List<String> audiencesOf(@Nullable PackedCampaign campaign) {
-        UserRules rules = campaign == null ? UserRules.NONE : CampaignCodec.decodeUserRules(campaign.offer());
-        return Stream.concat(rules.audiences().stream(), rules.blockedAudiences().stream())
-                .toList();
+    private static UserRules rulesOf(@Nullable PackedCampaign campaign) {
+        return campaign == null ? UserRules.NONE : CampaignCodec.decodeUserRules(campaign.offer());
+    }
+
+    private static boolean addsAudience(UserRules before, UserRules after) {
+        return !before.audiences().containsAll(after.audiences())
+                || !before.blockedAudiences().containsAll(after.blockedAudiences());
+    }
+
+    /** The copy that it was checked against may be behind an edit that took one away. */
+    private boolean couldPutAudienceBack(PackedCampaign wanted) {
+        return mode == Mode.REPLACE && advertisers.isLimited() && addsAudience(UserRules.NONE, rulesOf(wanted));
     }
 
     private boolean names(long version) {
@@ -102,7 +108,7 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion, A
 
     /** Only an edit that names a version minds what else was written meanwhile. */
     private CampaignWrite write(@Nullable PackedCampaign stored, PackedCampaign wanted) {
-        if (stored == null || allowsVersion != null || json.hasNonNull("version")) {
+        if (stored == null || allowsVersion != null || json.hasNonNull("version") || couldPutAudienceBack(wanted)) {
             return new CampaignWrite(wanted, stored == null ? CampaignWrite.ABSENT : stored.version());
         }
         return mode == Mode.REPLACE

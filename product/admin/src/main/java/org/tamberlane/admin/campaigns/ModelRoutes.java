@@ -145,8 +145,17 @@ public final class ModelRoutes {
     /** A campaign that names the model meanwhile is left without it, and does not bid. */
     private void delete(Call call) throws IOException {
         var fence = new Fence(call, stalls);
-        shards.catchUp(call.seen());
-        String name = existing(call).name();
+        shards.catchUpOrRefuse(call.seen());
+        long key = EditKeys.of(call, TextNode.valueOf(call.id()));
+        if (!home.read(books -> books.state().knowsKey(key))) {
+            requireUnused(existing(call).name());
+            commit(call, fence, key, null);
+        }
+        call.reply()
+                .json(200, Json.MAPPER.createObjectNode().put("name", call.id()).put("deleted", true));
+    }
+
+    private void requireUnused(String name) {
         shards.scan("", (reports, id) -> reports.packedCampaign(id))
                 .flatMap(Optional::stream)
                 .filter(campaign -> modelOf(campaign).equals(name))
@@ -154,8 +163,6 @@ public final class ModelRoutes {
                 .ifPresent(campaign -> {
                     throw new Problem(Status.CONFLICT, "the campaign '" + campaign.id() + "' has it as its bid_model");
                 });
-        commit(call, fence, EditKeys.of(call, TextNode.valueOf(name)), null);
-        call.reply().json(200, Json.MAPPER.createObjectNode().put("name", name).put("deleted", true));
     }
 
     private WriteOutcome commit(Call call, Fence fence, long key, byte @Nullable [] model) {

@@ -180,7 +180,7 @@ public final class AdminClient implements AutoCloseable {
                 close(new Race("/v1/nodes", _ -> {}, true, failures).run().body);
             }
             URI url = urlsBut(failures.keySet()).stream().findFirst().orElseThrow(() -> noNode(failures));
-            Attempt attempt = ask(url, path, UUID.randomUUID().toString(), complete);
+            Attempt attempt = ask(url, path, complete);
             // Hanging up keeps the node from carrying the call out when it wakes. The only node is waited for.
             Thread watch = watch(url).keep(() -> urls.size() > 1 && attempt.answer.cancel(true));
             try {
@@ -192,6 +192,16 @@ public final class AdminClient implements AutoCloseable {
                 watch.interrupt();
             }
         }
+    }
+
+    /** Replaces a whole object with a file, once, and unless it is set by another between now and then. */
+    InputStream put(String path, String type, HttpRequest.BodyPublisher file) throws InterruptedException {
+        Optional<String> fence = position();
+        String key = UUID.randomUUID().toString();
+        return send(path, request -> {
+            request.header("Content-Type", type).header(EditKeys.HEADER, key).PUT(file);
+            fence.ifPresent(position -> request.header(Position.FENCE_HEADER, position));
+        });
     }
 
     /**
@@ -287,7 +297,7 @@ public final class AdminClient implements AutoCloseable {
         }
 
         private void start(URI url) {
-            Attempt attempt = ask(url, path, key, complete);
+            Attempt attempt = ask(url, path, complete.andThen(request -> request.header(EditKeys.HEADER, key)));
             asked.add(url);
             retryNanos.remove(url);
             pending.put(url, attempt);
@@ -307,10 +317,8 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    private Attempt ask(URI url, String path, String key, Consumer<HttpRequest.Builder> complete) {
-        var request = HttpRequest.newBuilder(at(url, path))
-                .header(EditKeys.HEADER, key)
-                .header("Authorization", "Bearer " + token);
+    private Attempt ask(URI url, String path, Consumer<HttpRequest.Builder> complete) {
+        var request = HttpRequest.newBuilder(at(url, path)).header("Authorization", "Bearer " + token);
         complete.accept(request);
         HttpRequest built = request.build();
         boolean hasLargeBody = built.bodyPublisher().stream().anyMatch(body -> body.contentLength() > Lane.SMALL_BYTES);

@@ -43,9 +43,8 @@ public final class AudiencesCommand implements Subcommand {
                 throw new UserError("cannot read the file " + file);
             }
             HttpRequest.BodyPublisher body = HttpRequest.BodyPublishers.ofFile(file);
-            try (InputStream answer = client.send(
-                    AdminClient.path("/v1/audiences/" + name + "/members", "ttl", ttl),
-                    request -> request.header("Content-Type", "text/plain").PUT(body))) {
+            try (InputStream answer = client.put(
+                    AdminClient.path("/v1/audiences/" + name + "/members", "ttl", ttl), "text/plain", body)) {
                 out().printf(
                                 "%s has %,d members. GET /v1/audiences/%s shows when it is in force in every region.%n",
                                 name,

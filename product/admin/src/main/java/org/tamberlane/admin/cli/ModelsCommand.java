@@ -5,8 +5,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
-import java.util.Optional;
-import org.tamberlane.admin.shard.Position;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.campaign.json.Value;
 import org.tamberlane.command.Subcommand;
@@ -45,12 +43,10 @@ public final class ModelsCommand implements Subcommand {
                         "NAME must be 1 to 64 letters, digits or . _ ~ : -, starting with a letter or digit");
             }
             byte[] bytes = ImportCommand.read(file);
-            Optional<String> fence = client.position();
-            try (InputStream answer =
-                    client.send(AdminClient.path("/v1/models/" + name, "default", byDefault), request -> {
-                        request.header("Content-Type", "text/csv").PUT(BodyPublishers.ofByteArray(bytes));
-                        fence.ifPresent(position -> request.header(Position.FENCE_HEADER, position));
-                    })) {
+            try (InputStream answer = client.put(
+                    AdminClient.path("/v1/models/" + name, "default", byDefault),
+                    "text/csv",
+                    BodyPublishers.ofByteArray(bytes))) {
                 JsonNode model = Json.MAPPER.readTree(answer);
                 out().println("The model " + name + " has " + model.path("rows") + " rows, at version "
                         + model.path("version") + ".");

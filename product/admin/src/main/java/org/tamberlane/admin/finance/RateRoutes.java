@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -24,7 +25,6 @@ import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.command.EditCommand;
-import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.campaign.Currencies;
 import org.tamberlane.campaign.Rates;
@@ -57,23 +57,19 @@ public record RateRoutes(Shards shards, Stalls stalls) {
         SortedMap<Integer, Long> wanted = new Value(json, "").object(RateRoutes::read);
         long key = EditKeys.of(call, json);
         Shard shard = shards.all().getFirst();
-        while (!Shards.catchUp(shard, call.seen()).read(books -> books.state().knowsKey(key))) {
-            EditPosition position = shard.position();
-            if (position == null) {
+        while (!isRepeat(shard, key)) {
+            if (shard.position() == null) {
                 throw Problem.invalid("rates", "can be set only after `ledger upgrade`");
             }
             RateTable stored = terms().rates();
             if (!stored.picoUsdByCurrency().equals(wanted)) {
                 requireVersion(call, json, stored.version());
-                EditPosition read = fence.at(shard);
-                if (read != null && (read.epoch() != position.epoch() || read.count() < stored.version())) {
-                    fence.moveOn();
-                }
+                fence.require(shard, (state, position) -> !state.rateEdits().areSetAfter(position));
                 if (!call.query().flag("force")) {
-                    requireGentle(stored.picoUsdByCurrency(), wanted);
+                    requireGentle(shard.read(books -> books.state().rateEdits().lastRates()), wanted);
                 }
             }
-            Result result = shard.submit(new EditCommand.SetRates(wanted, stored.version(), key));
+            Result result = shard.submit(new EditCommand.SetRates(wanted, stored.version(), key, fence.at(shard)));
             if (result instanceof Result.Done) {
                 LOG.info("{} set the rates: {}", call.actor(), json.get("rates"));
                 break;
@@ -83,6 +79,11 @@ public record RateRoutes(Shards shards, Stalls stalls) {
             fence.requireWaiting();
         }
         send(call);
+    }
+
+    private static boolean isRepeat(Shard shard, long key) {
+        shard.catchUpOrRefuse();
+        return shard.read(books -> books.state().knowsKey(key));
     }
 
     private static SortedMap<Integer, Long> read(Fields fields) {
@@ -121,10 +122,9 @@ public record RateRoutes(Shards shards, Stalls stalls) {
     }
 
     private static void requireVersion(Call call, ObjectNode json, long version) {
-        boolean named = call.header("If-Match")
-                .map(tag -> tag.replaceAll("W/|[\"\\s]", "").matches("\\*|" + version))
-                .orElse(true);
-        if (!named || (json.hasNonNull("version") && json.get("version").asLong() != version)) {
+        LongPredicate allowed = call.versionCondition();
+        if ((allowed != null && !allowed.test(version))
+                || (json.hasNonNull("version") && json.get("version").asLong() != version)) {
             throw new Problem(Problem.Status.STALE, "version is stale: the rates are now at version " + version)
                     .about("version")
                     .with("current_version", version);
@@ -132,6 +132,12 @@ public record RateRoutes(Shards shards, Stalls stalls) {
     }
 
     private static void requireGentle(Map<Integer, Long> stored, Map<Integer, Long> wanted) {
+        if (wanted.isEmpty()) {
+            throw new Problem(
+                            Problem.Status.CONFLICT,
+                            "rates is empty, which would stop all bids in other currencies; add force=true if that is meant")
+                    .about("rates");
+        }
         wanted.forEach((currency, rate) -> {
             long before = stored.getOrDefault(currency, rate);
             if (Math.abs(rate - before) * STEEP > before) {

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.Condition;
 import org.tamberlane.admin.http.EditKeys;
 import org.tamberlane.admin.http.Fence;
 import org.tamberlane.admin.http.Problem;
@@ -37,7 +38,8 @@ public record BiddingRoutes(Shards shards, StopSwitches switches, Stalls stalls,
         return List.of(
                 Route.get("/v1/bidding", call -> send(call, switches.read(call.seen())))
                         .scoped(),
-                new Route("PUT", "/v1/bidding", Role.OPERATE, List.of(), this::turn));
+                new Route("PUT", "/v1/bidding", Role.OPERATE, List.of(), this::turn)
+                        .honouring(Condition.KEY, Condition.FENCE));
     }
 
     private void turn(Call call) throws IOException {

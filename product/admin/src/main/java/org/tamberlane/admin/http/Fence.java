@@ -4,12 +4,14 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.shard.Position;
 import org.tamberlane.admin.shard.Seen;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.EditPosition;
+import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.wire.MalformedException;
 
 /**
@@ -105,6 +107,18 @@ public final class Fence {
             position = onArrival;
         } else {
             throw givenUp();
+        }
+    }
+
+    /** Moves on until this replica's books pass a test of it, or throws. */
+    public void require(Shard shard, BiPredicate<ShardState, EditPosition> passes) {
+        while (true) {
+            EditPosition part = at(shard);
+            if (part == null || shard.read(books -> passes.test(books.state(), part))) {
+                return;
+            }
+            call.seen().note(shard, shard.read(books -> books.state().editPosition()));
+            moveOn();
         }
     }
 

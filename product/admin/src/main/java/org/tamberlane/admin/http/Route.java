@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.node.config.AdminToken.Role;
 
@@ -16,6 +17,7 @@ import org.tamberlane.node.config.AdminToken.Role;
  * @param parameters the query parameters that it takes; any other is refused
  * @param lane where its calls start
  * @param isScoped see {@link #scoped}
+ * @param conditions those that its handler honours
  */
 public record Route(
         String method,
@@ -24,6 +26,7 @@ public record Route(
         List<String> parameters,
         Lane lane,
         boolean isScoped,
+        Set<Condition> conditions,
         Handler handler) {
     /** Answers a call, or throws a {@link Problem}. */
     @FunctionalInterface
@@ -39,24 +42,30 @@ public record Route(
                 parameters,
                 role != null && method.equals("GET") ? Lane.READ : Lane.NONE,
                 false,
+                Set.of(),
                 handler);
     }
 
     public Route in(Lane other) {
-        return new Route(method, path, role, parameters, other, isScoped, handler);
+        return new Route(method, path, role, parameters, other, isScoped, conditions, handler);
     }
 
     /** Says that the handler keeps to {@link Call#advertisers}. Any other route is refused to a token that is limited to some. */
     public Route scoped() {
-        return new Route(method, path, role, parameters, lane, true, handler);
+        return new Route(method, path, role, parameters, lane, true, conditions, handler);
+    }
+
+    public Route honouring(Condition... only) {
+        return new Route(method, path, role, parameters, lane, isScoped, Set.of(only), handler);
     }
 
     public static Route get(String path, Handler handler, String... parameters) {
         return new Route("GET", path, Role.READ, List.of(parameters), handler);
     }
 
+    /** An edit, which honours every {@link Condition}. */
     public static Route write(String method, String path, Handler handler, String... parameters) {
-        return new Route(method, path, Role.WRITE, List.of(parameters), handler);
+        return new Route(method, path, Role.WRITE, List.of(parameters), handler).honouring(Condition.values());
     }
 
     /** Serves a file that lies beside {@code owner}, to anyone. */

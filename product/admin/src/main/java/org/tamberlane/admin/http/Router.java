@@ -10,8 +10,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.http.Problem.Status;
 import org.tamberlane.admin.shard.Seen;
+import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.campaign.json.Json;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.node.config.AdminToken;
 import org.tamberlane.node.port.ConnectionLimit.Reading;
 import org.tamberlane.node.web.WebRequest;
@@ -29,9 +31,18 @@ public final class Router {
 
     private final Admission admission;
     private final Supplier<Seen> seenOnArrival;
+    private final Stalls stalls;
+    private final Shard first;
 
     public Router(
-            List<Route> routes, Supplier<List<AdminToken>> tokens, Admission admission, Supplier<Seen> seenOnArrival) {
+            List<Route> routes,
+            Supplier<List<AdminToken>> tokens,
+            Admission admission,
+            Supplier<Seen> seenOnArrival,
+            Stalls stalls,
+            Shard first) {
+        this.stalls = stalls;
+        this.first = first;
         this.seenOnArrival = seenOnArrival;
         this.admission = admission;
         this.routes = routes;
@@ -80,9 +91,32 @@ public final class Router {
         }
         var query = Query.parse(request.uri().getRawQuery(), route.parameters());
         ticket.moveTo(route.lane(), 0);
-        route.handler()
-                .handle(new Call(
-                        request, actor, advertisers, Objects.requireNonNull(route.match(path)), query, reply, ticket));
+        var call =
+                new Call(request, actor, advertisers, Objects.requireNonNull(route.match(path)), query, reply, ticket);
+        if (!route.method().equals("GET")) {
+            requireHonoured(route, call);
+        }
+        route.handler().handle(call);
+    }
+
+    private void requireHonoured(Route route, Call call) {
+        for (Condition condition : Condition.values()) {
+            String header = condition.headerIn(call).orElse(null);
+            // Until the upgrade the last release's commands may call, and they send a key with everything.
+            if (header != null
+                    && !route.conditions().contains(condition)
+                    && (condition != Condition.KEY || isUpgraded())) {
+                throw Problem.invalid(header, "cannot go with this call, which would pass it over");
+            }
+        }
+        // With no fence, only a sender who is still there shows that a write is not late.
+        if (!route.conditions().contains(Condition.FENCE) && call.request().hasClientLeft()) {
+            new Fence(call, stalls).requireWaiting();
+        }
+    }
+
+    private boolean isUpgraded() {
+        return first.read(books -> books.state().timeline().format()) >= Format.FENCED_USERS;
     }
 
     private static Problem noRoute(List<Route> atPath, Reply reply) {

@@ -12,6 +12,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 import org.tamberlane.admin.http.Problem;
+import org.tamberlane.campaign.file.FormulaGuard;
+import org.tamberlane.campaign.meaning.Damage;
 import org.tamberlane.escrow.token.UserHasher;
 
 /** Reads a list of users' ids, one a line, as editors and spreadsheets save it. No error quotes an id, since errors get logged. */
@@ -65,9 +67,10 @@ final class IdFile {
     private void add(String line) {
         lines++;
         String id = (line.startsWith("\uFEFF") ? line.substring(1) : line).strip();
-        if (id.length() >= 2 && id.startsWith("\"") && id.endsWith("\"")) {
-            id = id.substring(1, id.length() - 1).strip();
+        if (id.length() >= 2 && "\"'".indexOf(id.charAt(0)) >= 0 && id.charAt(id.length() - 1) == id.charAt(0)) {
+            id = id.substring(1, id.length() - 1).replace("\"\"", "\"").strip();
         }
+        id = id.startsWith("=\"") ? FormulaGuard.remove(id) : requirePlain(id);
         if (lines == 1 && HEADING.matcher(id).matches()) {
             return;
         }
@@ -86,6 +89,25 @@ final class IdFile {
         if (user != UserHasher.NO_USER && users.add(user) && users.size() > mostIds) {
             throw refusal(Problem.Status.TOO_LARGE, "is past the limit of %,d ids in a list".formatted(mostIds));
         }
+    }
+
+    /** Refuses what is far more often a damaged id, or a row, than an id. */
+    private String requirePlain(String id) {
+        if (id.indexOf('|') >= 0) {
+            throw doubt("has a vertical bar, as between columns");
+        }
+        if (id.startsWith("'")) {
+            throw doubt("starts with an apostrophe, as a spreadsheet's mark for text does");
+        }
+        if (Damage.isRewrittenId(id)) {
+            throw doubt("is a number or an error value such as a spreadsheet puts in place of an id");
+        }
+        return id;
+    }
+
+    private Problem doubt(String reason) {
+        return refusal(
+                Problem.Status.BAD_REQUEST, reason + "; export one column as text, or write =\"ID\" if it is meant");
     }
 
     private LongArrayList sorted() {

@@ -1,6 +1,5 @@
 package org.tamberlane.admin.users;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -8,22 +7,24 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
+import java.util.Optional;
 import java.util.UUID;
-import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.EditKeys;
+import org.tamberlane.admin.http.Fence;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
+import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
-import org.tamberlane.books.command.Erasure;
+import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Members;
-import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.books.users.Audience;
 import org.tamberlane.books.users.UserBook;
@@ -38,39 +39,78 @@ import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.ProfilesConfig;
 import org.tamberlane.node.config.Secret;
 
-/**
- * Uploads audiences and erases users. Ids are hashed as they arrive.
- *
- * @param shard the first, which keeps both
- */
-public record UserRoutes(Shard shard, StoreBoard stores, Supplier<FleetConfig> fleet) {
+/** Reads and writes audiences. Ids are hashed as they arrive. */
+public final class UserRoutes {
     private static final int MAX_MIB = 2_000;
     private static final int PAGES_UNDER_WAY = 16;
 
+    private final Shard shard;
+    private final UserShard home;
+    private final StoreBoard stores;
+    private final Supplier<FleetConfig> fleet;
+    private final Stalls stalls;
+
+    /** @param shard the first */
+    public UserRoutes(Shard shard, StoreBoard stores, Supplier<FleetConfig> fleet, Stalls stalls) {
+        this.shard = shard;
+        this.home = new UserShard(shard, fleet);
+        this.stores = stores;
+        this.fleet = fleet;
+        this.stalls = stalls;
+    }
+
     public List<Route> routes() {
         return List.of(
-                Route.get("/v1/audiences", this::list),
-                Route.get("/v1/audiences/{id}", call -> call.reply().json(200, describe(existing(call)))),
+                Route.get("/v1/audiences", this::list, "after", "limit"),
+                Route.get("/v1/audiences/{id}", this::get),
                 Route.write("DELETE", "/v1/audiences/{id}", this::remove).in(Lane.EDIT),
-                Route.write("PUT", "/v1/audiences/{id}/members", this::upload, "ttl")
-                        .in(Lane.AUDIENCE),
-                Route.write("DELETE", "/v1/users/{id}", this::erase).in(Lane.EDIT));
+                Route.write("PUT", "/v1/audiences/{id}/members", this::upload, "ttl"),
+                new ErasureRoute(home, stalls).route());
     }
 
     private void list(Call call) throws IOException {
-        ObjectNode json = Json.MAPPER.createObjectNode();
-        ArrayNode all = json.putArray("audiences");
-        latest(call, UserBook::audiences).forEach(audience -> all.add(describe(audience)));
-        call.reply().json(200, json);
+        String after = call.query().text("after").orElse("");
+        int limit = call.query().integer("limit", UserBook.MOST_AUDIENCES, UserBook.MOST_AUDIENCES);
+        Shards.catchUp(shard, call.seen());
+        List<Audience> found = home.read(state -> state.users().audiences()).stream()
+                .filter(audience -> audience.id().compareTo(after) > 0)
+                .toList();
+        ObjectNode page = Json.MAPPER.createObjectNode();
+        found.stream().limit(limit).map(this::describe).forEach(page.putArray("audiences")::add);
+        call.reply()
+                .json(
+                        200,
+                        page.put(
+                                "next",
+                                found.size() > limit ? found.get(limit - 1).id() : null));
+    }
+
+    private void get(Call call) throws IOException {
+        Shards.catchUp(shard, call.seen());
+        send(call, existing(call));
     }
 
     private void remove(Call call) throws IOException {
-        submit(new UserCommand.RemoveAudience(call.id(), existing(call).list()));
-        call.reply()
-                .json(200, Json.MAPPER.createObjectNode().put("id", call.id()).put("deleted", true));
+        var fence = new Fence(call, stalls);
+        long key = EditKeys.of(call, TextNode.valueOf("audience " + call.id()));
+        home.beginWrite(call);
+        for (boolean isDone = false; !isDone && !isRepeat(key); ) {
+            long list = existing(call).list();
+            isDone = home.commit(
+                    call,
+                    fence,
+                    basedOnVersion(call),
+                    key,
+                    conditions -> new UserCommand.RemoveAudience(call.id(), list, conditions));
+            if (!isDone) {
+                requireVersion(call);
+            }
+        }
+        sendDeleted(call);
     }
 
     private void upload(Call call) throws IOException {
+        var fence = new Fence(call, stalls);
         String id = new Value(TextNode.valueOf(call.id()), "id").id();
         Duration ttl = call.query()
                 .parsed("ttl", "a time from 1s to 3650d, such as 30d", UserRoutes::ttl)
@@ -79,19 +119,69 @@ public record UserRoutes(Shard shard, StoreBoard stores, Supplier<FleetConfig> f
             throw new Problem(Problem.Status.UNSUPPORTED_TYPE, "send one id a line, as text/plain")
                     .about("Content-Type");
         }
-        UserHasher hasher = hasher();
-        long beganMillis = System.currentTimeMillis();
+        home.beginWrite(call);
+        UserHasher hasher = home.hasher();
+        // It comes after every erasure so far, and before all that are made from now on.
+        long beganMillis = Math.max(
+                home.nowMillis(), home.read(state -> state.users().erasures().latestMillis()) + 1);
+        long erasureMark = home.read(state -> state.userEdits().erasureMark());
+        call.ticket().moveTo(Lane.AUDIENCE, 0);
         LongArrayList users = IdFile.read(call.body(MAX_MIB), hasher, IdFile.MOST_IDS);
-        if (latest(
+        long key = EditKeys.of(
                 call,
-                book -> book.members() + users.size() > UserBook.MOST_MEMBERS
-                        || (book.audience(id).isEmpty() && book.audiences().size() >= UserBook.MOST_AUDIENCES))) {
+                TextNode.valueOf("audience %s %s %d"
+                        .formatted(id, ttl, users.longStream().sum())));
+        home.beginWrite(call);
+        if (!isRepeat(key)) {
+            EditPosition read = fence.at(shard);
+            if (read != null && erasureMark > (read.equals(EditPosition.UNKNOWN) ? 0 : read.count())) {
+                // If it is late, it could list a user again who was erased after it was sent.
+                fence.requireWaiting();
+            }
+            long version = basedOnVersion(call);
+            long list = Profile.keyOf(UUID.randomUUID().toString());
+            int pages = addPages(id, list, beganMillis, users);
+            boolean isDone = home.commit(
+                    call,
+                    fence,
+                    version,
+                    key,
+                    conditions -> new UserCommand.SetAudience(
+                            id, list, pages, ttl.toMillis(), hasher.fingerprint(), conditions));
+            if (!isDone) {
+                requireVersion(call);
+            }
+            // The books of format 7 don't say when they leave it undone.
+            if (!isDone
+                    || (!home.hasFormat(Format.FENCED_USERS)
+                            && stored(call)
+                                    .filter(set -> set.list() == list
+                                            || (set.list() == Audience.EXPIRED
+                                                    && set.uploadedWallMillis() == beganMillis))
+                                    .isEmpty())) {
+                throw new Problem(
+                        Problem.Status.CONFLICT,
+                        "another call changed this audience or took its room meanwhile, so this list is not in force");
+            }
+        }
+        Optional<Audience> now = stored(call);
+        if (now.isPresent()) {
+            send(call, now.get());
+        } else {
+            sendDeleted(call);
+        }
+    }
+
+    /** Returns how many there are. */
+    private int addPages(String id, long list, long beganMillis, LongArrayList users) {
+        if (home.read(state -> state.users().members() + users.size() > UserBook.MOST_MEMBERS
+                || (state.users().audience(id).isEmpty()
+                        && state.users().audiences().size() >= UserBook.MOST_AUDIENCES))) {
             throw new Problem(
                     Problem.Status.FULL,
                     "the ledger holds %,d audiences and %,d members at most, counting the list to be replaced; delete one first"
                             .formatted(UserBook.MOST_AUDIENCES, UserBook.MOST_MEMBERS));
         }
-        long list = Profile.keyOf(UUID.randomUUID().toString());
         int pages = Math.max(1, Math.ceilDiv(users.size(), Members.MOST));
         var _ = IntStream.range(0, pages)
                 .mapToObj(page -> new Members(
@@ -100,34 +190,43 @@ public record UserRoutes(Shard shard, StoreBoard stores, Supplier<FleetConfig> f
                         page,
                         users.subList(page * Members.MOST, Math.min((page + 1) * Members.MOST, users.size()))
                                 .toLongArray()))
-                .gather(Gatherers.mapConcurrent(PAGES_UNDER_WAY, page -> submit(new UserCommand.AddMembers(page))))
+                .gather(Gatherers.mapConcurrent(PAGES_UNDER_WAY, page -> home.submit(new UserCommand.AddMembers(page))))
                 .toList();
-        submit(new UserCommand.SetAudience(id, list, pages, ttl.toMillis(), hasher.fingerprint()));
-        Audience audience = latest(call, book -> book.audience(id))
-                .filter(set -> set.list() == list
-                        || (set.list() == Audience.EXPIRED && set.uploadedWallMillis() == beganMillis))
-                .orElseThrow(() -> new Problem(
-                        Problem.Status.CONFLICT,
-                        "another call changed this audience or took its room meanwhile, so this list is not in force"));
+        return pages;
+    }
+
+    private boolean isRepeat(long key) {
+        return home.read(state -> state.knowsKey(key));
+    }
+
+    /** One that must fail still goes to books that can judge it, since it may change nothing. */
+    private long basedOnVersion(Call call) {
+        if (!home.hasFormat(Format.FENCED_USERS)) {
+            requireVersion(call);
+        }
+        LongPredicate allowed = call.versionCondition();
+        long version = home.read(state -> state.users().versionOf(call.id()));
+        return allowed == null ? CampaignWrite.ANY_VERSION : allowed.test(version) ? version : Long.MAX_VALUE;
+    }
+
+    private void requireVersion(Call call) {
+        LongPredicate allowed = call.versionCondition();
+        long version = home.read(state -> state.users().versionOf(call.id()));
+        if (allowed != null && !allowed.test(version)) {
+            throw new Problem(Problem.Status.STALE, "version is stale: the audience is now at version " + version)
+                    .about("version")
+                    .with("current_version", version);
+        }
+    }
+
+    private void send(Call call, Audience audience) throws IOException {
+        call.reply().header("ETag", "\"" + audience.serial() + "\"");
         call.reply().json(200, describe(audience));
     }
 
-    private void erase(Call call) throws IOException {
-        UserHasher hasher = hasher();
-        long wallMillis = System.currentTimeMillis();
-        // It may be a device's id, whose case does not matter.
-        List<Erasure> erasures = LongStream.of(
-                        hasher.hash(call.id()), hasher.hash(call.id().toLowerCase(Locale.ROOT)))
-                .distinct()
-                .filter(user -> user != UserHasher.NO_USER)
-                .mapToObj(user -> new Erasure(user, wallMillis))
-                .toList();
-        if (erasures.isEmpty()) {
-            throw Problem.invalid(
-                    "id", "must have at most " + UserHasher.MOST_ID_BYTES + " bytes, and not be all zeros");
-        }
-        submit(new UserCommand.Erase(erasures));
-        call.reply().json(200, Json.MAPPER.createObjectNode().put("erased", true));
+    private static void sendDeleted(Call call) throws IOException {
+        call.reply()
+                .json(200, Json.MAPPER.createObjectNode().put("id", call.id()).put("deleted", true));
     }
 
     private ObjectNode describe(Audience audience) {
@@ -137,10 +236,13 @@ public record UserRoutes(Shard shard, StoreBoard stores, Supplier<FleetConfig> f
                     .map(ProfilesConfig::region)
                     .filter(region -> !stores.has(region, epoch, audience.serial()))
                     .toList();
-            boolean isOfOtherKey = fleet.get().userKey() == null || hasher().fingerprint() != audience.fingerprint();
+            Secret key = fleet.get().userKey();
+            long ownKey = key == null ? 0 : new UserHasher(key.text()).fingerprint();
+            boolean isOfOtherKey = books.state().users().keyVotes().agreed().orElse(ownKey) != audience.fingerprint();
             ObjectNode json = Json.MAPPER
                     .createObjectNode()
                     .put("id", audience.id())
+                    .put("version", audience.serial())
                     .put("members", books.state().users().membersOf(audience.list()))
                     .put(
                             "ready",
@@ -162,36 +264,13 @@ public record UserRoutes(Shard shard, StoreBoard stores, Supplier<FleetConfig> f
         });
     }
 
+    private Optional<Audience> stored(Call call) {
+        return home.read(state -> state.users().audience(call.id()));
+    }
+
     private Audience existing(Call call) {
-        return latest(call, book -> book.audience(call.id()))
+        return stored(call)
                 .orElseThrow(() -> new Problem(Problem.Status.NOT_FOUND, "there is no audience '" + call.id() + "'"));
-    }
-
-    private <T> T latest(Call call, Function<UserBook, T> query) {
-        return Shards.catchUp(shard, call.seen())
-                .read(books -> query.apply(books.state().users()));
-    }
-
-    private Result submit(UserCommand command) {
-        // An older leader could not even read it.
-        if (shard.read(books -> books.state().timeline().formatToWrite()) < Format.USERS) {
-            throw new Problem(Problem.Status.CONFLICT, "audiences and erasures need `ledger upgrade` first");
-        }
-        Result result = shard.submit(command);
-        if (!result.equals(Result.DONE)) {
-            throw new IllegalStateException("the books answered " + result);
-        }
-        return result;
-    }
-
-    private UserHasher hasher() {
-        Secret key = fleet.get().userKey();
-        if (key == null) {
-            throw new Problem(
-                    Problem.Status.CONFLICT,
-                    "the fleet keeps no users: its file lists no profiles node and no user_key_file");
-        }
-        return new UserHasher(key.text());
     }
 
     private static Duration ttl(String text) {

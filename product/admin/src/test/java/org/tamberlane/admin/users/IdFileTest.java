@@ -46,6 +46,26 @@ class IdFileTest {
                 .hasMessageContaining("line 4 is past the limit");
     }
 
+    @Test
+    void anIdThatASpreadsheetRewroteIsRefusedUnlessItIsMarkedAsText() throws IOException {
+        for (String id : List.of("1.23457E+18", "1.2345678901234568e+18", "12345.0", "#N/A", "#VALUE!", "'007")) {
+            assertThatThrownBy(() -> read(("a\n" + id).getBytes(UTF_8)))
+                    .hasMessageContaining("line 2 ")
+                    .hasMessageNotContaining(id);
+            assertThat(read(("=\"" + id + "\"").getBytes(UTF_8))).containsExactly(hasher.hash(id));
+        }
+        assertThat(read("'007'\n\"=\"\"007\"\"\"\n12e45".getBytes(UTF_8)))
+                .containsExactlyInAnyOrder(hasher.hash("007"), hasher.hash("12e45"));
+    }
+
+    @Test
+    void barsSeparateColumnsUnlessTheIdIsMarkedAsText() throws IOException {
+        for (String line : List.of("ann|2026-01-01", "\"ann|1\"", "\"ann\"|\"1\"", "'ann'|'1'")) {
+            assertThatThrownBy(() -> read(("a\n" + line).getBytes(UTF_8))).hasMessageContaining("line 2 ");
+        }
+        assertThat(read("=\"a|b\"".getBytes(UTF_8))).containsExactly(hasher.hash("a|b"));
+    }
+
     private long[] read(byte[] file) throws IOException {
         return IdFile.read(new ByteArrayInputStream(file), hasher, 3).toLongArray();
     }

@@ -41,14 +41,16 @@ public enum CommandType {
     ADD_MEMBERS,
     SET_AUDIENCE,
     REMOVE_AUDIENCE,
-    ERASE;
+    ERASE,
+    ERASURES_COPIED;
 
     Command read(WireReader in, int format) {
         return switch (this) {
             case ADD_MEMBERS -> new UserCommand.AddMembers(Members.read(in));
             case SET_AUDIENCE -> UserCommand.SetAudience.read(in);
-            case REMOVE_AUDIENCE -> new UserCommand.RemoveAudience(in.text(), in.number());
-            case ERASE -> new UserCommand.Erase(in.list(Erasure::read));
+            case REMOVE_AUDIENCE -> new UserCommand.RemoveAudience(in.text(), in.number(), Conditions.read(in));
+            case ERASE -> new UserCommand.Erase(in.list(Erasure::read), Conditions.read(in));
+            case ERASURES_COPIED -> UserCommand.ErasuresCopied.read(in);
             case STEP -> TimeCommand.Step.read(in);
             case WALL_TIME -> TimeCommand.WallTime.read(in);
             case CONFIRM_TIME -> TimeCommand.ConfirmTime.read(in);

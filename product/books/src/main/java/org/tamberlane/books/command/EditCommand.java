@@ -315,8 +315,20 @@ public sealed interface EditCommand extends Command {
         }
     }
 
-    /** Replaces the rates, if they are still at the version against which these were checked. */
-    record SetRates(SortedMap<Integer, Long> picoUsdByCurrency, long basedOnVersion, long key) implements EditCommand {
+    /**
+     * Replaces the rates, if they are still at the version against which these were checked.
+     *
+     * @param fence a change is refused if they were set after this
+     */
+    record SetRates(
+            SortedMap<Integer, Long> picoUsdByCurrency,
+            long basedOnVersion,
+            long key,
+            @Nullable EditPosition fence) implements EditCommand {
+        public SetRates(SortedMap<Integer, Long> picoUsdByCurrency, long basedOnVersion, long key) {
+            this(picoUsdByCurrency, basedOnVersion, key, null);
+        }
+
         @Override
         public CommandType type() {
             return CommandType.SET_RATES;
@@ -326,10 +338,17 @@ public sealed interface EditCommand extends Command {
         public void write(WireWriter out) {
             RateTable.writeRates(out, picoUsdByCurrency);
             out.number(basedOnVersion).number(key);
+            if (out.has(Format.FENCED_USERS)) {
+                out.optional(fence, EditPosition::write);
+            }
         }
 
         static SetRates read(WireReader in) {
-            return new SetRates(RateTable.readRates(in), in.amount(), in.number());
+            return new SetRates(
+                    RateTable.readRates(in),
+                    in.amount(),
+                    in.number(),
+                    in.more() ? in.optional(EditPosition::read) : null);
         }
     }
 

@@ -44,6 +44,7 @@ public sealed interface TimeCommand extends Command {
      * @param members the names of all the shard's replicas, a majority of which must pass a midnight
      * @param settings those in the replica's fleet file, which apply once a majority has them
      * @param keyPins likewise
+     * @param userKey the fingerprint of its user key, or zero, likewise
      */
     record WallTime(
             String replica,
@@ -51,8 +52,19 @@ public sealed interface TimeCommand extends Command {
             long seenMillis,
             List<String> members,
             @Nullable BooksSettings settings,
-            KeyPins keyPins)
+            KeyPins keyPins,
+            long userKey)
             implements TimeCommand {
+        public WallTime(
+                String replica,
+                ClockReading clocks,
+                long seenMillis,
+                List<String> members,
+                @Nullable BooksSettings settings,
+                KeyPins keyPins) {
+            this(replica, clocks, seenMillis, members, settings, keyPins, 0);
+        }
+
         public WallTime(
                 String replica,
                 ClockReading clocks,
@@ -88,6 +100,9 @@ public sealed interface TimeCommand extends Command {
                 out.number(clocks.boot()).number(clocks.monotonicMillis()).number(seenMillis);
                 keyPins.write(out);
             }
+            if (out.has(Format.STAMPED_USERS)) {
+                out.number(userKey);
+            }
         }
 
         static WallTime read(WireReader in) {
@@ -102,7 +117,8 @@ public sealed interface TimeCommand extends Command {
                             in.amount(),
                             members,
                             settings,
-                            KeyPins.read(in))
+                            KeyPins.read(in),
+                            in.more() ? in.number() : 0)
                     : new WallTime(
                             replica, new ClockReading(wallMillis, ClockReading.NO_BOOT, 0), 0, members, settings);
         }

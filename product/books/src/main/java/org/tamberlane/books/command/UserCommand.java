@@ -4,7 +4,10 @@ import java.util.List;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
-/** A change to the audiences or the erased users, which the first shard keeps. */
+/**
+ * A change to the audiences or the erased users, which the first shard keeps. One that its {@link Conditions} refuse has the
+ * result {@link Result.Fenced}, or a stale {@link Result.Edited}.
+ */
 public sealed interface UserCommand extends Command {
     /** Uploads a page, which counts for nothing until {@link SetAudience} names its list. */
     record AddMembers(Members members) implements UserCommand {
@@ -25,7 +28,12 @@ public sealed interface UserCommand extends Command {
      * @param ttlMillis zero if it never expires
      * @param fingerprint of the key under which its ids were hashed
      */
-    record SetAudience(String id, long list, int pages, long ttlMillis, long fingerprint) implements UserCommand {
+    record SetAudience(String id, long list, int pages, long ttlMillis, long fingerprint, Conditions conditions)
+            implements UserCommand {
+        public SetAudience(String id, long list, int pages, long ttlMillis, long fingerprint) {
+            this(id, list, pages, ttlMillis, fingerprint, Conditions.NONE);
+        }
+
         @Override
         public CommandType type() {
             return CommandType.SET_AUDIENCE;
@@ -34,15 +42,16 @@ public sealed interface UserCommand extends Command {
         @Override
         public void write(WireWriter out) {
             out.text(id).number(list).number(pages).number(ttlMillis).number(fingerprint);
+            conditions.write(out);
         }
 
         static SetAudience read(WireReader in) {
-            return new SetAudience(in.text(), in.number(), in.index(), in.amount(), in.number());
+            return new SetAudience(in.text(), in.number(), in.index(), in.amount(), in.number(), Conditions.read(in));
         }
     }
 
     /** Removes an audience, if it still has this list. */
-    record RemoveAudience(String id, long list) implements UserCommand {
+    record RemoveAudience(String id, long list, Conditions conditions) implements UserCommand {
         @Override
         public CommandType type() {
             return CommandType.REMOVE_AUDIENCE;
@@ -50,11 +59,11 @@ public sealed interface UserCommand extends Command {
 
         @Override
         public void write(WireWriter out) {
-            out.text(id).number(list);
+            conditions.write(out.text(id).number(list));
         }
     }
 
-    record Erase(List<Erasure> erasures) implements UserCommand {
+    record Erase(List<Erasure> erasures, Conditions conditions) implements UserCommand {
         @Override
         public CommandType type() {
             return CommandType.ERASE;
@@ -62,7 +71,28 @@ public sealed interface UserCommand extends Command {
 
         @Override
         public void write(WireWriter out) {
-            out.list(erasures, Erasure::write);
+            conditions.write(out.list(erasures, Erasure::write));
+        }
+    }
+
+    /**
+     * A region's profiles node has handed in the erasures that it knew, and has so many of the books' on its disk.
+     *
+     * @param regions all that have a profiles node
+     */
+    record ErasuresCopied(String region, long count, List<String> regions) implements UserCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.ERASURES_COPIED;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.text(region).number(count).list(regions, WireWriter::text);
+        }
+
+        static ErasuresCopied read(WireReader in) {
+            return new ErasuresCopied(in.text(), in.amount(), in.list(WireReader::text));
         }
     }
 }

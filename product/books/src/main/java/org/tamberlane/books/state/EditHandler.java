@@ -6,13 +6,11 @@ import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.wins.WinSink;
-import org.tamberlane.escrow.message.RateTable;
 
 /** Applies admins' edits and turns of the stop switch. */
 final class EditHandler {
     private final CampaignTable campaigns;
-    private final Timeline timeline;
-    private final EditOrder editOrder;
+    private final RateEdits rates;
     private final Outcomes outcomes;
     private final Switches switches;
     private final RecentEdits recentEdits;
@@ -22,8 +20,7 @@ final class EditHandler {
 
     EditHandler(ShardState state) {
         campaigns = state.campaigns;
-        timeline = state.timeline;
-        editOrder = state.editOrder;
+        rates = state.rateEdits;
         outcomes = state.outcomes;
         switches = state.switches;
         recentEdits = state.recentEdits;
@@ -47,7 +44,7 @@ final class EditHandler {
                 recentEdits.once(delete.key(), delete.attempt(), () -> edits.apply(delete), earlier -> earlier);
             case EditCommand.Reaffirm reaffirm -> edits.apply(reaffirm);
             case EditCommand.Switch flip -> switches.turn(flip);
-            case EditCommand.SetRates set -> setRates(set);
+            case EditCommand.SetRates set -> recentEdits.once(set.key(), () -> rates.apply(set), earlier -> earlier);
             case EditCommand.CopyTurns copy -> switches.copy(copy.turns());
         };
     }
@@ -65,24 +62,5 @@ final class EditHandler {
             }
         }
         return result;
-    }
-
-    /** The table's version is the mark of the edit that last changed it, so a fence can be held against it. */
-    private Result setRates(EditCommand.SetRates set) {
-        RateTable stored = timeline.rates;
-        if (stored.version() != set.basedOnVersion() && !recentEdits.knows(set.key())) {
-            return new Result.Fenced(Objects.requireNonNull(editOrder.position()));
-        }
-        return recentEdits.once(
-                set.key(),
-                () -> {
-                    boolean same = stored.picoUsdByCurrency().equals(set.picoUsdByCurrency());
-                    timeline.rates = new RateTable(
-                            same ? stored.version() : editOrder.nextMark(),
-                            timeline.wallMillis(),
-                            set.picoUsdByCurrency());
-                    return Result.DONE;
-                },
-                earlier -> earlier);
     }
 }

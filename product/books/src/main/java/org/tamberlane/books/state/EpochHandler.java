@@ -3,6 +3,7 @@ package org.tamberlane.books.state;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.report.Totals;
+import org.tamberlane.books.users.UserBook;
 import org.tamberlane.books.wins.WinSink;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.wire.Format;
@@ -29,6 +30,7 @@ final class EpochHandler {
     private final Epochs epochs;
     private final Switches switches;
     private final TimeHandler time;
+    private final UserBook users;
 
     EpochHandler(ShardState state) {
         timeline = state.timeline;
@@ -40,6 +42,7 @@ final class EpochHandler {
         epochs = state.epochs;
         switches = state.switches;
         time = state.time;
+        users = state.users;
     }
 
     Result apply(EpochCommand command, WinSink winLog) {
@@ -130,6 +133,9 @@ final class EpochHandler {
             kept.releaseAll();
         } else {
             time.advance(restoreMillis - backupMillis);
+        }
+        if (timeline.format() >= Format.FENCED_USERS) {
+            users.afterRestore(timeline.restoreWait.leastVersion());
         }
         return new Result.Restored(epoch, backupMillis, restoreMillis);
     }

@@ -90,6 +90,11 @@ final class ReplicaClock {
         state = State.COUNTING;
     }
 
+    /** Its count, run on by the ledger time since its report. */
+    long nowMillis() {
+        return countedMillis + ageMillis;
+    }
+
     void age(long byMillis) {
         ageMillis += isHeard() ? byMillis : 0;
     }

@@ -66,6 +66,8 @@ public final class ShardState {
     final Marks campaignMarks = new Marks(editOrder);
     final Marks groupMarks = new Marks(editOrder);
     final UserBook users = new UserBook();
+    final UserEdits userEdits = new UserEdits(timeline, editOrder, recentEdits, users);
+    final RateEdits rateEdits = new RateEdits(timeline, editOrder);
     final Uploads uploads = new Uploads(timeline);
     final ModelTable models = new ModelTable(timeline, editOrder, uploads);
     final Switches switches = new Switches(timeline, recentEdits, editOrder);
@@ -93,7 +95,7 @@ public final class ShardState {
     public Result apply(Command any, WinSink winLog) {
         return switch (any) {
             case TimeCommand command -> time.apply(command);
-            case UserCommand command -> users.apply(command, timeline.ledgerMillis());
+            case UserCommand command -> userEdits.apply(command);
             case LeaseCommand command -> apply(command);
             case PacerCommand command -> apply(command);
             case NoticeCommand command -> notices.apply(command, winLog);
@@ -139,6 +141,14 @@ public final class ShardState {
 
     public UserBook users() {
         return users;
+    }
+
+    public UserEdits userEdits() {
+        return userEdits;
+    }
+
+    public RateEdits rateEdits() {
+        return rateEdits;
     }
 
     public History history() {

@@ -86,6 +86,14 @@ public final class SnapshotLayout {
         if (state.timeline.format() >= Format.MONTHLY_TOTALS) {
             state.campaigns.months.write(header, pages);
         }
+        if (state.timeline.format() >= Format.FENCED_USERS) {
+            header.record(state.users, (out, users) -> {
+                state.rateEdits.write(out);
+                state.userEdits.write(out);
+                users.copies().write(out);
+                users.keyVotes().write(out);
+            });
+        }
         state.campaigns.accounts.sums.noteSnapshot();
         return new Snapshot(header.toBytes(), pages);
     }
@@ -183,6 +191,14 @@ public final class SnapshotLayout {
         }
         if (state.timeline.format() >= Format.MONTHLY_TOTALS) {
             state.campaigns.months.read(header, snapshot);
+        }
+        if (state.timeline.format() >= Format.FENCED_USERS) {
+            header.recordInto(in -> {
+                state.rateEdits.read(in);
+                state.userEdits.read(in);
+                state.users.copies().read(in);
+                state.users.keyVotes().read(in);
+            });
         }
         return state;
     }

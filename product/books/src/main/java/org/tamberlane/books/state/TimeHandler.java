@@ -83,6 +83,9 @@ final class TimeHandler {
         boolean bidsMayBeOpen = (!campaigns.all().isEmpty() && !leases.all().isEmpty())
                 || (timeline.format() >= Format.LASTING_WINS && kept.awaitsWindow());
         timeline.votes.count(time).ifPresent(agreed -> timeline.configure(agreed, bidsMayBeOpen));
+        if (timeline.format() >= Format.STAMPED_USERS) {
+            users.keyVotes().count(time);
+        }
         if (timeline.isSteady()) {
             timeline.wallClock.report(time, !leases.all().isEmpty());
             timeline.keyVotes.count(time);

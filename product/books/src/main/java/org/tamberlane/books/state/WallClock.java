@@ -56,6 +56,15 @@ public final class WallClock {
         return millis;
     }
 
+    /** The time to within a step of ledger time and a report's journey, where {@link #millis} moves only once a second. */
+    public long nowMillis() {
+        long[] counts = heard().filter(clock -> clock.state == State.COUNTING)
+                .mapToLong(ReplicaClock::nowMillis)
+                .sorted()
+                .toArray();
+        return counts.length < majority() ? millis : Math.max(millis, counts[(counts.length - 1) / 2]);
+    }
+
     /** The first wall time, plus the steps of ledger time since. No later reading of a clock moves it. */
     long reachedMillis() {
         return reachedMillis;

@@ -14,6 +14,7 @@ public final class Erasures {
     private final List<Part> parts = new ArrayList<>();
     private final Long2LongOpenHashMap wallMillisByUser = new Long2LongOpenHashMap();
     private long count;
+    private long latestMillis;
 
     private static final class Part extends Page {
         final List<Erasure> erasures = new ArrayList<>();
@@ -27,6 +28,11 @@ public final class Erasures {
     /** Whether what this user did at this time has been erased. */
     public boolean covers(long user, long wallMillis) {
         return wallMillisByUser.getOrDefault(user, -1) >= wallMillis;
+    }
+
+    /** No erasure covers a later time. */
+    public long latestMillis() {
+        return latestMillis;
     }
 
     public long count() {
@@ -48,6 +54,7 @@ public final class Erasures {
         }
         parts.getLast().beforeChange();
         parts.getLast().erasures.add(erasure);
+        latestMillis = Math.max(latestMillis, erasure.wallMillis());
         wallMillisByUser.put(erasure.user(), erasure.wallMillis());
     }
 

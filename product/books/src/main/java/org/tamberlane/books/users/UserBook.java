@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Erasure;
 import org.tamberlane.books.command.Members;
 import org.tamberlane.books.command.Result;
@@ -35,6 +37,8 @@ public final class UserBook {
     private final Map<Long, Long> uploads = new TreeMap<>();
 
     private final Erasures erasures = new Erasures();
+    private final ErasureCopies copies = new ErasureCopies();
+    private final UserKeyVotes keyVotes = new UserKeyVotes();
     private long serial;
     private long members;
 
@@ -59,14 +63,15 @@ public final class UserBook {
         switch (command) {
             case UserCommand.AddMembers(Members page) -> upload(page, ledgerMillis);
             case UserCommand.SetAudience set -> set(set, ledgerMillis);
-            case UserCommand.RemoveAudience(String id, long list) -> {
+            case UserCommand.RemoveAudience(String id, long list, var _) -> {
                 Audience audience = audiences.get(id);
                 if (audience != null && audience.list() == list) {
                     audiences.remove(id);
                     drop(list);
                 }
             }
-            case UserCommand.Erase(List<Erasure> all) -> all.forEach(this::erase);
+            case UserCommand.Erase(List<Erasure> all, var _) -> all.forEach(this::erase);
+            case UserCommand.ErasuresCopied copied -> copies.note(copied);
         }
         return Result.DONE;
     }
@@ -109,6 +114,60 @@ public final class UserBook {
 
     public Optional<Audience> audience(String id) {
         return Optional.ofNullable(audiences.get(id));
+    }
+
+    /** Its list's serial, or {@link CampaignWrite#ABSENT}. */
+    public long versionOf(String id) {
+        return audience(id).map(Audience::serial).orElse(CampaignWrite.ABSENT);
+    }
+
+    public boolean lists(Audience audience, long user) {
+        return partsOf(audience.list()).stream().anyMatch(part -> has(part.members.users(), user));
+    }
+
+    /** Whether all its pages have come, and there is room for its audience. */
+    public boolean canTake(UserCommand.SetAudience set) {
+        return uploads.containsKey(set.list())
+                && partsOf(set.list()).size() == set.pages()
+                && (audiences.size() < MOST_AUDIENCES || audiences.containsKey(set.id()));
+    }
+
+    /** Whether the audience has these very members already, and neither list ends. */
+    public boolean changesNothing(UserCommand.SetAudience set) {
+        Audience stored = audiences.get(set.id());
+        if (stored == null
+                || stored.expiresMillis() != Audience.NEVER
+                || set.ttlMillis() != 0
+                || stored.fingerprint() != set.fingerprint()) {
+            return false;
+        }
+        List<Members> before = pagesOf(stored.list());
+        List<Members> after = pagesOf(set.list());
+        return before.size() == after.size()
+                && IntStream.range(0, after.size())
+                        .allMatch(i -> Arrays.equals(
+                                before.get(i).users(), after.get(i).users()));
+    }
+
+    /** Drops a list, unless an audience has it. */
+    public void abandon(long list) {
+        if (uploads.containsKey(list)) {
+            drop(list);
+        }
+    }
+
+    /** @param leastVersion past all that the lost books may have given */
+    public void afterRestore(long leastVersion) {
+        serial = Math.max(serial, leastVersion);
+        copies.afterRestore();
+    }
+
+    public ErasureCopies copies() {
+        return copies;
+    }
+
+    public UserKeyVotes keyVotes() {
+        return keyVotes;
     }
 
     public long members() {
@@ -171,14 +230,12 @@ public final class UserBook {
     }
 
     private void set(UserCommand.SetAudience set, long ledgerMillis) {
-        if (uploads.remove(set.list()) == null) {
+        if (!canTake(set)) {
+            abandon(set.list());
             return;
         }
+        uploads.remove(set.list());
         List<Members> pages = pagesOf(set.list());
-        if (pages.size() != set.pages() || (audiences.size() >= MOST_AUDIENCES && !audiences.containsKey(set.id()))) {
-            drop(set.list());
-            return;
-        }
         long expiresMillis = set.ttlMillis() == 0 ? Audience.NEVER : ledgerMillis + set.ttlMillis();
         nextExpiryMillis = Math.min(nextExpiryMillis, expiresMillis);
         put(new Audience(

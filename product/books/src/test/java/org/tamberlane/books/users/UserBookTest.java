@@ -9,16 +9,23 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.Books;
+import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.Conditions;
+import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.Erasure;
 import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.Members;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.books.command.UserCommand.AddMembers;
+import org.tamberlane.books.command.UserCommand.ErasuresCopied;
 import org.tamberlane.books.command.UserCommand.SetAudience;
+import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.wins.WinRows;
+import org.tamberlane.escrow.message.KeyPins;
 import org.tamberlane.escrow.wire.Format;
 
 class UserBookTest {
@@ -26,19 +33,26 @@ class UserBookTest {
 
     @Test
     void aListReplacesTheOldOneOnlyWhenItIsWhole() throws IOException {
-        apply(page(1, 0, 10, 11), set(1, 1, 0), page(2, 1, 22), set(2, 2, 0));
+        apply(page(1, 0, 10, 11), set(1, 1, 0), page(2, 1, 22));
+        refuse(set(2, 2, 0));
         assertThat(members()).containsExactly(10, 11);
 
         apply(page(3, 1, 32), page(3, 0, 30), page(3, 0, 30));
         assertThat(members()).containsExactly(10, 11);
-        apply(set(3, 2, 0), set(3, 2, 0), set(1, 1, 0), page(3, 2, 33));
+        apply(set(3, 2, 0));
+        refuse(set(3, 2, 0));
+        refuse(set(1, 1, 0));
+        apply(page(3, 2, 33));
         assertThat(members()).containsExactly(30, 32);
         assertThat(users().members()).isEqualTo(2);
     }
 
     @Test
     void anErasureReachesEveryUploadThatBeganBeforeIt() throws IOException {
-        apply(page(1, 0, 10, 11), set(1, 1, 0), new UserCommand.Erase(List.of(new Erasure(10, 2), new Erasure(10, 2))));
+        apply(
+                page(1, 0, 10, 11),
+                set(1, 1, 0),
+                new UserCommand.Erase(List.of(new Erasure(10, 2), new Erasure(10, 2)), Conditions.NONE));
         assertThat(members()).containsExactly(11);
         assertThat(users().erasures().after(0)).containsExactly(new Erasure(10, 2));
 
@@ -61,11 +75,44 @@ class UserBookTest {
     }
 
     @Test
+    void restoredBooksAwaitTheErasuresOfEveryRegionThatIsStillListed() throws IOException {
+        List<String> regions = List.of("east", "west", "south");
+        assertThat(users().copies().areAwaited()).isFalse();
+        books.apply(List.of(new EpochCommand.Restore(1_800_000_000_000L, 0, 1)), new WinRows());
+
+        apply(new ErasuresCopied("east", 0, regions), new ErasuresCopied("west", 0, regions));
+        assertThat(users().copies().areAwaited()).isTrue();
+        assertThat(users().copies().awaitedAmong(regions)).containsExactly("south");
+
+        var withoutSouth = new ErasuresCopied("east", 0, regions.subList(0, 2));
+        assertThat(users().copies().isNews(withoutSouth)).isTrue();
+        apply(withoutSouth, new ErasuresCopied("east", 1, regions));
+        assertThat(users().copies().areAwaited()).isFalse();
+    }
+
+    @Test
+    void theUserKeyIsTheLastThatAMajorityHad() throws IOException {
+        apply(vote("a", 7), vote("b", 8));
+        assertThat(users().keyVotes().agreed()).isEmpty();
+        apply(vote("c", 7), vote("a", 9));
+        assertThat(users().keyVotes().agreed()).hasValue(7);
+        apply(vote("c", 8));
+        assertThat(users().keyVotes().agreed()).hasValue(8);
+    }
+
+    @Test
     void aLateRemovalLeavesANewerList() throws IOException {
-        apply(page(2, 0, 20), set(2, 1, 0), new UserCommand.RemoveAudience("a", 1));
+        apply(page(2, 0, 20), set(2, 1, 0));
+        refuse(new UserCommand.RemoveAudience("a", 1, Conditions.NONE));
         assertThat(members()).containsExactly(20);
-        apply(new UserCommand.RemoveAudience("a", 2));
+        apply(new UserCommand.RemoveAudience("a", 2, Conditions.NONE));
         assertThat(users().audiences()).isEmpty();
+    }
+
+    private void refuse(Command command) {
+        var result =
+                (Result.Edited) books.apply(List.of(command), new WinRows()).getFirst();
+        assertThat(result.outcomes()).extracting(WriteOutcome::kind).containsExactly(WriteOutcome.Kind.STALE);
     }
 
     /** Each goes through the log's bytes, and the books through a snapshot. */
@@ -86,6 +133,11 @@ class UserBookTest {
 
     private static SetAudience set(long list, int pages, long ttlMillis) {
         return new SetAudience("a", list, pages, ttlMillis, 0);
+    }
+
+    private static Command vote(String replica, long userKey) {
+        return new TimeCommand.WallTime(
+                replica, new ClockReading(1_000, 1, 1_000), 0, List.of("a", "b", "c"), null, KeyPins.NONE, userKey);
     }
 
     private UserBook users() {

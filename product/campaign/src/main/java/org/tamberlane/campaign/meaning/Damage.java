@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Knows text that a spreadsheet or a wrong encoding has damaged. Each answer reads on from a field's name. */
-final class Damage {
+public final class Damage {
     /** As in #N/A, #NV, #BEZUG!, ##### and Err:502. Each language has its own. */
     private static final Pattern ERROR_VALUE = Pattern.compile(
             "#[¡¿]?\\p{Lu}[\\p{Lu}/0_. ]*[!?]?|#N/A\\b.*|#(?:Error|Fehler|Erreur)|#{2,}|(?:Err|Fehler):\\d{3}");
@@ -15,6 +15,9 @@ final class Damage {
     private static final Pattern QUESTION_MARK = Pattern.compile("[^/=?]*+\\?[^=]*+");
 
     private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d(?:[.,]\\d+)?E\\+\\d+");
+    /** How a program prints a whole number that it has read as a float. */
+    private static final Pattern FLOAT = Pattern.compile("(?i)\\d+\\.0+|" + ROUNDED_NUMBER);
+
     private static final Set<String> PLACEHOLDERS = Set.of(
             "n/a",
             "n.a.",
@@ -51,6 +54,14 @@ final class Damage {
     private static final String MISSING = "stands for a missing value; to remove a list, leave it empty";
 
     private Damage() {}
+
+    /** Whether an id that must match exactly is a number or an error value that a spreadsheet has put in its place. */
+    public static boolean isRewrittenId(String id) {
+        return id.startsWith("#")
+                ? ERROR_VALUE.matcher(id).matches()
+                : (id.indexOf('.') > 0 || id.indexOf('+') > 0)
+                        && FLOAT.matcher(id).matches();
+    }
 
     /** For an entry of a list, or another value that fills a cell. */
     static @Nullable String ofCell(String text) {

@@ -3,6 +3,7 @@ package org.tamberlane.ledger.shard;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +40,7 @@ public final class ClockReporter {
             String self,
             Supplier<BooksSettings> settings,
             Supplier<KeyPins> keyPins,
+            LongSupplier userKey,
             HostedShard shard,
             InitClocks initClocks)
             throws IOException {
@@ -47,7 +49,7 @@ public final class ClockReporter {
         thread = Watcher.start("wall-clock", () -> {
             while (true) {
                 var _ = newLeaders.tryAcquire(
-                        report(self, settings.get(), keyPins.get(), shard), TimeUnit.MILLISECONDS);
+                        report(self, settings.get(), keyPins.get(), userKey.getAsLong(), shard), TimeUnit.MILLISECONDS);
                 newLeaders.drainPermits();
             }
         });
@@ -58,7 +60,7 @@ public final class ClockReporter {
     }
 
     /** Returns the milliseconds until the next report. */
-    private long report(String self, BooksSettings settings, KeyPins keyPins, HostedShard shard) {
+    private long report(String self, BooksSettings settings, KeyPins keyPins, long userKey, HostedShard shard) {
         try {
             boolean isFirst = shard.books().awaitsFirstClocks();
             long seenMillis = shard.books().wallMillis();
@@ -69,7 +71,8 @@ public final class ClockReporter {
                     seenMillis,
                     shard.log().status().members(),
                     settings,
-                    keyPins));
+                    keyPins,
+                    userKey));
             // On the second, since midnights are.
             return SECOND_MILLIS - Math.floorMod(System.currentTimeMillis(), SECOND_MILLIS);
         } catch (IOException e) {

@@ -12,16 +12,19 @@ import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.admin.users.StoreBoard;
 import org.tamberlane.books.Books;
+import org.tamberlane.books.command.Conditions;
 import org.tamberlane.books.command.Erasure;
 import org.tamberlane.books.command.Members;
 import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.books.users.Audience;
+import org.tamberlane.books.users.Erasures;
 import org.tamberlane.books.users.UserBook;
 import org.tamberlane.escrow.flow.Lane;
 import org.tamberlane.escrow.token.UserHasher;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.ledger.shard.HostedShard;
 import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.ProfilesConfig;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.node.config.Secret;
 import org.tamberlane.node.link.Link;
@@ -52,6 +55,12 @@ public final class UserFeed {
         this.wins = shards.stream().map(CappedWins::new).toList();
         this.fleet = fleet;
         this.board = board;
+    }
+
+    /** Of that fleet file's user key, or zero. */
+    public static long fingerprintIn(FleetConfig fleet) {
+        Secret key = fleet.userKey();
+        return key == null ? 0 : new UserHasher(key.text()).fingerprint();
     }
 
     /** A listener that serves the links of profiles nodes, and leaves all others to {@code rest}. */
@@ -107,16 +116,19 @@ public final class UserFeed {
     }
 
     private Batch answer(Ask ask, Link link) throws IOException {
-        Secret key = fleet.get().userKey();
+        long fingerprint = fingerprintIn(fleet.get());
         Shard first = shards.all().getFirst();
-        if (key == null || first.read(books -> books.state().timeline().format()) < Format.USERS) {
+        if (fingerprint == 0 || first.read(books -> books.state().timeline().format()) < Format.USERS) {
             throw new IOException(
-                    key == null
+                    fingerprint == 0
                             ? "its fleet file has no user_key_file"
                             : "the ledger is starting, or needs `ledger upgrade`");
         }
         if (!ask.remembered().isEmpty()) {
-            var _ = first.submit(new UserCommand.Erase(ask.remembered()));
+            var _ = first.submit(new UserCommand.Erase(ask.remembered(), Conditions.NONE));
+        }
+        if (ask.progress().isForErasures()) {
+            return erasures(ask, first, fingerprint);
         }
         if (ask.kind() == Ask.Kind.LATEST
                 || !new Given(ask.progress(), ask.catalogDigest()).equals(givenByLink.get(link))) {
@@ -125,9 +137,11 @@ public final class UserFeed {
                 return shard;
             });
         }
-        long fingerprint = new UserHasher(key.text()).fingerprint();
-        long epoch = UserBook.storeEpoch(
-                first.read(books -> books.state().epochs().getLast().tag()), fingerprint);
+        long epoch = epoch(first, fingerprint);
+        if (first.read(books -> books.state().users().copies().areAwaited())) {
+            throw new IOException("the restored ledger waits for the erasures of the profiles nodes in "
+                    + first.read(books -> books.state().users().copies().awaitedAmong(regions())));
+        }
         Progress from =
                 ask.progress().epoch() == epoch && ask.progress().winRows().size() == wins.size()
                         ? ask.progress()
@@ -145,6 +159,37 @@ public final class UserFeed {
                                 ? ask.catalogDigest()
                                 : batch.catalog().digest()));
         return batch;
+    }
+
+    private static long epoch(Shard first, long fingerprint) throws IOException {
+        if (first.read(books -> books.state().users().keyVotes().agreed()).orElse(fingerprint) != fingerprint) {
+            throw new IOException("its user key is not the one that most ledger nodes have");
+        }
+        return UserBook.storeEpoch(
+                first.read(books -> books.state().epochs().getLast().tag()), fingerprint);
+    }
+
+    /** A node that asks within this epoch has handed in what it remembered, and has all before its question on its disk. */
+    private Batch erasures(Ask ask, Shard first, long fingerprint) throws IOException {
+        first.catchUp();
+        long epoch = epoch(first, fingerprint);
+        long from = ask.progress().epoch() == epoch ? ask.progress().erasures() : 0;
+        var copied = new UserCommand.ErasuresCopied(ask.region(), from, regions());
+        if (ask.progress().epoch() == epoch
+                && first.read(books -> books.state().timeline().format() >= Format.FENCED_USERS
+                        && books.state().users().copies().isNews(copied))) {
+            var _ = first.submit(copied);
+        }
+        return first.read(books -> {
+            Erasures all = books.state().users().erasures();
+            List<Erasure> page = all.after(from);
+            long next = from + page.size();
+            return Batch.ofErasures(ask.id(), new Progress(epoch, List.of(), next, 0, 0), next >= all.count(), page);
+        });
+    }
+
+    private List<String> regions() {
+        return fleet.get().profiles().stream().map(ProfilesConfig::region).toList();
     }
 
     private Progress start(long epoch) throws IOException {

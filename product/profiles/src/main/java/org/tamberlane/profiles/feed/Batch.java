@@ -40,6 +40,10 @@ public record Batch(
         return new Batch(id, reason, Progress.NONE, false, 0, 0, null, List.of(), List.of(), List.of());
     }
 
+    public static Batch ofErasures(long id, Progress next, boolean hasAll, List<Erasure> erasures) {
+        return new Batch(id, "", next, hasAll, 0, 0, null, erasures, List.of(), List.of());
+    }
+
     public byte[] encode() {
         return new WireWriter()
                 .header(Format.USERS)

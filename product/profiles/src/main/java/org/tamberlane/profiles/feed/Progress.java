@@ -16,6 +16,15 @@ import org.tamberlane.escrow.wire.WireWriter;
 public record Progress(long epoch, List<Long> winRows, long erasures, long serial, int page) {
     public static final Progress NONE = new Progress(0, List.of(), 0, 0, 0);
 
+    /** For a question that wants only the erasures that follow. A ledger node of format 7 sends wins too. */
+    public Progress forErasures(long count) {
+        return new Progress(epoch, winRows, count, Long.MAX_VALUE, 0);
+    }
+
+    public boolean isForErasures() {
+        return serial == Long.MAX_VALUE;
+    }
+
     /** What both have reached. */
     public Progress least(Progress other) {
         if (epoch != other.epoch || winRows.size() != other.winRows.size()) {

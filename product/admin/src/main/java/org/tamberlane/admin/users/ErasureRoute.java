@@ -1,0 +1,98 @@
+package org.tamberlane.admin.users;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.LongStream;
+import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.Condition;
+import org.tamberlane.admin.http.EditKeys;
+import org.tamberlane.admin.http.Fence;
+import org.tamberlane.admin.http.Lane;
+import org.tamberlane.admin.http.Problem;
+import org.tamberlane.admin.http.Route;
+import org.tamberlane.admin.http.Stalls;
+import org.tamberlane.admin.shard.UnavailableException;
+import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.Erasure;
+import org.tamberlane.books.command.UserCommand;
+import org.tamberlane.books.users.Audience;
+import org.tamberlane.books.users.UserBook;
+import org.tamberlane.campaign.json.Json;
+import org.tamberlane.escrow.token.UserHasher;
+import org.tamberlane.escrow.wire.Format;
+
+/** Erases a user. An erasure covers all that came before its call, and nothing that comes after its answer. */
+record ErasureRoute(UserShard home, Stalls stalls) {
+    /** The books' time is no further behind that of any capped bid, since seals run out within 2 s of its standing still. */
+    private static final long MOST_LAG_MILLIS = 3_000;
+
+    private static final Duration COPYING = Duration.ofSeconds(5);
+
+    Route route() {
+        return Route.write("DELETE", "/v1/users/{id}", this::erase).honouring(Condition.KEY, Condition.FENCE);
+    }
+
+    private void erase(Call call) throws IOException {
+        var fence = new Fence(call, stalls);
+        home.beginWrite(call);
+        List<Long> users = usersOf(call.id(), home.hasher());
+        long key = EditKeys.of(call, TextNode.valueOf("user " + users));
+        long nowMillis = home.nowMillis();
+        long readNanos = System.nanoTime();
+        // This node's clock only narrows down a time that the books bear out.
+        long leadMillis = System.currentTimeMillis() - nowMillis;
+        long lagMillis = leadMillis >= 0 && leadMillis < MOST_LAG_MILLIS ? leadMillis : MOST_LAG_MILLIS;
+        List<Erasure> erasures = users.stream()
+                .map(user ->
+                        new Erasure(user, home.read(state -> pastListsOf(user, nowMillis + lagMillis, state.users()))))
+                .toList();
+
+        call.ticket().moveTo(Lane.EDIT, 0);
+        home.commit(
+                call, fence, CampaignWrite.ANY_VERSION, key, conditions -> new UserCommand.Erase(erasures, conditions));
+        // No cut may queue behind the waits.
+        call.ticket().moveTo(Lane.NONE, 0);
+        if (home.hasFormat(Format.FENCED_USERS)) {
+            awaitCopy();
+        }
+        UserShard.sleep(Duration.ofMillis(lagMillis + 1).minusNanos(System.nanoTime() - readNanos));
+        call.reply().json(200, Json.MAPPER.createObjectNode().put("erased", true));
+    }
+
+    /** It may be a device's id, whose case does not matter. */
+    private static List<Long> usersOf(String id, UserHasher hasher) {
+        List<Long> users = LongStream.of(hasher.hash(id), hasher.hash(id.toLowerCase(Locale.ROOT)))
+                .distinct()
+                .filter(user -> user != UserHasher.NO_USER)
+                .boxed()
+                .toList();
+        if (users.isEmpty()) {
+            throw Problem.invalid(
+                    "id", "must have at most " + UserHasher.MOST_ID_BYTES + " bytes, and not be all zeros");
+        }
+        return users;
+    }
+
+    /** That time, or the later date of a list that has the user. */
+    private static long pastListsOf(long user, long wallMillis, UserBook book) {
+        return book.audiences().stream()
+                .filter(audience -> audience.uploadedWallMillis() > wallMillis && book.lists(audience, user))
+                .mapToLong(Audience::uploadedWallMillis)
+                .reduce(wallMillis, Math::max);
+    }
+
+    private void awaitCopy() {
+        String unsafe =
+                "the ledger has erased the user, but a restore would undo that until a profiles node has a copy";
+        if (home.fleet().get().profiles().isEmpty()) {
+            throw new Problem(Problem.Status.CONFLICT, unsafe + ", and the fleet file lists none");
+        }
+        long count = home.read(state -> state.users().erasures().count());
+        if (!home.comesWithin(COPYING, state -> state.users().copies().count() >= count)) {
+            throw new UnavailableException(unsafe + "; each is down, cut off or of an older release");
+        }
+    }
+}

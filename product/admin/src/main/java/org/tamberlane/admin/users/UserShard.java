@@ -1,0 +1,118 @@
+package org.tamberlane.admin.users;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.Fence;
+import org.tamberlane.admin.http.Problem;
+import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.admin.shard.UnavailableException;
+import org.tamberlane.books.command.Conditions;
+import org.tamberlane.books.command.EditPosition;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.UserCommand;
+import org.tamberlane.books.state.ShardState;
+import org.tamberlane.escrow.token.UserHasher;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.Secret;
+
+/** The first shard, which keeps audiences and erasures, as the calls that write them need it. */
+record UserShard(Shard shard, Supplier<FleetConfig> fleet) {
+    /** Replicas vote each second. */
+    private static final Duration VOTING = Duration.ofSeconds(3);
+
+    private static final Duration POLL = Duration.ofMillis(25);
+
+    <T> T read(Function<ShardState, T> query) {
+        return shard.read(books -> query.apply(books.state()));
+    }
+
+    /** Catches up, or fails quickly if another node would do better. */
+    void beginWrite(Call call) {
+        new Shards(List.of(shard)).catchUpOrRefuse(call.seen());
+        // An older leader could not even read the commands.
+        if (!hasFormat(Format.USERS)) {
+            throw new Problem(Problem.Status.CONFLICT, "audiences and erasures need `ledger upgrade` first");
+        }
+    }
+
+    boolean hasFormat(int format) {
+        return read(state -> state.timeline().formatToWrite()) >= format;
+    }
+
+    /** Throws unless this node's key is the fleet's, since a hash under any other names nobody. */
+    UserHasher hasher() {
+        Secret key = fleet.get().userKey();
+        if (key == null) {
+            throw new Problem(
+                    Problem.Status.CONFLICT,
+                    "the fleet keeps no users: its file lists no profiles node and no user_key_file");
+        }
+        var hasher = new UserHasher(key.text());
+        OptionalLong own = OptionalLong.of(hasher.fingerprint());
+        if (hasFormat(Format.STAMPED_USERS)
+                && !comesWithin(
+                        VOTING, state -> state.users().keyVotes().agreed().equals(own))) {
+            throw new UnavailableException(
+                    "this node's user key is not the one that most ledger nodes have; copy user_key_file to all of them");
+        }
+        return hasher;
+    }
+
+    /** The time by a majority's clocks. */
+    long nowMillis() {
+        if (!comesWithin(VOTING, state -> state.timeline().wallClock().isSet())) {
+            throw new UnavailableException("the ledger nodes' clocks have not agreed on the time yet");
+        }
+        return read(state -> state.timeline().wallClock().nowMillis());
+    }
+
+    /** Commits a command under a call's fence. Returns false if it was stale. */
+    boolean commit(Call call, Fence fence, long version, long key, Function<Conditions, UserCommand> command) {
+        if (!hasFormat(Format.FENCED_USERS)) {
+            fence.requireWaiting();
+        }
+        while (true) {
+            Result result = submit(command.apply(new Conditions(version, key, fence.at(shard))));
+            if (!(result instanceof Result.Fenced(EditPosition position))) {
+                Shards.catchUp(shard, call.seen());
+                return result.equals(Result.DONE);
+            }
+            call.seen().note(shard, position);
+            fence.moveOn();
+        }
+    }
+
+    Result submit(UserCommand command) {
+        Result result = shard.submit(command);
+        if (result instanceof Result.Failed || result instanceof Result.Refused) {
+            throw new IllegalStateException("the books answered " + result);
+        }
+        return result;
+    }
+
+    /** Waits for the books to pass a test, and returns whether they did. */
+    boolean comesWithin(Duration limit, Predicate<ShardState> test) {
+        for (long startNanos = System.nanoTime(); !read(test::test); sleep(POLL)) {
+            if (System.nanoTime() - startNanos > limit.toNanos()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    static void sleep(Duration time) {
+        try {
+            Thread.sleep(time);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new UnavailableException("this node is stopping", e);
+        }
+    }
+}

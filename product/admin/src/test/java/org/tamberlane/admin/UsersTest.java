@@ -1,0 +1,145 @@
+package org.tamberlane.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.books.command.Conditions;
+import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.Erasure;
+import org.tamberlane.books.command.Members;
+import org.tamberlane.books.command.UserCommand;
+import org.tamberlane.escrow.token.UserHasher;
+import org.tamberlane.escrow.wire.Format;
+
+/** Audiences and erasures, at a node whose clock is years ahead of the books. */
+class UsersTest {
+    private static final long BOB = new UserHasher(TestUsers.KEY).hash("bob");
+    private static final long NOW_MILLIS = TestApi.START.toEpochMilli();
+
+    @TempDir
+    Path dir;
+
+    private TestApi api;
+
+    @AfterEach
+    void stop() {
+        api.close();
+    }
+
+    @Test
+    void anErasureIsDatedByTheBooks() throws IOException {
+        api = TestUsers.api(dir);
+        upload("a", "ann\nbob").expect(200);
+        erase().expect(200);
+
+        assertThat(members()).isEqualTo("1");
+        List<Erasure> erasures = api.shards
+                .getFirst()
+                .read(books -> books.state().users().erasures().after(0));
+        assertThat(erasures.getFirst().wallMillis()).isBetween(NOW_MILLIS, NOW_MILLIS + 3_000);
+        assertThat(upload("a", "ann\nbob").text("members")).isEqualTo("2");
+    }
+
+    @Test
+    void whatAFastClockHasDatedKeepsItsPlaceInTheOrder() throws IOException {
+        api = TestUsers.api(dir);
+        long aheadMillis = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
+        MemoryShard home = api.shards.getFirst();
+        home.commit(new UserCommand.Erase(List.of(new Erasure(BOB, aheadMillis)), Conditions.NONE));
+        assertThat(upload("a", "bob").text("members")).isEqualTo("1");
+
+        home.commit(new UserCommand.AddMembers(new Members(1, aheadMillis + 5, 0, new long[] {BOB})));
+        home.commit(new UserCommand.SetAudience("a", 1, 1, 0, 0));
+        erase().expect(200);
+        assertThat(members()).isEqualTo("0");
+    }
+
+    @Test
+    void aNodeWithAnotherKeyThanTheMajoritysWritesNothing() throws IOException {
+        api = TestUsers.api(dir);
+        TestUsers.vote(api, "another key");
+
+        assertThat(erase().expect(503).text("detail")).contains("user key");
+        upload("a", "ann").expect(503);
+        assertThat(api.shards.getFirst().submitted).isEmpty();
+    }
+
+    @Test
+    void anErasureIsConfirmedOnlyOnceAProfilesNodeHasIt() throws IOException {
+        api = TestUsers.api(dir, Format.NEWEST);
+        assertThat(erase("Idempotency-Key", "k").expect(503).text("detail")).contains("a restore would undo");
+
+        TestUsers.copy(api, 1);
+        erase("Idempotency-Key", "k").expect(200);
+    }
+
+    @Test
+    void aVersionNamesOneListThroughDeletionsSnapshotsAndRestores() throws IOException {
+        api = TestUsers.api(dir);
+        String first = upload("a", "ann", "If-None-Match", "*").expect(200).text("version");
+        String second = upload("a", "bob", "If-Match", first).expect(200).text("version");
+        assertThat(upload("a", "bob", "If-Match", first).expect(200).text("version"))
+                .isEqualTo(second);
+        assertThat(upload("a", "cat", "If-Match", first).expect(412).text("current_version"))
+                .isEqualTo(second);
+
+        String position = api.get("/v1/audiences/a")
+                .response()
+                .headers()
+                .firstValue("Tamberlane-Position")
+                .orElseThrow();
+        api.call("DELETE", "/v1/audiences/a", "", "If-Match", second).expect(200);
+        upload("a", "cat", "Tamberlane-Fence", position).expect(412);
+        upload("b", "cat", "Tamberlane-Fence", position).expect(200);
+        assertThat(upload("a", "cat").text("version")).isNotIn(first, second);
+
+        api.close();
+        api = TestUsers.api(dir);
+        api.commit(new EpochCommand.Restore(NOW_MILLIS, 0, 1));
+        TestUsers.vote(api, TestUsers.KEY);
+        api.shards.forEach(MemoryShard::restart);
+        assertThat(upload("a", "cat").expect(200).text("version")).isNotIn(first, second);
+    }
+
+    @Test
+    void audiencesComeInPages() throws IOException {
+        api = TestUsers.api(dir);
+        List.of("a", "b", "c").forEach(id -> upload(id, "ann").expect(200));
+
+        assertThat(api.get("/v1/audiences?limit=2").text("next")).isEqualTo("b");
+        TestApi.Answer last = api.get("/v1/audiences?limit=2&after=b");
+        assertThat(last.json().findValuesAsText("id")).containsExactly("c");
+        assertThat(last.json().get("next").isNull()).isTrue();
+    }
+
+    @Test
+    void beforeTheUpgradeTheCallsWorkAndMindVersions() throws IOException {
+        api = TestUsers.api(dir, Format.USERS);
+        String version =
+                upload("a", "ann\nbob", "Idempotency-Key", "k").expect(200).text("version");
+        upload("a", "ann", "If-None-Match", "*").expect(412);
+        api.call("DELETE", "/v1/audiences/a", "", "If-Match", "999").expect(412);
+        erase().expect(200);
+        assertThat(members()).isEqualTo("1");
+        api.call("DELETE", "/v1/audiences/a", "", "If-Match", version).expect(200);
+        api.get("/v1/audiences/a").expect(404);
+    }
+
+    private TestApi.Answer upload(String id, String ids, String... headers) {
+        return api.call("PUT", "/v1/audiences/" + id + "/members", ids, headers);
+    }
+
+    private TestApi.Answer erase(String... headers) {
+        return api.call("DELETE", "/v1/users/bob", "", headers);
+    }
+
+    private String members() {
+        return api.get("/v1/audiences/a").text("members");
+    }
+}

@@ -1,0 +1,134 @@
+package org.tamberlane.books.state;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.Conditions;
+import org.tamberlane.books.command.EditPosition;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.UserCommand;
+import org.tamberlane.books.command.WriteOutcome;
+import org.tamberlane.books.users.UserBook;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
+
+/** Holds the writes of audiences, and erasures, to their {@link Conditions} before the {@link UserBook} gets them. */
+public final class UserEdits {
+    private final Timeline timeline;
+    private final EditOrder order;
+    private final RecentEdits recentEdits;
+    private final UserBook users;
+    private final AudienceMarks marks = new AudienceMarks();
+    private long erasureMark;
+
+    UserEdits(Timeline timeline, EditOrder order, RecentEdits recentEdits, UserBook users) {
+        this.timeline = timeline;
+        this.order = order;
+        this.recentEdits = recentEdits;
+        this.users = users;
+    }
+
+    /** Whether it was set or removed after the fence. */
+    public boolean isSetAfter(String audience, @Nullable EditPosition fence) {
+        long mark = marks.of(audience);
+        return fence != null && (mark > 0 || users.audience(audience).isPresent()) && order.isAfter(mark, fence);
+    }
+
+    /** The count of edits up to the latest erasure. */
+    public long erasureMark() {
+        return erasureMark;
+    }
+
+    Result apply(UserCommand command) {
+        if (timeline.format() < Format.FENCED_USERS) {
+            return make(command);
+        }
+        return switch (command) {
+            case UserCommand.SetAudience set -> {
+                Result result = once(set.conditions(), () -> set(set));
+                // Its writer may try again with a later fence.
+                if (!(result instanceof Result.Fenced)) {
+                    users.abandon(set.list());
+                }
+                yield result;
+            }
+            case UserCommand.RemoveAudience remove -> once(remove.conditions(), () -> remove(remove));
+            case UserCommand.Erase erase -> once(erase.conditions(), () -> erase(erase));
+            case UserCommand.AddMembers _, UserCommand.ErasuresCopied _ -> make(command);
+        };
+    }
+
+    void write(WireWriter out) {
+        marks.write(out.number(erasureMark));
+    }
+
+    void read(WireReader in) {
+        erasureMark = in.amount();
+        marks.read(in);
+    }
+
+    private Result set(UserCommand.SetAudience set) {
+        Result refusal = refusal(set.id(), set.conditions());
+        if (refusal != null && !users.changesNothing(set)) {
+            return refusal;
+        }
+        if (!users.canTake(set)) {
+            return stale(set.id());
+        }
+        marks.set(set.id(), order.nextMark());
+        return refusal == null ? make(set) : Result.DONE;
+    }
+
+    private Result remove(UserCommand.RemoveAudience remove) {
+        Result refusal = refusal(remove.id(), remove.conditions());
+        if (refusal != null) {
+            return refusal;
+        }
+        if (users.audience(remove.id())
+                .filter(stored -> stored.list() == remove.list())
+                .isEmpty()) {
+            return stale(remove.id());
+        }
+        marks.set(remove.id(), order.nextMark());
+        return make(remove);
+    }
+
+    /** Taking a user out of a list lifts that list's blocks. */
+    private Result erase(UserCommand.Erase erase) {
+        if (users.audiences().stream()
+                .filter(audience -> isSetAfter(audience.id(), erase.conditions().fence()))
+                .anyMatch(audience -> erase.erasures().stream().anyMatch(each -> users.lists(audience, each.user())))) {
+            return fenced();
+        }
+        erasureMark = order.nextMark();
+        return make(erase);
+    }
+
+    private @Nullable Result refusal(String id, Conditions conditions) {
+        if (conditions.basedOnVersion() != CampaignWrite.ANY_VERSION
+                && conditions.basedOnVersion() != users.versionOf(id)) {
+            return stale(id);
+        }
+        return isSetAfter(id, conditions.fence()) ? fenced() : null;
+    }
+
+    private Result stale(String id) {
+        return new Result.Edited(
+                List.of(new WriteOutcome(WriteOutcome.Kind.STALE, users.versionOf(id))), order.position());
+    }
+
+    private Result fenced() {
+        return new Result.Fenced(Objects.requireNonNull(order.position()));
+    }
+
+    private Result once(Conditions conditions, Supplier<Result> apply) {
+        return recentEdits.once(conditions.key(), apply, earlier -> earlier);
+    }
+
+    private Result make(UserCommand command) {
+        return users.apply(command, timeline.ledgerMillis());
+    }
+}
