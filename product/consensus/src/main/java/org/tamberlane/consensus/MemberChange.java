@@ -3,58 +3,124 @@ package org.tamberlane.consensus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.exceptions.LeaderNotReadyException;
+import org.apache.ratis.protocol.exceptions.LeaderSteppingDownException;
+import org.apache.ratis.protocol.exceptions.NotLeaderException;
+import org.apache.ratis.protocol.exceptions.ReconfigurationInProgressException;
 import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
+import org.apache.ratis.protocol.exceptions.SetConfigurationException;
+import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.apache.ratis.thirdparty.com.google.common.collect.Sets;
+import org.tamberlane.consensus.storage.Replacements.Replacement;
 import org.tamberlane.consensus.transport.Prober;
 import org.tamberlane.consensus.transport.ShardGuard;
+import org.tamberlane.consensus.transport.Voters;
 
-/** Changes one shard's voters, on its leader. Raft catches a new node up first, and then needs a majority of both lists. */
-record MemberChange(String self, ReplicatedLog<?> log, Roster roster) {
+/**
+ * Changes one shard's voters, on its leader, one name at a time. A leader that Ratis elects during a change goes straight
+ * to the new list, which is safe only if every majority of that meets every majority of the old one.
+ */
+record MemberChange(String self, ReplicatedLog<?> log, ShardGuard guard, Roster roster) {
     /** Time for a new member that has only just been started. */
     private static final Duration JOINING_TIMEOUT = Duration.ofSeconds(15);
 
     /** Time for a changed fleet file to be read, or for a member that is up to answer. */
     private static final Duration BRIEF_WAIT = Duration.ofSeconds(3);
 
-    private static final Duration CHECK = Duration.ofMillis(100);
+    private static final Duration CHECK = Duration.ofMillis(50);
 
     void run(Set<String> before, Set<String> after) throws IOException, InterruptedException {
-        List<RaftPeer> current = List.copyOf(log.division().getRaftConf().getCurrentPeers());
-        Set<String> members = new TreeSet<>(ShardGuard.namesOf(current));
-        if (!members.equals(before) && !members.equals(after)) {
-            throw new IOException("the members have just changed to " + members + ". Repeat this command");
+        Set<String> members = Set.copyOf(Voters.namesOf(peers()));
+        if (!members.equals(after)) {
+            requireUnchanged(before, peers());
         }
-        List<RaftPeer> wanted = new ArrayList<>(current);
-        wanted.removeIf(peer -> !after.contains(peer.getId().toString()));
-        Set<String> joining = Sets.difference(after, members);
+        List<String> joining = List.copyOf(Sets.difference(after, members));
+        List<String> leaving = List.copyOf(Sets.difference(members, after));
+        if (joining.size() > 1 || leaving.size() > 1) {
+            throw new IOException("only one node can join, and one leave, at a time");
+        }
         for (String name : joining) {
-            wanted.add(awaitJoining(name));
+            RaftPeer newcomer = awaitJoining(name);
+            List<String> whole = requireMajorityOf(after, joining);
+            for (String old : leaving) {
+                announce(new Replacement(old, name));
+            }
+            if (leaving.contains(self) && !whole.isEmpty()) {
+                throw handOver(whole.getFirst());
+            }
+            configure(members, List.of(newcomer), List.of());
         }
-        List<String> answering = requireMajorityOf(after);
-        if (!after.contains(self)) {
-            // A leader that removed itself would leave the shard to an election.
-            log.handOver(answering.stream()
-                    .filter(members::contains)
-                    .findFirst()
-                    .orElseThrow(() -> new IOException("no other member could lead. Add the new node first")));
-            throw new IOException(self + " has handed the shard over. Repeat this command");
+        if (joining.isEmpty() || !leaving.isEmpty()) {
+            List<String> whole = requireMajorityOf(after, List.of());
+            if (leaving.contains(self)) {
+                throw handOver(whole.getFirst());
+            }
+            // With nobody leaving, this confirms that an earlier run's change has committed.
+            configure(Sets.union(members, after), List.of(), leaving);
         }
+    }
+
+    /** The log will show only an addition and a removal. The note tells a repeat from a slip, and the old node to exit. */
+    private void announce(Replacement replacement) throws IOException {
+        guard.note(replacement);
+        roster.probers().forEach(prober -> prober.tell(guard, replacement));
+    }
+
+    /** A leader that removed itself would leave the shard to an election. */
+    private IOException handOver(String successor) {
+        try {
+            log.handOver(successor);
+            return new IOException(self + " has handed the shard over. Repeat this command");
+        } catch (IOException e) {
+            return new IOException(
+                    "%s could not hand the shard to %s. Repeat this command".formatted(self, successor), e);
+        }
+    }
+
+    /** Returns once the new list has committed. A newcomer is listed only when it is whole. */
+    private void configure(Set<String> members, List<RaftPeer> joining, List<String> leaving) throws IOException {
+        List<RaftPeer> current = peers();
+        requireUnchanged(members, current);
+        List<RaftPeer> wanted = new ArrayList<>(current);
+        wanted.removeIf(peer -> leaving.contains(peer.getId().toString()));
+        wanted.addAll(joining);
         try {
             log.configure(SetConfigurationRequest.Arguments.newBuilder()
                     .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
                     .setServersInCurrentConf(current)
                     .setServersInNewConf(wanted)
                     .build());
-        } catch (ReconfigurationTimeoutException e) {
-            throw new IOException(
-                    String.join(" or ", joining)
-                            + " stopped answering while it caught up. Start that node, and repeat this command",
-                    e);
+        } catch (IOException e) {
+            String why = switch (Throwables.getRootCause(e)) {
+                case ReconfigurationTimeoutException _ ->
+                    String.join(" or ", Voters.namesOf(joining))
+                            + " stopped answering while it caught up. Start that node, and repeat this command";
+                case ReconfigurationInProgressException _, SetConfigurationException _ ->
+                    "a change of members is under way. Repeat this command when its new node has caught up";
+                case NotLeaderException _, LeaderNotReadyException _, LeaderSteppingDownException _ ->
+                    "the leader has changed. Repeat this command";
+                default -> throw e;
+            };
+            throw new IOException(why, Throwables.getRootCause(e));
+        }
+    }
+
+    private List<RaftPeer> peers() {
+        return List.copyOf(log.division().getRaftConf().getCurrentPeers());
+    }
+
+    private static void requireUnchanged(Set<String> expected, List<RaftPeer> current) throws IOException {
+        List<String> members = Voters.namesOf(current);
+        if (!expected.equals(Set.copyOf(members))) {
+            throw new IOException("the members have just changed to " + members + ". Repeat this command");
         }
     }
 
@@ -68,30 +134,39 @@ record MemberChange(String self, ReplicatedLog<?> log, Roster roster) {
         String address = roster.address(name)
                 .orElseThrow(() ->
                         new IOException("the fleet file of the leader, %s, does not list %s".formatted(self, name)));
-        if (!answers(name, JOINING_TIMEOUT)) {
+        Prober prober = roster.prober(name).orElse(null);
+        if (prober == null || !prober.answersWithin(JOINING_TIMEOUT)) {
             throw new IOException(
                     "the leader, %s, can't reach %s. Start that node, and repeat this command".formatted(self, name));
         }
         return RaftPeer.newBuilder().setId(name).setAddress(address).build();
     }
 
-    /** Returns those that answer. Without a majority, the change could neither commit nor be taken back. */
-    private List<String> requireMajorityOf(Set<String> names) throws IOException, InterruptedException {
-        List<String> answering = new ArrayList<>();
-        for (String name : new TreeSet<>(names)) {
-            if (name.equals(self) || answers(name, BRIEF_WAIT)) {
-                answering.add(name);
+    /**
+     * Returns members that answer and are whole. Without a majority of those, a change could neither commit nor be taken
+     * back, or would leave the wins on too few disks.
+     *
+     * @param joining count too, as they will be whole before they vote
+     */
+    private List<String> requireMajorityOf(Set<String> names, List<String> joining)
+            throws IOException, InterruptedException {
+        Set<String> whole = new TreeSet<>(Sets.intersection(names, Set.of(self)));
+        Map<String, CompletableFuture<Boolean>> answerByName = new HashMap<>();
+        for (long left = BRIEF_WAIT.multipliedBy(2).dividedBy(CHECK); left > 0; left--) {
+            for (String name : names) {
+                CompletableFuture<Boolean> answer = answerByName.get(name);
+                if (answer != null && answer.getNow(false)) {
+                    whole.add(name);
+                } else if ((answer == null || answer.isDone()) && !joining.contains(name)) {
+                    roster.prober(name).ifPresent(prober -> answerByName.put(name, prober.askIfWhole(guard)));
+                }
             }
-            if (answering.size() > names.size() / 2) {
-                return answering;
+            if (whole.size() + joining.size() > names.size() / 2) {
+                return List.copyOf(whole);
             }
+            Thread.sleep(CHECK);
         }
-        throw new IOException(
-                "that would leave %s without a majority, as only %s answer".formatted(new TreeSet<>(names), answering));
-    }
-
-    private boolean answers(String name, Duration limit) throws InterruptedException {
-        Prober prober = roster.prober(name).orElse(null);
-        return prober != null && prober.answersWithin(limit);
+        throw new IOException("that would leave %s without a majority, as only %s answer and have caught up"
+                .formatted(new TreeSet<>(names), whole));
     }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -45,6 +46,7 @@ import org.tamberlane.consensus.transport.OriginHeaders;
 import org.tamberlane.consensus.transport.Prober;
 import org.tamberlane.consensus.transport.ReplicaSettings;
 import org.tamberlane.consensus.transport.ShardGuard;
+import org.tamberlane.consensus.transport.Voters;
 
 /** One process's replicas of every shard: a Ratis server with a Raft group for each. */
 public final class Replica<R> implements Closeable {
@@ -74,6 +76,7 @@ public final class Replica<R> implements Closeable {
     private final List<ShardGuard> guards = new ArrayList<>();
     private final Roster roster;
     private final Thread watch;
+    private volatile Set<String> listed;
     private volatile boolean running;
 
     /**
@@ -85,6 +88,7 @@ public final class Replica<R> implements Closeable {
             throws IOException {
         this.settings = settings;
         this.onFailure = onFailure;
+        listed = Set.copyOf(settings.members().keySet());
         RaftProperties properties = RatisSettings.of(settings);
         lineage = openLineage(shards.size());
         transport = new GuardedTransport(settings, shards.size(), new OriginHeaders(lineage, this::fail));
@@ -114,10 +118,12 @@ public final class Replica<R> implements Closeable {
             RaftServer.Division division = server.getDivision(folder.groupId());
             ShardGuard guard = new ShardGuard(
                     division,
+                    machine.elections(),
                     folder,
                     settings.members().size(),
+                    this::peersWithADisk,
                     machine::isWhole,
-                    () -> isCutOffFrom(ShardGuard.namesOf(division.getRaftConf().getCurrentPeers())),
+                    () -> isCutOffFrom(Voters.namesOf(division.getRaftConf().getCurrentPeers())),
                     transport.strain(),
                     this::fail);
             logs.add(new ReplicatedLog<>(division, machine, guard, lineage, settings.name(), roster));
@@ -172,6 +178,7 @@ public final class Replica<R> implements Closeable {
 
     /** Takes up a later list of nodes, as in {@link ReplicaSettings#members}. That changes no vote. */
     public void follow(Map<String, String> addressByName) {
+        listed = Set.copyOf(addressByName.keySet());
         roster.follow(addressByName, this::isMember);
     }
 
@@ -209,6 +216,14 @@ public final class Replica<R> implements Closeable {
         }
         server.close();
         transport.close();
+    }
+
+    private List<String> peersWithADisk() {
+        List<String> blank = lineage.blankPeers();
+        return listed.stream()
+                .filter(name -> !name.equals(settings.name()) && !blank.contains(name))
+                .sorted()
+                .toList();
     }
 
     private static List<RaftPeer> peers(ReplicaSettings settings) {
@@ -320,8 +335,15 @@ public final class Replica<R> implements Closeable {
     private void watchRaft() {
         try {
             while (logs.stream().allMatch(ReplicatedLog::isAlive)) {
-                for (ReplicatedLog<R> log : logs) {
-                    log.requireNotReplaced();
+                for (ShardGuard guard : guards) {
+                    // A sole member's wait can end with no probe answered: the others are blank, or no longer listed.
+                    if (guard.isPolling()) {
+                        guard.advance();
+                    }
+                }
+                if (guards.stream().anyMatch(ShardGuard::isBeingReplaced)
+                        && guards.stream().allMatch(ShardGuard::hasDeparted)) {
+                    throw new IOException("This node has been replaced, and is no longer a member");
                 }
                 Thread.sleep(WATCH_INTERVAL);
             }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.consensus.gate.Gate;
 import org.tamberlane.consensus.gate.Lineage;
 import org.tamberlane.consensus.transport.ShardGuard;
+import org.tamberlane.consensus.transport.Voters;
 
 /** One shard's log, as one replica sees it. Safe for any thread. */
 public final class ReplicatedLog<R> {
@@ -128,7 +129,7 @@ public final class ReplicatedLog<R> {
 
     /** On the leader. Returns when new members have caught up and vote. A leader that is to leave only hands over, and throws. */
     public void changeMembers(Set<String> before, Set<String> after) throws IOException, InterruptedException {
-        new MemberChange(self, this, roster).run(before, after);
+        new MemberChange(self, this, guard, roster).run(before, after);
     }
 
     void configure(SetConfigurationRequest.Arguments change) throws IOException {
@@ -142,7 +143,7 @@ public final class ReplicatedLog<R> {
         return machine.replacements().hasRemoved(name);
     }
 
-    /** Whether this replica has applied a change that gave the one's vote to the other. */
+    /** Whether this replica knows that the one's replacement by the other was begun. */
     public boolean hasReplaced(String leaving, String joining) throws IOException {
         return machine.replacements().has(leaving, joining);
     }
@@ -267,22 +268,17 @@ public final class ReplicatedLog<R> {
     }
 
     public List<String> members() {
+        return guard.membersAfterDeparture().orElseGet(this::loggedMembers);
+    }
+
+    private List<String> loggedMembers() {
         RaftConfiguration now = division.getRaftConf();
         Members known = members;
         if (known == null || !known.configuration.equals(now)) {
-            known = new Members(now, ShardGuard.namesOf(now.getCurrentPeers()));
+            known = new Members(now, Voters.namesOf(now.getCurrentPeers()));
             members = known;
         }
         return known.names;
-    }
-
-    /** A replica that is unlisted may be joining, or catching up. One that has seen its own replacement is neither. */
-    void requireNotReplaced() throws IOException {
-        if (!members().contains(self)
-                && stage() == Gate.Stage.OPEN
-                && machine.replacements().hasLeft(self)) {
-            throw new IOException("This node has been replaced, and is no longer a member");
-        }
     }
 
     RaftServer.Division division() {

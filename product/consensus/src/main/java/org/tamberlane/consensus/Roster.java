@@ -45,6 +45,10 @@ final class Roster implements AutoCloseable {
         return Optional.ofNullable(knownByName.get(name)).map(Known::prober);
     }
 
+    List<Prober> probers() {
+        return knownByName.values().stream().map(Known::prober).toList();
+    }
+
     Optional<String> address(String name) {
         return Optional.ofNullable(knownByName.get(name)).map(Known::address);
     }

@@ -28,6 +28,7 @@ import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.impl.Elections;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageImpl;
@@ -59,8 +60,7 @@ final class ShardMachine<R> extends BaseStateMachine {
     private static final int ENTRY_OVERHEAD_BYTES = 4096;
 
     /** Ratis closes a shard first and says why afterwards, if at all. */
-    static final String RAFT_STOPPED =
-            "Raft stopped, because of an error logged above, or as this node is not a member";
+    static final String RAFT_STOPPED = "Raft stopped, because of an error logged above";
 
     private static final long MARK_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -85,6 +85,7 @@ final class ShardMachine<R> extends BaseStateMachine {
 
     private volatile long syncingIndex = Long.MIN_VALUE;
     private volatile @Nullable RaftStorageImpl storage;
+    private volatile @Nullable Elections elections;
 
     /** Hears the state's epoch after each change, before that counts as applied, and may refuse it. */
     interface EpochCheck {
@@ -134,6 +135,10 @@ final class ShardMachine<R> extends BaseStateMachine {
         return applying;
     }
 
+    Elections elections() {
+        return Objects.requireNonNull(elections);
+    }
+
     Replacements replacements() {
         return folder.replacements();
     }
@@ -151,6 +156,7 @@ final class ShardMachine<R> extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
         super.initialize(server, groupId, storage);
         this.storage = (RaftStorageImpl) storage;
+        elections = new Elections(server.getDivision(groupId));
         snapshots.init(storage);
         // A killed process leaves writes in the page cache, and Ratis counts all that it finds as synced.
         Durable.syncTree(storage.getStorageDir().getCurrentDir().toPath());

@@ -20,6 +20,7 @@ final class Numbers implements ReplicatedState<Integer> {
     private final List<Integer> numbers = new ArrayList<>();
     private int restores;
     volatile boolean failsSnapshots;
+    volatile boolean isWhole = true;
 
     synchronized List<Integer> all() {
         return List.copyOf(numbers);
@@ -76,6 +77,6 @@ final class Numbers implements ReplicatedState<Integer> {
 
     @Override
     public boolean isWhole() {
-        return true;
+        return isWhole;
     }
 }

@@ -502,7 +502,8 @@ class ReplicaTest {
         try (var leader = new Puppet(cluster, "b", "f")) {
             assertThat(leader.appendMembers(100, null, 1, ALL)).succeedsWithin(PATIENCE);
             assertThat(log.members()).containsExactly(ALL);
-            await().atMost(PATIENCE).until(log.division().getInfo()::isCandidate);
+            // Its election time-out has passed once it has given up the leader.
+            await().atMost(PATIENCE).during(Duration.ofSeconds(1)).until(() -> log.leader() == null);
             assertThat(leader.append(100, TermIndex.valueOf(1, 0), -1, 10)).succeedsWithin(PATIENCE);
             assertThat(log.isAlive()).isTrue();
             assertThat(cluster.failures).isEmpty();

@@ -142,6 +142,11 @@ final class TestCluster implements AutoCloseable {
         return replicas.get(name).log(0);
     }
 
+    /** Has every running replica take up the present list of nodes. */
+    void relist() {
+        replicas.values().forEach(replica -> replica.follow(Map.copyOf(members)));
+    }
+
     boolean isCutOff(String name) {
         return replicas.get(name).isCutOffFrom(List.of(ALL));
     }

@@ -38,9 +38,20 @@ record Membership(String self, List<HostedShard> shards) {
         if (leaving.equals(joining)) {
             throw Problem.invalid("new", "a member can't replace itself");
         }
-        requireMemberOrRepeat("old", leaving, joining + " replace it", log -> log.hasReplaced(leaving, joining));
-        if (shards.stream().anyMatch(shard -> shard.log().members().containsAll(List.of(leaving, joining)))) {
-            throw Problem.invalid("new", joining + " is a member already");
+        requireMemberOrRepeat(
+                "old",
+                leaving,
+                joining + " replace it",
+                log -> log.hasReplaced(leaving, joining) && log.members().contains(joining));
+        boolean wasBegun = false;
+        for (HostedShard shard : shards) {
+            wasBegun |= shard.log().hasReplaced(leaving, joining);
+        }
+        // An interrupted run can leave both as members.
+        if (!wasBegun
+                && shards.stream().anyMatch(shard -> shard.log().members().containsAll(List.of(leaving, joining)))) {
+            throw Problem.invalid(
+                    "new", "%s is a member already. To take %s out, run `ledger remove`".formatted(joining, leaving));
         }
         change(Set.of(leaving), Set.of(joining));
     }

@@ -147,15 +147,20 @@ public final class Lineage {
         if (heardByPeer.values().stream().anyMatch(heard -> own.isForeignTo(heard.origin))) {
             return Optional.of("some peers come from another founding, restore or backup: " + differences());
         }
-        List<String> blank = heardByPeer.entrySet().stream()
-                .filter(peer -> peer.getValue().origin.stage() == Stage.BLANK)
-                .map(Map.Entry::getKey)
-                .toList();
+        List<String> blank = blankPeers();
         if (own.stage() == Stage.PREPARED && !blank.isEmpty()) {
             return Optional.of("this node %s. That takes %d prepared nodes, and %s have empty disks"
                     .formatted(own.describe(), needed + 1, blank));
         }
         return own.stage() == Stage.FOUNDED ? Optional.empty() : Optional.of("this node " + own.describe());
+    }
+
+    /** Those that have lately said that they belong to no ledger. */
+    public synchronized List<String> blankPeers() {
+        return heardByPeer.entrySet().stream()
+                .filter(peer -> peer.getValue().origin.stage() == Stage.BLANK)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     private void settle(List<Origin> heard, long nowNanos) throws IOException {

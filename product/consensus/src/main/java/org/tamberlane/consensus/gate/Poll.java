@@ -18,6 +18,7 @@ import java.util.function.IntUnaryOperator;
  *
  * <p>Only voters' answers count, and the longest log says who those are. The fleet file may list more nodes, and this
  * replica's own log may be old. A later change of members needed a majority of those voters, so one who answers would have it.
+ * That fails if the only voter is this replica, whose poll therefore never ends: see {@link Bystanders}.
  */
 public final class Poll {
     public enum Round {
@@ -127,6 +128,9 @@ public final class Poll {
     private boolean hasVoters(Set<String> peers, IntUnaryOperator wanted) {
         if (memberLists.isEmpty()) {
             return peers.size() >= Math.min(listed - 1, wanted.applyAsInt(listed));
+        }
+        if (memberLists.getFirst().equals(List.of(self))) {
+            return false;
         }
         return memberLists.stream().allMatch(members -> {
             int others = members.size() - (members.contains(self) ? 1 : 0);

@@ -7,15 +7,22 @@ import java.util.List;
 import java.util.Set;
 import org.apache.ratis.thirdparty.com.google.common.collect.Sets;
 
-/** The replacements and removals of members that a replica has applied, each an empty file. Raft keeps only the present members. */
+/** The removals that a replica has applied, and the replacements that it knows to have begun, each an empty file. Raft keeps only the present members. */
 public record Replacements(Path folder) {
     private static final String REMOVED = "removed=";
 
+    public record Replacement(String leaving, String joining) {}
+
+    public void note(Replacement begun) throws IOException {
+        write(name(begun.leaving, begun.joining));
+    }
+
+    /** Takes an entry of the log. Only an earlier release's leader swaps two names in one. */
     public void note(Set<String> before, Set<String> after) throws IOException {
         for (String leaving : Sets.difference(before, after)) {
             write(REMOVED + leaving);
             for (String joining : Sets.difference(after, before)) {
-                write(name(leaving, joining));
+                note(new Replacement(leaving, joining));
             }
         }
     }
@@ -26,10 +33,6 @@ public record Replacements(Path folder) {
 
     public boolean has(String leaving, String joining) throws IOException {
         return names().contains(name(leaving, joining));
-    }
-
-    public boolean hasLeft(String member) throws IOException {
-        return names().stream().anyMatch(name -> name.startsWith(name(member, "")));
     }
 
     private void write(String name) throws IOException {

@@ -17,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
@@ -62,6 +63,8 @@ final class Appender extends LogAppenderBase {
 
     private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
+    private static final long FLUSH_CHECK_NANOS = Duration.ofMillis(1).toNanos();
+
     private record Sent(long firstIndex, int bytes, long nanos) {}
 
     private final Peer peer;
@@ -79,6 +82,10 @@ final class Appender extends LogAppenderBase {
     private Future<?> timer = CompletableFuture.completedFuture(null);
     private long retryNanos = System.nanoTime();
     private boolean isBusyElsewhere;
+    private boolean hasSentSnapshot;
+
+    /** A newcomer's word that it is whole counts once it has applied this entry. */
+    private long admissionIndex;
 
     /** After a failure only heartbeats go out until one is answered, and after a refusal one append at a time. */
     private int mostAppends = 1;
@@ -97,12 +104,19 @@ final class Appender extends LogAppenderBase {
         this.leadership = leadership;
         this.peer = peer;
         this.thread = thread;
+        this.admissionIndex = server.getRaftLog().getLastCommittedIndex();
         this.blank = Messages.blankAppend(
                 server.getMemberId(), follower.getId(), server.getInfo().getCurrentTerm());
     }
 
     @Override
     public void start() {
+        if (!isJoining() && getServer().getRaftConf().getPeer(follower.getId()) == null) {
+            // A leader that was elected during a removal would keep this appender, and so could never add the node
+            // again.
+            getLeaderState().restart(this);
+            return;
+        }
         started = true;
         leadership.join(this);
         thread.execute(this::run);
@@ -171,12 +185,40 @@ final class Appender extends LogAppenderBase {
             fail(e);
         }
         long waitNanos = Math.max(retryNanos - nowNanos, heartbeatWaitNanos(nowNanos));
+        if (isLeaving() && getRaftLog().getFlushIndex() + 1 < getRaftLog().getNextIndex()) {
+            waitNanos = Math.min(waitNanos, FLUSH_CHECK_NANOS);
+        }
         timer = thread.schedule(this::run, waitNanos, TimeUnit.NANOSECONDS);
     }
 
     private long heartbeatWaitNanos(long nowNanos) {
         long ageNanos = unanswered.isEmpty() ? 0 : nowNanos - unanswered.getFirst().nanos;
-        return heartbeats.waitNanos(heartbeatIsWanted, ageNanos, nowNanos);
+        // Only the answer to a heartbeat says whether a newcomer is whole, so entries don't stand in for those.
+        return heartbeats.waitNanos(heartbeatIsWanted, isJoining() ? Long.MAX_VALUE : ageNanos, nowNanos);
+    }
+
+    /** Ratis gives no vote to a newcomer that has not "attempted a snapshot", which here stands for being whole. */
+    private boolean isJoining() {
+        return getLeaderState().isFollowerBootstrapping(follower) && !follower.hasAttemptedToInstallSnapshot();
+    }
+
+    private boolean isLeaving() {
+        RaftConfiguration members = getServer().getRaftConf();
+        return !members.getPreviousPeers().isEmpty() && !Voters.includes(members, follower.getId());
+    }
+
+    /** A member that is leaving can't stand for election. If a crash left it the longest log, nobody could win one. */
+    private long sendableEnd() {
+        return isLeaving() ? getRaftLog().getFlushIndex() + 1 : getRaftLog().getNextIndex();
+    }
+
+    /** For a newcomer, Ratis's own answer would also admit it. */
+    private @Nullable SnapshotInfo neededSnapshot(long next) {
+        if (!isJoining()) {
+            return shouldInstallSnapshot();
+        }
+        boolean isTrimmed = next < getRaftLog().getStartIndex() || (next > 0 && getPrevious(next) == null);
+        return !hasSentSnapshot || isTrimmed ? getServer().getStateMachine().getLatestSnapshot() : null;
     }
 
     private void sendEntries(long nowNanos) throws IOException {
@@ -186,8 +228,8 @@ final class Appender extends LogAppenderBase {
                 && unansweredBytes < MOST_BYTES_UNANSWERED
                 && !heartbeats.isUnheard(nowNanos)) {
             long next = follower.getNextIndex();
-            long behind = getRaftLog().getNextIndex() - next;
-            SnapshotInfo snapshot = shouldInstallSnapshot();
+            long behind = sendableEnd() - next;
+            SnapshotInfo snapshot = neededSnapshot(next);
             if (snapshot != null) {
                 sendSnapshot(snapshot);
             } else if (behind > FRESH_ENTRIES) {
@@ -214,7 +256,8 @@ final class Appender extends LogAppenderBase {
         };
         elsewhere(sending, index -> {
             follower.setSnapshotIndex(index);
-            follower.setAttemptedToInstallSnapshot();
+            hasSentSnapshot = true;
+            admissionIndex = Math.max(admissionIndex, index);
         });
     }
 
@@ -239,7 +282,7 @@ final class Appender extends LogAppenderBase {
         TermIndex previous = getPrevious(first);
         AppendEntriesRequestProto.Builder append = following(previous);
         long bytes = 0;
-        for (long index = first, end = Math.min(log.getNextIndex(), first + MOST_ENTRIES_AT_ONCE); index < end; ) {
+        for (long index = first, end = Math.min(sendableEnd(), first + MOST_ENTRIES_AT_ONCE); index < end; ) {
             LogEntryProto entry = log.get(index++);
             bytes += entry == null ? 0 : entry.getSerializedSize();
             if (entry == null || (bytes > MOST_BYTES_AT_ONCE && append.getEntriesCount() > 0)) {
@@ -294,9 +337,10 @@ final class Appender extends LogAppenderBase {
 
     private void hear(AppendEntriesReplyProto reply) {
         heartbeats.onHeard();
-        follower.updateLastRpcResponseTime();
         long firstIndex = reply.getIsHearbeat() ? RaftLog.INVALID_LOG_INDEX : unanswered.getFirst().firstIndex;
         if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+            // Ratis ignores a newcomer's later term, so such a refusal must count as silence for the change to end.
+            follower.updateLastRpcResponseTime();
             leadership.hear(follower.getId(), blank.getLeaderTerm(), reply);
         }
         switch (reply.getResult()) {
@@ -314,6 +358,10 @@ final class Appender extends LogAppenderBase {
         if (!reply.getIsHearbeat()) {
             setUnansweredBytes(unansweredBytes - unanswered.remove().bytes);
             follower.updateMatchIndex(reply.getMatchIndex());
+        } else if (isJoining()
+                && Messages.isFromWholeReplica(reply)
+                && Messages.appliedIndex(reply) >= admissionIndex) {
+            follower.setAttemptedToInstallSnapshot();
         }
         long matched = follower.getMatchIndex();
         // This wakes a thread, which has nothing to do unless it can commit, hand over or admit a member.

@@ -1,6 +1,7 @@
 package org.tamberlane.consensus.transport;
 
 import java.util.List;
+import java.util.Optional;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
@@ -15,9 +16,11 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.Message;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 import org.tamberlane.consensus.gate.Position;
 import org.tamberlane.consensus.gate.Testimony;
+import org.tamberlane.consensus.storage.Replacements.Replacement;
 
 /**
  * The gate's messages, in Ratis's own envelopes so that they need no transport of their own. A probe is a pre-vote for
@@ -30,6 +33,18 @@ final class Messages {
 
     /** Of a testimony, far past Ratis's own fields. */
     private static final int MEMBERS_FIELD = 1_000;
+
+    /** Set in the answer to a probe or a heartbeat by a replica that is not whole. Earlier releases never set it. */
+    private static final int LACKING_FIELD = 1_001;
+
+    /** Of a probe: the two names of a replacement that its sender has begun. */
+    private static final int REPLACEMENT_FIELD = 1_002;
+
+    private static final UnknownFieldSet LACKING = UnknownFieldSet.newBuilder()
+            .addField(
+                    LACKING_FIELD,
+                    UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+            .build();
 
     private Messages() {}
 
@@ -50,27 +65,38 @@ final class Messages {
         return probe.getCandidateLastEntry().getTerm();
     }
 
-    static RequestVoteReplyProto answer(RequestVoteRequestProto probe, Testimony testimony) {
-        UnknownFieldSet.Field.Builder lists = UnknownFieldSet.Field.newBuilder();
-        testimony
-                .memberLists()
-                .forEach(names -> lists.addLengthDelimited(ByteString.copyFromUtf8(String.join(" ", names))));
+    static RequestVoteRequestProto withReplacement(RequestVoteRequestProto probe, Replacement begun) {
+        return probe.toBuilder()
+                .setUnknownFields(field(REPLACEMENT_FIELD, List.of(List.of(begun.leaving(), begun.joining()))))
+                .build();
+    }
+
+    static Optional<Replacement> replacement(RequestVoteRequestProto probe) {
+        return nameLists(probe.getUnknownFields(), REPLACEMENT_FIELD).stream()
+                .findFirst()
+                .map(names -> new Replacement(names.getFirst(), names.getLast()));
+    }
+
+    /** One that is no witness describes its log all the same. */
+    static RequestVoteReplyProto answer(
+            RequestVoteRequestProto probe, Testimony testimony, boolean isWitness, boolean isWhole) {
         return RequestVoteReplyProto.newBuilder()
-                .setServerReply(replyTo(probe.getServerRequest()).setSuccess(true))
+                .setServerReply(replyTo(probe.getServerRequest()).setSuccess(isWitness))
                 .setTerm(testimony.term())
                 .setLastEntry(entry(testimony.last()))
                 .setShouldShutdown(testimony.leads())
-                .setUnknownFields(UnknownFieldSet.newBuilder()
-                        .addField(MEMBERS_FIELD, lists.build())
-                        .build())
+                .setUnknownFields(field(MEMBERS_FIELD, testimony.memberLists()))
+                .mergeUnknownFields(wholeness(isWhole))
                 .build();
     }
 
     static Testimony testimony(RequestVoteReplyProto answer) {
-        List<List<String>> lists = answer.getUnknownFields().getField(MEMBERS_FIELD).getLengthDelimitedList().stream()
-                .map(names -> List.of(names.toStringUtf8().split(" ")))
-                .toList();
+        List<List<String>> lists = nameLists(answer.getUnknownFields(), MEMBERS_FIELD);
         return new Testimony(answer.getTerm(), position(answer.getLastEntry()), answer.getShouldShutdown(), lists);
+    }
+
+    static boolean isFromWholeReplica(Message answer) {
+        return !answer.getUnknownFields().hasField(LACKING_FIELD);
     }
 
     static RequestVoteReplyProto refusal(RequestVoteRequestProto request, long term) {
@@ -115,8 +141,11 @@ final class Messages {
     }
 
     /** The answer to a heartbeat has no use for a match index, so it says how much the follower has applied. */
-    static AppendEntriesReplyProto withAppliedIndex(AppendEntriesReplyProto heartbeat, long index) {
-        return heartbeat.toBuilder().setMatchIndex(index).build();
+    static AppendEntriesReplyProto withProgress(AppendEntriesReplyProto heartbeat, long appliedIndex, boolean isWhole) {
+        return heartbeat.toBuilder()
+                .setMatchIndex(appliedIndex)
+                .setUnknownFields(wholeness(isWhole))
+                .build();
     }
 
     static long appliedIndex(AppendEntriesReplyProto heartbeat) {
@@ -152,6 +181,22 @@ final class Messages {
 
     static Position position(TermIndexProto entry) {
         return entry.getTerm() == 0 ? Position.EMPTY : new Position(entry.getTerm(), entry.getIndex());
+    }
+
+    private static UnknownFieldSet wholeness(boolean isWhole) {
+        return isWhole ? UnknownFieldSet.getDefaultInstance() : LACKING;
+    }
+
+    private static UnknownFieldSet field(int number, List<List<String>> nameLists) {
+        UnknownFieldSet.Field.Builder field = UnknownFieldSet.Field.newBuilder();
+        nameLists.forEach(names -> field.addLengthDelimited(ByteString.copyFromUtf8(String.join(" ", names))));
+        return UnknownFieldSet.newBuilder().addField(number, field.build()).build();
+    }
+
+    private static List<List<String>> nameLists(UnknownFieldSet fields, int number) {
+        return fields.getField(number).getLengthDelimitedList().stream()
+                .map(names -> List.of(names.toStringUtf8().split(" ")))
+                .toList();
     }
 
     private static TermIndexProto.Builder entry(Position position) {

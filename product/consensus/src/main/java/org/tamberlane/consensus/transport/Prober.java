@@ -5,15 +5,19 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.apache.ratis.thirdparty.io.grpc.Status;
@@ -23,6 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.consensus.gate.Gate;
 import org.tamberlane.consensus.gate.Poll;
+import org.tamberlane.consensus.storage.Replacements.Replacement;
 import org.tamberlane.node.Watcher;
 
 /**
@@ -38,6 +43,9 @@ public final class Prober implements AutoCloseable {
     /** Several round trips to the furthest replica. */
     private static final Duration SILENCE = Duration.ofMillis(500);
 
+    /** Longer than most elections. A shard whose leader has been silent for so long may have removed this node. */
+    private static final Duration FORSAKEN = Duration.ofMillis(1500);
+
     private static final int TIMEOUTS_BEFORE_REDIAL = 2;
 
     private final RaftPeerId self;
@@ -45,6 +53,8 @@ public final class Prober implements AutoCloseable {
     private final Collection<ShardGuard> guards;
     private final Peer connections;
     private final Semaphore doubts = new Semaphore(0);
+    private final Map<ShardGuard, CompletableFuture<Boolean>> inquiries = new ConcurrentHashMap<>();
+    private final Map<ShardGuard, Replacement> news = new ConcurrentHashMap<>();
     private final Thread thread;
     private final Set<Class<?>> loggedCauses = new HashSet<>();
     private int timeouts;
@@ -97,6 +107,19 @@ public final class Prober implements AutoCloseable {
         return reachable;
     }
 
+    /** Asks at once whether the peer has all of a shard, on a disk that works. It goes on asking until the peer answers. */
+    public CompletableFuture<Boolean> askIfWhole(ShardGuard shard) {
+        CompletableFuture<Boolean> answer = inquiries.computeIfAbsent(shard, _ -> new CompletableFuture<>());
+        doubts.release();
+        return answer;
+    }
+
+    /** Tells the peer of a replacement at once, or as soon as it answers. */
+    public void tell(ShardGuard shard, Replacement begun) {
+        news.put(shard, begun);
+        doubts.release();
+    }
+
     @Override
     public void close() {
         closed = true;
@@ -137,9 +160,8 @@ public final class Prober implements AutoCloseable {
 
     private void probeShards() throws InterruptedException {
         try {
-            List<ShardGuard> waiting = guards.stream()
-                    .filter(guard -> guard.stage() != Gate.Stage.OPEN)
-                    .toList();
+            List<ShardGuard> waiting =
+                    guards.stream().filter(this::awaitsAnswer).toList();
             // An election needs the processors more than all shards need asking.
             probe(
                     waiting.isEmpty()
@@ -164,6 +186,13 @@ public final class Prober implements AutoCloseable {
                 connections.redial();
             }
         }
+    }
+
+    private boolean awaitsAnswer(ShardGuard guard) {
+        return guard.stage() != Gate.Stage.OPEN
+                || inquiries.containsKey(guard)
+                || news.containsKey(guard)
+                || (guard.lacksLeader() && guard.overdueSilence().compareTo(FORSAKEN) > 0);
     }
 
     /** If the first is answered, the rest go at once: one by one, many shards would take many seconds. */
@@ -192,12 +221,19 @@ public final class Prober implements AutoCloseable {
 
     private void probe(ShardGuard guard) throws IOException {
         Poll.Question question = guard.question();
-        RequestVoteReplyProto answer = connections
-                .call()
-                .requestVote(Messages.probe(self, peer, guard.folder().groupId(), question.fenceTerm()));
-        if (answer.getServerReply().getSuccess()) {
-            guard.poll().hear(peer.toString(), question, Messages.testimony(answer));
+        CompletableFuture<Boolean> inquiry = inquiries.get(guard);
+        Replacement begun = news.get(guard);
+        RequestVoteRequestProto probe =
+                Messages.probe(self, peer, guard.folder().groupId(), question.fenceTerm());
+        RequestVoteReplyProto answer =
+                connections.call().requestVote(begun == null ? probe : Messages.withReplacement(probe, begun));
+        if (begun != null) {
+            news.remove(guard, begun);
         }
-        guard.advance();
+        if (inquiry != null) {
+            inquiries.remove(guard);
+            inquiry.complete(answer.getServerReply().getSuccess() && Messages.isFromWholeReplica(answer));
+        }
+        guard.hear(peer.toString(), question, answer);
     }
 }

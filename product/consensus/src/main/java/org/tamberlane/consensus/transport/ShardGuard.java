@@ -3,7 +3,6 @@ package org.tamberlane.consensus.transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +13,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -25,20 +23,23 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.impl.Elections;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.consensus.gate.Bystanders;
 import org.tamberlane.consensus.gate.Candidacy;
+import org.tamberlane.consensus.gate.Departure;
 import org.tamberlane.consensus.gate.Floor;
 import org.tamberlane.consensus.gate.Gate;
 import org.tamberlane.consensus.gate.Poll;
 import org.tamberlane.consensus.gate.Position;
+import org.tamberlane.consensus.gate.Testimony;
 import org.tamberlane.consensus.storage.DiskWaits;
 import org.tamberlane.consensus.storage.PromiseFiles;
+import org.tamberlane.consensus.storage.Replacements.Replacement;
 import org.tamberlane.consensus.storage.ShardFolder;
 
 /** Passes one shard's Raft messages through its {@link Gate}, and makes each promise durable before it leaves. */
@@ -56,7 +57,11 @@ public final class ShardGuard {
     private final Candidacy candidacy = new Candidacy();
     private final DiskWaits disk = new DiskWaits();
     private final PromiseFiles files;
-    private final ElectionPause electionPause;
+    private final Elections elections;
+    private final Voters voters;
+    private final Bystanders bystanders;
+    private final Departure departure;
+    private final Supplier<List<String>> peersWithADisk;
     private final VoteRehearsal rehearsal;
     private final Poll poll;
     private final LogWrites writes;
@@ -72,14 +77,18 @@ public final class ShardGuard {
     private CompletableFuture<?> handedOn = CompletableFuture.completedFuture(null);
 
     private volatile boolean heardLeader;
+    private volatile boolean isBeingReplaced;
     private volatile Shunned shunned = new Shunned(-1, 0);
 
     private record Shunned(long term, long untilNanos) {}
 
+    /** @param peersWithADisk the other listed nodes, but for those that are known to belong to no ledger yet */
     public ShardGuard(
             RaftServer.Division division,
+            Elections elections,
             ShardFolder folder,
             int members,
+            Supplier<List<String>> peersWithADisk,
             BooleanSupplier stateIsWhole,
             BooleanSupplier isCutOff,
             Strain strain,
@@ -96,7 +105,11 @@ public final class ShardGuard {
                         division.properties(), division.getInfo(), strain, isCutOff, folder::lastSync, files::slowSync)
                 .installIn(division);
         this.rehearsal = new VoteRehearsal(division);
-        this.electionPause = new ElectionPause(division);
+        this.elections = elections;
+        this.voters = new Voters(division);
+        this.bystanders = new Bystanders(division.getId().toString());
+        this.departure = new Departure(division.getId().toString());
+        this.peersWithADisk = peersWithADisk;
         this.gate = new Gate(files);
         this.writes = new LogWrites(division);
         this.snapshots = new SnapshotIntake(division, writes, appending.writeLock(), folder.incoming());
@@ -106,6 +119,7 @@ public final class ShardGuard {
             throw new IOException("The only replica has no log: found a cluster, or restore a backup");
         }
         advance();
+        elections.begin(this::mayStand);
     }
 
     public Gate.Stage stage() {
@@ -186,7 +200,32 @@ public final class ShardGuard {
     }
 
     public String pollProgress() {
-        return poll.progress();
+        return isSoleWitness()
+                ? "is the only member by its own log, and needs the listed nodes %s to show that they know no better"
+                        .formatted(awaitedBystanders())
+                : poll.progress();
+    }
+
+    /** The members, if a leader has said that this replica is not among them. */
+    public Optional<List<String>> membersAfterDeparture() {
+        return departure.members();
+    }
+
+    /** Whether this replica was a member when it heard that its replacement had begun. */
+    public boolean isBeingReplaced() {
+        return isBeingReplaced;
+    }
+
+    public boolean hasDeparted() {
+        return departure.isComplete();
+    }
+
+    public void note(Replacement begun) throws IOException {
+        folder.replacements().note(begun);
+        // An empty disk under the old name may hear of it late, and is waiting to join again.
+        if (begun.leaving().equals(division.getId().toString()) && gate.isWitness()) {
+            isBeingReplaced = true;
+        }
     }
 
     public Leadership leadership() {
@@ -202,15 +241,30 @@ public final class ShardGuard {
         return gate.stage() == Gate.Stage.OPEN ? Poll.Question.NO_FENCE : poll.question(System.nanoTime());
     }
 
-    Poll poll() {
-        return poll;
+    /** Takes a peer's answer to a probe. */
+    void hear(String peer, Poll.Question question, RequestVoteReplyProto answer) throws IOException {
+        Testimony testimony = Messages.testimony(answer);
+        if (answer.hasLastEntry()) {
+            bystanders.hear(peer, testimony);
+        }
+        if (answer.getServerReply().getSuccess()) {
+            poll.hear(peer, question, testimony);
+        }
+        if (lacksLeader()) {
+            departure.hear(testimony, lastPosition(), System.nanoTime());
+        } else {
+            departure.cancel();
+        }
+        advance();
     }
 
-    void advance() throws IOException {
+    /** Moves the gate on, as far as what is known by now allows. */
+    public void advance() throws IOException {
         if (gate.isWitness() && gate.stage() == Gate.Stage.OPEN) {
             return;
         }
-        Optional<Floor> floor = poll.floor();
+        Optional<Floor> floor =
+                isSoleWitness() && awaitedBystanders().isEmpty() ? Optional.of(Floor.NONE) : poll.floor();
         if (floor.isPresent()) {
             gate.learn(floor.get());
         }
@@ -226,12 +280,14 @@ public final class ShardGuard {
         if (!gate.mayVote(electionTerm, Messages.position(request.getCandidateLastEntry()))) {
             return Messages.refusal(request, gate.fenceTerm());
         }
-        if (request.getPreVote() && voteRequests.isOursToAnswer(request)) {
+        if (request.getPreVote() && !division.getInfo().isLeader()) {
             return voteRequests.answerPreVote(request, lastPosition(), overdueSilence());
         }
         disk.begin(System.nanoTime());
         try {
-            RequestVoteReplyProto reply = server.requestVote(request);
+            RequestVoteReplyProto reply = !request.getPreVote() && voteRequests.isBetweenStrangers(request)
+                    ? elections.vote(request)
+                    : server.requestVote(request);
             files.syncLogNames();
             return reply;
         } finally {
@@ -256,7 +312,7 @@ public final class ShardGuard {
             return CompletableFuture.supplyAsync(appender, Thread::startVirtualThread)
                     .thenCompose(Function.identity())
                     .thenApply(reply ->
-                            Messages.withAppliedIndex(reply, division.getInfo().getLastAppliedIndex()));
+                            Messages.withProgress(reply, division.getInfo().getLastAppliedIndex(), isWhole()));
         }
         if (handedOn.isDone()
                 && division.getInfo().isFollower()
@@ -290,8 +346,8 @@ public final class ShardGuard {
             }
             appendedNanos = System.nanoTime();
             heardLeader = true;
+            departure.cancel();
             var answer = server.appendEntriesAsync(Messages.committingOnlyWhatMatches(request));
-            electionPause.update();
             if (request.getEntriesCount() == 0) {
                 return answer.thenApply(reply -> durably(reply, true));
             }
@@ -309,6 +365,9 @@ public final class ShardGuard {
         if (!gate.mayFollow(request.getLeaderTerm())) {
             throw new IOException("Term " + request.getLeaderTerm() + " is over");
         }
+        if (request.getSnapshotChunk().getDone()) {
+            voters.noteSnapshot(request);
+        }
         InstallSnapshotReplyProto reply;
         try {
             reply = snapshots.take(request, server);
@@ -316,7 +375,6 @@ public final class ShardGuard {
             files.checkDisk();
             throw e;
         }
-        electionPause.update();
         if (request.getSnapshotChunk().getDone()) {
             files.syncNames();
             files.syncLogNames();
@@ -332,7 +390,29 @@ public final class ShardGuard {
         return server.startLeaderElection(request);
     }
 
+    /** A leader tells a candidate that has left to close the shard, though other shards and permits may still need the node. */
     RequestVoteReplyProto askForVote(RequestVoteRequestProto request, Peer peer) throws IOException {
+        return canvass(request, peer).toBuilder().clearShouldShutdown().build();
+    }
+
+    /** Ratis would close the shard of a candidate that is no member, and asks nobody, so not the gate, for one that is alone. */
+    private boolean mayStand() {
+        return voters.isMemberAt(lastPosition()) && (isWhole() || !voters.isAlone());
+    }
+
+    private boolean isWhole() {
+        return gate.isOpen() && stateIsWhole.getAsBoolean();
+    }
+
+    private boolean isSoleWitness() {
+        return gate.isWitness() && !heardLeader && voters.isAlone();
+    }
+
+    private List<String> awaitedBystanders() {
+        return bystanders.awaited(peersWithADisk.get(), lastPosition());
+    }
+
+    private RequestVoteReplyProto canvass(RequestVoteRequestProto request, Peer peer) throws IOException {
         RequestVoteReplyProto refusal = Messages.refusal(request, gate.fenceTerm());
         long electionTerm = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
         // A candidate votes for itself, so it is held to the voter's rule too.
@@ -379,6 +459,10 @@ public final class ShardGuard {
     }
 
     private RequestVoteReplyProto testify(RequestVoteRequestProto probe) throws IOException {
+        Optional<Replacement> begun = Messages.replacement(probe);
+        if (begun.isPresent()) {
+            note(begun.get());
+        }
         if (Messages.fenceTerm(probe) > gate.fenceTerm()) {
             appending.writeLock().lock();
             try {
@@ -390,21 +474,9 @@ public final class ShardGuard {
         Position last = lastPosition();
         long term = division.getInfo().getCurrentTerm();
         boolean leads = division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == term;
-        return gate.testify(Math.max(term, last.term()), last, leads)
-                .map(testimony -> Messages.answer(probe, testimony.withMembers(memberLists())))
-                .orElseGet(() -> Messages.refusal(probe, 0));
-    }
-
-    private List<List<String>> memberLists() {
-        RaftConfiguration now = division.getRaftConf();
-        return Stream.of(now.getCurrentPeers(), now.getPreviousPeers())
-                .filter(peers -> !peers.isEmpty())
-                .map(ShardGuard::namesOf)
-                .toList();
-    }
-
-    public static List<String> namesOf(Collection<RaftPeer> peers) {
-        return peers.stream().map(peer -> peer.getId().toString()).sorted().toList();
+        Optional<Testimony> sworn = gate.testify(Math.max(term, last.term()), last, leads);
+        Testimony log = sworn.orElse(new Testimony(0, last, false)).withMembers(voters.lists());
+        return Messages.answer(probe, log, sworn.isPresent(), isWhole() && !diskHangs());
     }
 
     /** The answer to a heartbeat promises nothing, and a leader whose heartbeats waited for slow disks would step down. */

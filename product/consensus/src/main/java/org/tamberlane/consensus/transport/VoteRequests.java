@@ -61,12 +61,10 @@ final class VoteRequests {
         }
     }
 
-    /** Ratis answers for a leader, and deals with those that are not members. It grants neither a pre-vote. */
-    boolean isOursToAnswer(RequestVoteRequestProto preVote) {
+    /** Whether Ratis would refuse a vote only by its list of members. That may be older than the candidate's. */
+    boolean isBetweenStrangers(RequestVoteRequestProto request) {
         RaftConfiguration members = division.getRaftConf();
-        return !division.getInfo().isLeader()
-                && members.getPeer(division.getId()) != null
-                && members.getPeer(candidate(preVote)) != null;
+        return !Voters.includes(members, division.getId()) || !Voters.includes(members, candidate(request));
     }
 
     /**
