@@ -180,6 +180,7 @@ public final class Replica<R> implements Closeable {
     public void follow(Map<String, String> addressByName) {
         listed = Set.copyOf(addressByName.keySet());
         roster.follow(addressByName, this::isMember);
+        lineage.relist(roster.probers().size() + 1);
     }
 
     /** Of any shard. */
@@ -306,6 +307,7 @@ public final class Replica<R> implements Closeable {
         ClientId client = ClientId.randomId();
         // Before Ratis loads the log, cuts off its damaged end, and applies what is left.
         Optional<TermIndex> committed = folder.commitMark().read();
+        folder.membersFile().mend();
         server.groupManagement(GroupManagementRequest.newAdd(client, server.getId(), 0, group, false));
         RaftLog log = server.getDivision(folder.groupId()).getRaftLog();
         TermIndex lastLogged = log.getLastEntryTermIndex();

@@ -24,6 +24,7 @@ import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.consensus.gate.Gate;
 import org.tamberlane.consensus.gate.Lineage;
+import org.tamberlane.consensus.storage.ReplicatedState;
 import org.tamberlane.consensus.transport.ShardGuard;
 import org.tamberlane.consensus.transport.Voters;
 
@@ -34,7 +35,15 @@ public final class ReplicatedLog<R> {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration HAND_OVER_TIMEOUT = Duration.ofMillis(1500);
 
-    private record Members(RaftConfiguration configuration, List<String> names) {}
+    /**
+     * An entry that lists the members.
+     *
+     * @param index negative if the log has none, and the names are the fleet file's
+     * @param isJoint whether the former members count too
+     */
+    public record MemberList(long index, List<String> names, boolean isJoint) {}
+
+    private record Members(RaftConfiguration configuration, MemberList list) {}
 
     private volatile @Nullable Members members;
     private final RaftServer.Division division;
@@ -268,17 +277,27 @@ public final class ReplicatedLog<R> {
     }
 
     public List<String> members() {
-        return guard.membersAfterDeparture().orElseGet(this::loggedMembers);
+        return guard.membersAfterDeparture().orElseGet(() -> lastMemberList().names);
     }
 
-    private List<String> loggedMembers() {
+    /** As {@link ReplicatedState#epoch}. */
+    public OptionalLong epoch() {
+        return machine.epoch();
+    }
+
+    public MemberList lastMemberList() {
         RaftConfiguration now = division.getRaftConf();
         Members known = members;
         if (known == null || !known.configuration.equals(now)) {
-            known = new Members(now, Voters.namesOf(now.getCurrentPeers()));
+            known = new Members(
+                    now,
+                    new MemberList(
+                            now.getLogEntryIndex(),
+                            Voters.namesOf(now.getCurrentPeers()),
+                            !now.getPreviousPeers().isEmpty()));
             members = known;
         }
-        return known.names;
+        return known.list;
     }
 
     RaftServer.Division division() {

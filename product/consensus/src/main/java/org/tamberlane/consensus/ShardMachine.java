@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -133,6 +134,10 @@ final class ShardMachine<R> extends BaseStateMachine {
     @Nullable
     Thread applyingThread() {
         return applying;
+    }
+
+    OptionalLong epoch() {
+        return state.epoch();
     }
 
     Elections elections() {
@@ -259,6 +264,12 @@ final class ShardMachine<R> extends BaseStateMachine {
             onFailure.accept(new IOException("Can't save Raft's state: the members at entry " + index));
         }
         try {
+            folder.membersFile().refresh();
+            protectMembers();
+        } catch (IOException e) {
+            onFailure.accept(new IOException("Can't save Raft's state: the copy of the members: " + e, e));
+        }
+        try {
             folder.replacements().note(names(members.getOldPeersList()), names(members.getPeersList()));
         } catch (IOException e) {
             LOG.warn("Could not note the change of members at entry {}", index, e);
@@ -305,6 +316,13 @@ final class ShardMachine<R> extends BaseStateMachine {
             throw new UnreadableSnapshotException(latest.getFile().getPath(), e);
         }
         setLastAppliedTermIndex(latest.getTermIndex());
+        protectMembers();
+    }
+
+    private void protectMembers() throws IOException {
+        if (state.mayCopyMembers()) {
+            folder.membersFile().protect();
+        }
     }
 
     private void maybeMarkCommitted() {
@@ -348,6 +366,7 @@ final class ShardMachine<R> extends BaseStateMachine {
                 }
                 snapshots.publish(through, checksum);
             }
+            protectMembers();
             // The log since the previous snapshot stays, so that a follower just behind needs no snapshot.
             if (previous != null) {
                 var _ = getServer()

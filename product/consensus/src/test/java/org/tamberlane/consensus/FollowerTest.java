@@ -207,7 +207,8 @@ class FollowerTest {
     @Test
     void aReplicaStandsAgainOnceItsLogListsIt() throws Exception {
         assertSucceeds(b.appendMembers(1, null, 1, "b", "c", "d"));
-        await().atMost(PATIENCE).until(cluster.log(SELF).division().getInfo()::isCandidate);
+        // Its election time-out has passed once it has given up the leader.
+        await().atMost(PATIENCE).until(() -> cluster.log(SELF).leader() == null);
         assertSucceeds(b.appendMembers(1, at(1, 0), 1, SELF));
 
         await().atMost(PATIENCE).until(() -> cluster.log(SELF).electedTerm().isPresent());

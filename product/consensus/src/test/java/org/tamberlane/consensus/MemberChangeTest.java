@@ -1,16 +1,20 @@
 package org.tamberlane.consensus;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.tamberlane.consensus.TestCluster.ALL;
 import static org.tamberlane.consensus.TestCluster.PATIENCE;
 
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -33,6 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.consensus.gate.Gate;
+import org.tamberlane.consensus.storage.ShardFolder;
 
 /** Only a replica that is whole and a current member leads or counts, at every step of a change. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -231,6 +236,57 @@ class MemberChangeTest {
         changeTo(cluster.members.keySet());
 
         cluster.assertNothingLost();
+    }
+
+    @Test
+    void twoForeignNodesOfFiveStopNoMember() throws Exception {
+        found(3);
+        Map<String, String> own = Map.copyOf(cluster.members);
+        cluster.members.clear();
+        for (String name : List.of("x", "y")) {
+            cluster.addMember(name);
+            Replica.prepare(cluster.disk(name), name, "another ledger");
+            Replica.found(cluster.disk(name), 1);
+        }
+        cluster.start("x", "y");
+        await().atMost(PATIENCE)
+                .until(() -> cluster.log("x").hasCaughtUp() && cluster.log("y").hasCaughtUp());
+
+        cluster.members.putAll(own);
+        own.keySet().forEach(cluster::relist);
+
+        holdsForAWhile(cluster.failures::isEmpty);
+    }
+
+    /** The seed stands for a trimmed log: it is a snapshot, and no entry lists the members. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDamagedOrMissingFileOfMembersChangesNoVote(boolean isMissing) throws Exception {
+        cluster.members.keySet().retainAll(List.of("a", "b"));
+        for (String name : cluster.members.keySet()) {
+            Replica.prepare(cluster.disk(name), name, "no numbers");
+            Replica.seed(cluster.disk(name), 0, 1, out -> out.write(new byte[4]));
+            Replica.found(cluster.disk(name), 1);
+        }
+        cluster.start("a", "b");
+        cluster.commit(1, 4);
+        cluster.assertNothingLost();
+        cluster.stop("a", "b");
+        Path current = new ShardFolder(cluster.disk("a"), 0).snapshots().resolveSibling("current");
+        for (File segment : current.toFile().listFiles((_, name) -> name.startsWith("log_"))) {
+            Files.delete(segment.toPath());
+        }
+        Path file = current.resolve("raft-meta.conf");
+        if (isMissing) {
+            Files.delete(file);
+        } else {
+            Files.writeString(file, Files.readString(file, ISO_8859_1).replace("\n\1b", "\n\1c"), ISO_8859_1);
+        }
+        cluster.addMember(NEW);
+
+        cluster.start("a");
+
+        assertThat(cluster.log("a").members()).containsExactly("a", "b");
     }
 
     enum Change {

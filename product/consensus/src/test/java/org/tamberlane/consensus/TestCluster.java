@@ -144,7 +144,11 @@ final class TestCluster implements AutoCloseable {
 
     /** Has every running replica take up the present list of nodes. */
     void relist() {
-        replicas.values().forEach(replica -> replica.follow(Map.copyOf(members)));
+        replicas.keySet().forEach(this::relist);
+    }
+
+    void relist(String name) {
+        replicas.get(name).follow(Map.copyOf(members));
     }
 
     boolean isCutOff(String name) {

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.escrow.message.FeedPosition;
+import org.tamberlane.escrow.message.LoggedMembers;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.QuorumMessage;
 import org.tamberlane.escrow.message.Stops;
@@ -43,6 +44,7 @@ class QuorumTest {
 
     private final Map<String, ReplicaEndpoint> replicas = new LinkedHashMap<>();
     private final Map<String, List<String>> membersByReplica = new HashMap<>(Map.of("f", REPLACED));
+    private final Map<String, LoggedMembers> loggedByReplica = new HashMap<>();
     private final Queue<Runnable> inFlight = new ArrayDeque<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private final PermitPoll poll = new PermitPoll(0, 0, 0);
@@ -495,6 +497,63 @@ class QuorumTest {
         assertThat(poll.embargoed(CAMPAIGNS)).containsExactly(CAMPAIGN);
     }
 
+    @Test
+    void replicasThatMissedAChangeMakeNoMajorityByTheirOldList() {
+        commit(1, 10, MEMBERS, "c", "d", "e");
+        start("f");
+        commit(1, 20, List.of("a", "b", "f"), "a", "b", "f");
+        run(10_000);
+        loggedNanos = nowNanos;
+
+        carries = within("c", "d", "e", BROKER);
+        run(1_900);
+
+        assertThat(permitMillis()).isNotPositive();
+    }
+
+    @Test
+    void aListThatWasSupersededLongAgoStopsNeitherPermitsNorCuts() {
+        commit(1, 10, List.of("c", "d", "e"), "c");
+        commit(1, 20, List.of("a", "b", "c"), "a", "b");
+        carries = within("a", "b", "c", BROKER);
+        run(4_000);
+        loggedNanos = nowNanos;
+        assertThat(permitMillis())
+                .as("the old members may still have embargoes")
+                .isNotPositive();
+
+        run(3_000);
+        loggedNanos = nowNanos;
+
+        assertThat(permitMillis()).isPositive();
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        edit.propose(100, true, nowNanos);
+        leader = "a";
+        assertThat(stepsIn(edit, 1_000)).contains(Step.SEND).doesNotContain(Step.NO_MAJORITY);
+    }
+
+    @Test
+    void anotherLedgersListSupersedesNothing() {
+        commit(1, 10, List.of("a", "b", "c"), "a", "b", "c");
+        commit(2, 99, List.of("d", "e"), "d", "e");
+        carries = within("a", "d", "e", BROKER);
+        run(10_000);
+        loggedNanos = nowNanos;
+        assertThat(permitMillis()).isNotPositive();
+
+        carries = within("a", "b", "c", BROKER);
+        run(2_000);
+        loggedNanos = nowNanos;
+        assertThat(permitMillis()).isPositive();
+    }
+
+    private void commit(long epoch, long index, List<String> members, String... knownTo) {
+        for (String replica : knownTo) {
+            membersByReplica.put(replica, members);
+            loggedByReplica.put(replica, new LoggedMembers(epoch, index, members, true));
+        }
+    }
+
     private PendingEdit arrive(EditScope scope) {
         return new PendingEdit(replicas.get("a"), scope, () -> {}, nowNanos);
     }
@@ -554,7 +613,11 @@ class QuorumTest {
                         0,
                         name,
                         () -> new ReplicaView(
-                                1, leader, membersByReplica.getOrDefault(name, MEMBERS), gated.contains(name)),
+                                1,
+                                leader,
+                                membersByReplica.getOrDefault(name, MEMBERS),
+                                gated.contains(name),
+                                loggedByReplica.get(name)),
                         (to, message) -> send(name, to, message),
                         (_, _) -> {},
                         random,

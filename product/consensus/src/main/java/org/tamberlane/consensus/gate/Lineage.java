@@ -47,11 +47,13 @@ public final class Lineage {
     private final Set<String> peersWithUpgradeMark = new HashSet<>();
     private volatile Origin own;
     private int needed;
+    private volatile int listed;
     private @Nullable Long enoughSinceNanos;
 
     public Lineage(Origin own, int members, Disk disk) throws IOException {
         this.own = own;
         this.members = members;
+        this.listed = members;
         this.disk = disk;
         this.needed = Poll.peersNeeded(members);
         if (members == 1 && own.stage() == Stage.PREPARED) {
@@ -61,6 +63,11 @@ public final class Lineage {
 
     public Origin own() {
         return own;
+    }
+
+    /** Takes the present number of ledger nodes, of which it takes a majority to stop this one. */
+    public void relist(int nodes) {
+        listed = nodes;
     }
 
     /** On an operator's word, a bare majority will do. */
@@ -125,12 +132,12 @@ public final class Lineage {
                 .filter(each ->
                         own.isForeignTo(each) && (own.stage() != Stage.FOUNDED || each.stage() == Stage.FOUNDED))
                 .toList();
-        if (foreign.size() > members / 2) {
+        if (foreign.size() > listed / 2) {
             // An empty disk can join a ledger, but can't help to found one.
             String advice = foreign.stream()
                                     .filter(each -> each.stage() == Stage.FOUNDED)
                                     .count()
-                            > members / 2
+                            > listed / 2
                     ? "start it without init or restore"
                     : "prepare it as they were, with init or with a restore of the same file";
             throw new IOException("Most ledger nodes come from another founding, restore or backup: " + differences()

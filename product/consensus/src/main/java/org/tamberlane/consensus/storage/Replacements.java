@@ -36,6 +36,9 @@ public record Replacements(Path folder) {
     }
 
     private void write(String name) throws IOException {
+        if (name.contains("/")) {
+            throw new IOException(name + " does not name nodes");
+        }
         Files.write(Files.createDirectories(folder).resolve(name), new byte[0]);
         Durable.syncTree(folder);
         Durable.sync(folder.resolve(".."));

@@ -42,6 +42,11 @@ public interface ReplicatedState<R> {
         return 0;
     }
 
+    /** False while the node may go back to a release that would let the {@link MembersFile}'s copy go stale. Any thread may call it. */
+    default boolean mayCopyMembers() {
+        return true;
+    }
+
     /** The state as of {@link #beginSnapshot}. */
     interface Snapshot {
         void writeTo(OutputStream out) throws IOException;

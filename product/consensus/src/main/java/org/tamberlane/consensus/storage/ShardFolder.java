@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.stream.Stream;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -31,12 +30,14 @@ public final class ShardFolder implements Gate.Disk {
     private final RaftGroupId groupId;
     private final Path root;
     private final FolderSync log;
+    private final MembersFile members;
 
     public ShardFolder(Path parent, int shard) {
         this.parent = parent;
         this.groupId = RaftGroupId.valueOf(new UUID(GROUP_ID_PREFIX, shard));
         this.root = parent.resolve(groupId.getUuid().toString());
         this.log = new FolderSync(root.resolve("current"));
+        this.members = new MembersFile(root.resolve("current").resolve("raft-meta.conf"), root.resolve("members"));
     }
 
     public RaftGroupId groupId() {
@@ -87,13 +88,11 @@ public final class ShardFolder implements Gate.Disk {
 
     /** The voters that Ratis last noted here, by name. None before the first leader. It takes no lock, so the node may be running. */
     public List<String> members() throws IOException {
-        Path file = root.resolve("current").resolve("raft-meta.conf");
-        return Files.exists(file)
-                ? LogEntryProto.parseFrom(Files.readAllBytes(file)).getConfigurationEntry().getPeersList().stream()
-                        .map(peer -> peer.getId().toStringUtf8())
-                        .sorted()
-                        .toList()
-                : List.of();
+        return members.names();
+    }
+
+    public MembersFile membersFile() {
+        return members;
     }
 
     public Replacements replacements() {

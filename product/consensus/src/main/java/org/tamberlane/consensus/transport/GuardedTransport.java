@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
@@ -37,9 +38,12 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
+import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.NettyUtils;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.tamberlane.node.job.Job;
 
 /**
@@ -47,6 +51,8 @@ import org.tamberlane.node.job.Job;
  * addresses in this replica's settings, not those in the log. Ratis's own client and admin calls are refused.
  */
 public final class GuardedTransport implements ServerFactory, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(GuardedTransport.class);
+
     private final ReplicaSettings settings;
     private final Map<RaftGroupId, ShardGuard> guardsByGroup = new ConcurrentHashMap<>();
     private final Parameters parameters = new Parameters();
@@ -130,7 +136,9 @@ public final class GuardedTransport implements ServerFactory, AutoCloseable {
     private @Nullable Object receive(RaftServer server, Method method, Object[] arguments) throws Exception {
         return switch (arguments.length == 1 ? arguments[0] : method) {
             case AppendEntriesRequestProto request ->
-                guard(request.getServerRequest()).onAppend(request, server);
+                guard(request.getServerRequest())
+                        .onAppend(request, server)
+                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(withoutTrace(failure)));
             case RequestVoteRequestProto request ->
                 guard(request.getServerRequest()).onVoteRequest(request, server);
             case InstallSnapshotRequestProto request ->
@@ -161,6 +169,14 @@ public final class GuardedTransport implements ServerFactory, AutoCloseable {
             }
             default -> method.invoke(listener, arguments);
         };
+    }
+
+    /** Ratis sends a failure whole in a header. With the Raft thread's stack it is too long, which ends the connection. */
+    private static IOException withoutTrace(Throwable failure) {
+        LOG.debug("Refused an append", failure);
+        var brief = new IOException(JavaUtils.unwrapCompletionException(failure).toString());
+        brief.setStackTrace(new StackTraceElement[0]);
+        return brief;
     }
 
     private int shardsWithALeader() {

@@ -37,7 +37,7 @@ final class Messages {
     /** Set in the answer to a probe or a heartbeat by a replica that is not whole. Earlier releases never set it. */
     private static final int LACKING_FIELD = 1_001;
 
-    /** Of a probe: the two names of a replacement that its sender has begun. */
+    /** Of a probe or its answer: the two names of a replacement that has begun. */
     private static final int REPLACEMENT_FIELD = 1_002;
 
     private static final UnknownFieldSet LACKING = UnknownFieldSet.newBuilder()
@@ -66,13 +66,15 @@ final class Messages {
     }
 
     static RequestVoteRequestProto withReplacement(RequestVoteRequestProto probe, Replacement begun) {
-        return probe.toBuilder()
-                .setUnknownFields(field(REPLACEMENT_FIELD, List.of(List.of(begun.leaving(), begun.joining()))))
-                .build();
+        return probe.toBuilder().mergeUnknownFields(field(begun)).build();
     }
 
-    static Optional<Replacement> replacement(RequestVoteRequestProto probe) {
-        return nameLists(probe.getUnknownFields(), REPLACEMENT_FIELD).stream()
+    static RequestVoteReplyProto withReplacement(RequestVoteReplyProto answer, Replacement begun) {
+        return answer.toBuilder().mergeUnknownFields(field(begun)).build();
+    }
+
+    static Optional<Replacement> replacement(Message probeOrAnswer) {
+        return nameLists(probeOrAnswer.getUnknownFields(), REPLACEMENT_FIELD).stream()
                 .findFirst()
                 .map(names -> new Replacement(names.getFirst(), names.getLast()));
     }
@@ -185,6 +187,10 @@ final class Messages {
 
     private static UnknownFieldSet wholeness(boolean isWhole) {
         return isWhole ? UnknownFieldSet.getDefaultInstance() : LACKING;
+    }
+
+    private static UnknownFieldSet field(Replacement begun) {
+        return field(REPLACEMENT_FIELD, List.of(List.of(begun.leaving(), begun.joining())));
     }
 
     private static UnknownFieldSet field(int number, List<List<String>> nameLists) {

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -28,6 +30,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.impl.Elections;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.Message;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.consensus.gate.Bystanders;
 import org.tamberlane.consensus.gate.Candidacy;
@@ -75,6 +78,9 @@ public final class ShardGuard {
 
     /** The last append that left the Raft thread. It is done once Ratis has taken it. */
     private CompletableFuture<?> handedOn = CompletableFuture.completedFuture(null);
+
+    /** By the node that leaves. The leader's fleet file may no longer list it, so it is also told when it next asks. */
+    private final Map<String, Replacement> untold = new ConcurrentHashMap<>();
 
     private volatile boolean heardLeader;
     private volatile boolean isBeingReplaced;
@@ -222,6 +228,7 @@ public final class ShardGuard {
 
     public void note(Replacement begun) throws IOException {
         folder.replacements().note(begun);
+        untold.put(begun.leaving(), begun);
         // An empty disk under the old name may hear of it late, and is waiting to join again.
         if (begun.leaving().equals(division.getId().toString()) && gate.isWitness()) {
             isBeingReplaced = true;
@@ -243,6 +250,7 @@ public final class ShardGuard {
 
     /** Takes a peer's answer to a probe. */
     void hear(String peer, Poll.Question question, RequestVoteReplyProto answer) throws IOException {
+        noteReplacementIn(answer);
         Testimony testimony = Messages.testimony(answer);
         if (answer.hasLastEntry()) {
             bystanders.hear(peer, testimony);
@@ -459,10 +467,7 @@ public final class ShardGuard {
     }
 
     private RequestVoteReplyProto testify(RequestVoteRequestProto probe) throws IOException {
-        Optional<Replacement> begun = Messages.replacement(probe);
-        if (begun.isPresent()) {
-            note(begun.get());
-        }
+        noteReplacementIn(probe);
         if (Messages.fenceTerm(probe) > gate.fenceTerm()) {
             appending.writeLock().lock();
             try {
@@ -476,7 +481,17 @@ public final class ShardGuard {
         boolean leads = division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == term;
         Optional<Testimony> sworn = gate.testify(Math.max(term, last.term()), last, leads);
         Testimony log = sworn.orElse(new Testimony(0, last, false)).withMembers(voters.lists());
-        return Messages.answer(probe, log, sworn.isPresent(), isWhole() && !diskHangs());
+        RequestVoteReplyProto answer = Messages.answer(probe, log, sworn.isPresent(), isWhole() && !diskHangs());
+        Replacement begun =
+                untold.remove(probe.getServerRequest().getRequestorId().toStringUtf8());
+        return begun == null ? answer : Messages.withReplacement(answer, begun);
+    }
+
+    private void noteReplacementIn(Message message) throws IOException {
+        Optional<Replacement> begun = Messages.replacement(message);
+        if (begun.isPresent()) {
+            note(begun.get());
+        }
     }
 
     /** The answer to a heartbeat promises nothing, and a leader whose heartbeats waited for slow disks would step down. */

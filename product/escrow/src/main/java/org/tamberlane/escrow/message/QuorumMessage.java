@@ -37,6 +37,7 @@ public sealed interface QuorumMessage extends Message {
      * @param embargoedFrom nor for any campaign of this number or higher; {@link Embargo#EVERY_CAMPAIGN} embargoes none
      * @param route what becomes of messages for the leader of {@code term} that are sent to this replica
      * @param stops the regions and exchanges that they must not bid for
+     * @param logged dates its lists of members. Null if it has not caught up, or runs an earlier release.
      */
     record PermitVote(
             int shard,
@@ -48,7 +49,8 @@ public sealed interface QuorumMessage extends Message {
             long term,
             Route route,
             int embargoedFrom,
-            Stops stops)
+            Stops stops,
+            @Nullable LoggedMembers logged)
             implements QuorumMessage {
         private static final Route[] ROUTES = Route.values();
 
@@ -69,6 +71,7 @@ public sealed interface QuorumMessage extends Message {
             out.number(query).number(permitNanos).number(coveredNanos);
             writeMemberLists(out.list(embargoed, (item, campaign) -> item.number(campaign)), memberLists);
             out.number(term).choice(route).number(embargoedFrom).record(stops, Stops::write);
+            out.optional(logged, LoggedMembers::write);
         }
 
         static PermitVote read(WireReader in, int shard) {
@@ -82,7 +85,8 @@ public sealed interface QuorumMessage extends Message {
                     in.amount(),
                     in.choice(ROUTES),
                     in.index(),
-                    in.record(Stops::read));
+                    in.record(Stops::read),
+                    readLogged(in));
         }
     }
 
@@ -141,6 +145,7 @@ public sealed interface QuorumMessage extends Message {
      * @param sinceNanos when the replica first heard of it, by its own clock. It changes if the replica forgot the embargo.
      * @param gated the replica takes no entries yet, so it can't help to commit the edit
      * @param ageNanos for how long the replica has had it, which shows that it came in time even if its first note did not
+     * @param logged as in a {@link PermitVote}
      */
     record EmbargoNoted(
             int shard,
@@ -150,7 +155,8 @@ public sealed interface QuorumMessage extends Message {
             List<List<String>> memberLists,
             long sinceNanos,
             boolean gated,
-            long ageNanos)
+            long ageNanos,
+            @Nullable LoggedMembers logged)
             implements QuorumMessage {
         @Override
         public MessageType type() {
@@ -160,7 +166,7 @@ public sealed interface QuorumMessage extends Message {
         @Override
         public void write(WireWriter out, int format) {
             writeMemberLists(out.number(id).number(sentNanos).flag(settled), memberLists);
-            out.number(sinceNanos).flag(gated).number(ageNanos);
+            out.number(sinceNanos).flag(gated).number(ageNanos).optional(logged, LoggedMembers::write);
         }
 
         static EmbargoNoted read(WireReader in, int shard) {
@@ -172,7 +178,8 @@ public sealed interface QuorumMessage extends Message {
                     readMemberLists(in),
                     in.number(),
                     in.flag(),
-                    in.more() ? in.amount() : 0);
+                    in.more() ? in.amount() : 0,
+                    readLogged(in));
         }
     }
 
@@ -212,6 +219,10 @@ public sealed interface QuorumMessage extends Message {
 
     private static void writeMemberLists(WireWriter out, List<List<String>> lists) {
         out.list(lists, (item, members) -> item.list(members, WireWriter::text));
+    }
+
+    private static @Nullable LoggedMembers readLogged(WireReader in) {
+        return in.more() ? in.optional(LoggedMembers::read) : null;
     }
 
     private static List<List<String>> readMemberLists(WireReader in) {

@@ -115,7 +115,8 @@ final class EmbargoBoard {
                 view.term(),
                 route,
                 embargoedFrom,
-                stops);
+                stops,
+                view.logged());
     }
 
     /** Every list of members that this replica has had for as far back as the board goes. */

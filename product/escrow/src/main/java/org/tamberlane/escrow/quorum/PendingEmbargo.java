@@ -161,7 +161,8 @@ public final class PendingEmbargo {
         count();
     }
 
-    void hear(String replica, EmbargoNoted note, long nowNanos) {
+    /** @param lists those of which the note calls for a majority */
+    void hear(String replica, EmbargoNoted note, List<List<String>> lists, long nowNanos) {
         notedNanosByReplica.merge(replica, note.sentNanos(), PendingEmbargo::later);
         if (nowNanos - note.ageNanos() - startNanos <= PROMPT_NANOS) {
             sinceNanosByPromptReplica.put(replica, note.sinceNanos());
@@ -174,7 +175,7 @@ public final class PendingEmbargo {
         } else {
             gated.remove(replica);
         }
-        memberLists.addAll(note.memberLists());
+        memberLists.addAll(lists);
         if (note.settled()) {
             knowItIsSettled.add(replica);
         }

@@ -60,6 +60,7 @@ public final class PermitPoll {
     private final int shard;
     private final Long2LongLinkedOpenHashMap askedNanosById = new Long2LongLinkedOpenHashMap();
     private final Map<String, Ballot> ballotByReplica = new LinkedHashMap<>();
+    private final NewestMembers members = new NewestMembers();
 
     private long nextId;
     private long askedNanos;
@@ -89,6 +90,7 @@ public final class PermitPoll {
 
     public void hear(String replica, PermitVote vote, long nowNanos) {
         if (askedNanosById.containsKey(vote.query())) {
+            members.hear(vote.logged(), nowNanos);
             long asked = askedNanosById.get(vote.query());
             Ballot last = ballotByReplica.get(replica);
             if (last == null || asked - last.askedNanos > 0) {
@@ -173,7 +175,7 @@ public final class PermitPoll {
 
     private boolean isMajority(Predicate<Ballot> agrees) {
         List<List<String>> memberLists = ballotByReplica.values().stream()
-                .flatMap(ballot -> ballot.vote.memberLists().stream())
+                .flatMap(ballot -> members.required(ballot.vote.memberLists(), ballot.vote.logged()).stream())
                 .distinct()
                 .toList();
         return Majorities.agree(memberLists, replica -> {

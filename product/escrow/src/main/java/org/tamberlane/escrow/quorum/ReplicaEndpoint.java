@@ -33,6 +33,7 @@ public final class ReplicaEndpoint {
     private final EmbargoBoard board;
     private final Map<Long, PendingEmbargo> pendingById = new LinkedHashMap<>();
     private final Attendance attendance = new Attendance();
+    private final NewestMembers members = new NewestMembers();
     private long nextEmbargoId;
 
     /**
@@ -62,6 +63,7 @@ public final class ReplicaEndpoint {
         switch (message) {
             case PermitQuery query -> {
                 ReplicaView now = view.get();
+                members.hear(now.logged(), nowNanos);
                 links.send(peer, board.vote(query, now, route(now), nowNanos));
             }
             case Embargo embargo -> links.send(peer, note(embargo, nowNanos));
@@ -69,7 +71,7 @@ public final class ReplicaEndpoint {
                 attendance.hear(peer, nowNanos);
                 PendingEmbargo pending = pendingById.get(note.id());
                 if (pending != null) {
-                    pending.hear(peer, note, nowNanos);
+                    hear(pending, peer, note, nowNanos);
                 }
             }
             case Forward forward -> ownLeader.send(Forwarding.peer(peer, forward.broker()), forward.message());
@@ -152,7 +154,7 @@ public final class ReplicaEndpoint {
         Embargo embargo = pending.message(nowNanos);
         if (pending.needsTelling(self, nowNanos)) {
             attendance.hear(self, nowNanos);
-            pending.hear(self, note(embargo, nowNanos), nowNanos);
+            hear(pending, self, note(embargo, nowNanos), nowNanos);
         }
         boolean allKnow = true;
         for (String replica : board.everyMember(view.get(), nowNanos)) {
@@ -166,6 +168,11 @@ public final class ReplicaEndpoint {
         }
     }
 
+    private void hear(PendingEmbargo pending, String replica, EmbargoNoted note, long nowNanos) {
+        members.hear(note.logged(), nowNanos);
+        pending.hear(replica, note, members.required(note.memberLists(), note.logged()), nowNanos);
+    }
+
     private EmbargoNoted note(Embargo embargo, long nowNanos) {
         long sinceNanos = board.note(embargo, nowNanos);
         ReplicaView now = view.get();
@@ -177,7 +184,8 @@ public final class ReplicaEndpoint {
                 board.memberLists(now, nowNanos),
                 sinceNanos,
                 now.gated(),
-                nowNanos - sinceNanos);
+                nowNanos - sinceNanos,
+                now.logged());
     }
 
     private void passToLeader(String broker, Message message) {

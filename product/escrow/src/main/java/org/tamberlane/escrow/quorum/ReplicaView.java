@@ -2,6 +2,7 @@ package org.tamberlane.escrow.quorum;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.message.LoggedMembers;
 
 /**
  * What a replica knows of its shard's Raft group.
@@ -10,5 +11,16 @@ import org.jspecify.annotations.Nullable;
  * @param members empty until it has caught up, since it may pass through lists whose nodes are long gone
  * @param gated it takes no entries: it has restarted, and its peers have yet to say how far their logs reach, or its disk
  *     hangs, or it has no leader and its calls reach too few to elect one
+ * @param logged null until it has caught up
  */
-public record ReplicaView(long term, @Nullable String leader, List<String> members, boolean gated) {}
+public record ReplicaView(
+        long term,
+        @Nullable String leader,
+        List<String> members,
+        boolean gated,
+        @Nullable LoggedMembers logged) {
+    /** For members that never change. */
+    public ReplicaView(long term, @Nullable String leader, List<String> members, boolean gated) {
+        this(term, leader, members, gated, null);
+    }
+}

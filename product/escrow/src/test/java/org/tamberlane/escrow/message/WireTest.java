@@ -98,7 +98,8 @@ class WireTest {
                         6,
                         QuorumMessage.PermitVote.Route.FORWARDS,
                         7,
-                        new Stops(false, List.of("a"), List.of("b"))),
+                        new Stops(false, List.of("a"), List.of("b")),
+                        new LoggedMembers(-1, 8, List.of("c"), true)),
                 new QuorumMessage.Embargo(
                         1,
                         -2,
@@ -109,7 +110,16 @@ class WireTest {
                         false,
                         new Stops(false, List.of("a"), List.of("b"))),
                 new QuorumMessage.Embargo(1, 2, 3, 4, true, new FeedPosition(5, 6), true, Stops.EVERYTHING),
-                new QuorumMessage.EmbargoNoted(1, -2, -3, true, List.of(List.of("a")), -4, true, 5),
+                new QuorumMessage.EmbargoNoted(
+                        1,
+                        -2,
+                        -3,
+                        true,
+                        List.of(List.of("a")),
+                        -4,
+                        true,
+                        5,
+                        new LoggedMembers(6, 7, List.of("a"), false)),
                 new QuorumMessage.Forward(1, "broker", new DefinitionMessage.FetchDefinitions(1, 2, false)),
                 new QuorumMessage.Return(1, "broker", new LeaseMessage.Ended(1, 2)));
     }
@@ -143,7 +153,7 @@ class WireTest {
         in.header("test");
 
         QuorumMessage.EmbargoNoted read = in.record(note -> QuorumMessage.EmbargoNoted.read(note, 0));
-        assertThat(read).isEqualTo(new QuorumMessage.EmbargoNoted(0, 1, 2, false, List.of(), 3, true, 0));
+        assertThat(read).isEqualTo(new QuorumMessage.EmbargoNoted(0, 1, 2, false, List.of(), 3, true, 0, null));
     }
 
     @Test

@@ -271,6 +271,11 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     }
 
     @Override
+    public boolean mayCopyMembers() {
+        return isMigrated && formatToWrite >= Format.WHOLE_MEMBERS;
+    }
+
+    @Override
     public long upgradeMark() {
         return upgradeMark;
     }

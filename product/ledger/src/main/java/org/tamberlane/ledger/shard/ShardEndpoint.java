@@ -3,6 +3,7 @@ package org.tamberlane.ledger.shard;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.Lock;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.consensus.Replica;
 import org.tamberlane.consensus.ReplicatedLog;
+import org.tamberlane.escrow.message.LoggedMembers;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.QuorumMessage;
 import org.tamberlane.escrow.quorum.EditScope;
@@ -157,7 +159,7 @@ public final class ShardEndpoint {
         long term = log.term();
         List<String> members = log.members();
         if (log.electedTerm().isPresent()) {
-            return new ReplicaView(term, self, members, log.diskHangs());
+            return new ReplicaView(term, self, members, log.diskHangs(), logged());
         }
         if (log.overdueSilence().compareTo(LEADER_SILENCE.dividedBy(2)) > 0) {
             replica.askSoon(members);
@@ -167,6 +169,20 @@ public final class ShardEndpoint {
                 && peers.isConnected(leader)
                 && log.leaderSilence().compareTo(LEADER_SILENCE) < 0;
         boolean gated = log.isPolling() || log.diskHangs() || (!reached && replica.isCutOffFrom(members));
-        return new ReplicaView(term, reached ? leader : null, log.hasCaughtUp() ? members : List.of(), gated);
+        return new ReplicaView(term, reached ? leader : null, log.hasCaughtUp() ? members : List.of(), gated, logged());
+    }
+
+    private @Nullable LoggedMembers logged() {
+        OptionalLong epoch = log.epoch();
+        // First, or an entry that is about to be replaced could pass for committed.
+        long committedIndex = log.committedIndex();
+        ReplicatedLog.MemberList last = log.lastMemberList();
+        return epoch.isEmpty() || last.index() < 0 || !log.hasCaughtUp()
+                ? null
+                : new LoggedMembers(
+                        epoch.getAsLong(),
+                        last.index(),
+                        last.names(),
+                        !last.isJoint() && last.index() <= committedIndex);
     }
 }

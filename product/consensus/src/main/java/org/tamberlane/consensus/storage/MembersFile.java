@@ -1,0 +1,104 @@
+package org.tamberlane.consensus.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+
+/**
+ * Ratis's file with the last list of members that a replica has applied. It has no checksum, and once the log is trimmed
+ * the members are nowhere else. So a copy with a CRC32C is kept, and each start goes by that. Safe for any thread.
+ */
+public final class MembersFile {
+    private final Path original;
+    private final Path copy;
+
+    MembersFile(Path original, Path copy) {
+        this.original = original;
+        this.copy = copy;
+    }
+
+    /** None before the first leader. The node may be running. */
+    List<String> names() throws IOException {
+        Optional<LogEntryProto> sound = readCopy();
+        return (sound.isPresent() ? sound : readOriginal())
+                .stream()
+                        .flatMap(entry -> entry.getConfigurationEntry().getPeersList().stream())
+                        .map(peer -> peer.getId().toStringUtf8())
+                        .sorted()
+                        .toList();
+    }
+
+    /** Call it before Ratis loads the shard. If a crash kept a later list from the copy, that is still in the log. */
+    public synchronized void mend() throws IOException {
+        Optional<byte[]> sound = readCopy().map(LogEntryProto::toByteArray);
+        if (sound.isEmpty() || !Files.isDirectory(original.resolveSibling("."))) {
+            Files.deleteIfExists(copy);
+        } else if (!Files.exists(original) || !Arrays.equals(sound.get(), Files.readAllBytes(original))) {
+            replace(original, sound.get());
+        }
+    }
+
+    /** Keeps a copy from now on. */
+    public synchronized void protect() throws IOException {
+        if (!Files.exists(copy)) {
+            copyIfChanged();
+        }
+    }
+
+    /** Call it whenever Ratis has written its file. */
+    public synchronized void refresh() throws IOException {
+        if (Files.exists(copy)) {
+            copyIfChanged();
+        }
+    }
+
+    /** Each new leader logs the same list again, and an election should not wait for more syncs. */
+    private void copyIfChanged() throws IOException {
+        Optional<LogEntryProto> entry = readOriginal();
+        if (entry.isPresent()
+                && !entry.map(LogEntryProto::getConfigurationEntry)
+                        .equals(readCopy().map(LogEntryProto::getConfigurationEntry))) {
+            byte[] bytes = entry.get().toByteArray();
+            replace(
+                    copy,
+                    ByteBuffer.allocate(bytes.length + Integer.BYTES)
+                            .put(bytes)
+                            .putInt(checksum(bytes))
+                            .array());
+        }
+    }
+
+    private Optional<LogEntryProto> readOriginal() throws IOException {
+        return Files.exists(original)
+                ? Optional.of(LogEntryProto.parseFrom(Files.readAllBytes(original)))
+                : Optional.empty();
+    }
+
+    private Optional<LogEntryProto> readCopy() throws IOException {
+        byte[] file = Files.exists(copy) ? Files.readAllBytes(copy) : new byte[0];
+        byte[] bytes = Arrays.copyOf(file, Math.max(0, file.length - Integer.BYTES));
+        return bytes.length > 0 && ByteBuffer.wrap(file).getInt(bytes.length) == checksum(bytes)
+                ? Optional.of(LogEntryProto.parseFrom(bytes))
+                : Optional.empty();
+    }
+
+    private void replace(Path file, byte[] bytes) throws IOException {
+        Path unfinished = copy.resolveSibling("members.unfinished");
+        Durable.sync(Files.write(unfinished, bytes));
+        Files.move(unfinished, file, StandardCopyOption.ATOMIC_MOVE);
+        Durable.sync(file.resolveSibling("."));
+    }
+
+    private static int checksum(byte[] bytes) {
+        var crc = new CRC32C();
+        crc.update(bytes);
+        return (int) crc.getValue();
+    }
+}
