@@ -13,6 +13,7 @@ import io.lettuce.core.cluster.ClusterClientOptions;
 import io.lettuce.core.cluster.ClusterTopologyRefreshOptions;
 import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.cluster.api.async.RedisClusterAsyncCommands;
+import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
 import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.resource.ClientResources;
 import io.lettuce.core.resource.DefaultEventLoopGroupProvider;
@@ -116,9 +117,17 @@ public final class Valkey implements StoreReader {
 
     @Override
     public void close() {
-        clients.forEach(client -> client.shutdown(Duration.ZERO, PATIENCE));
+        clients.forEach(Valkey::shutDown);
         var _ = resources.shutdown(0, 1, TimeUnit.SECONDS);
         var _ = loops.shutdown(0, 1, TimeUnit.SECONDS);
+    }
+
+    /** Lettuce may never finish closing a cluster that has a dead node. What it leaves open ends with the threads. */
+    static void shutDown(AbstractRedisClient client) {
+        client.shutdownAsync(0, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .handle((_, _) -> true)
+                .completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     int buckets() {
@@ -175,7 +184,7 @@ public final class Valkey implements StoreReader {
         client.setOptions(options);
         var connection = client.connect(ByteArrayCodec.INSTANCE);
         if (connection.sync().info("cluster").contains("cluster_enabled:1")) {
-            client.shutdown(Duration.ZERO, PATIENCE);
+            shutDown(client);
             clients.remove(client);
             return null;
         }
@@ -186,6 +195,8 @@ public final class Valkey implements StoreReader {
         RedisClusterClient client = RedisClusterClient.create(resources, uris);
         clients.add(client);
         client.setOptions(ClusterClientOptions.builder(options)
+                // A scan would otherwise go on to a dead primary that has been replaced, and fail there.
+                .nodeFilter(node -> !node.is(RedisClusterNode.NodeFlag.FAIL))
                 .topologyRefreshOptions(ClusterTopologyRefreshOptions.builder()
                         .adaptiveRefreshTriggersTimeout(PATIENCE)
                         .enablePeriodicRefresh(Duration.ofSeconds(10))

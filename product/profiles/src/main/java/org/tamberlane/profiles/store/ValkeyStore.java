@@ -36,6 +36,9 @@ public final class ValkeyStore implements Store {
     /** A look-up waits for one command, which this keeps to a fraction of a millisecond. */
     private static final int USERS_PER_COMMAND = 128;
 
+    /** The client ends each command far sooner, unless it has lost it. */
+    private static final long LOST_SECONDS = 10;
+
     private static final String WRITE = """
             if (redis.call('GET', KEYS[1]) or '') ~= ARGV[#ARGV] then
               return redis.error_reply('the store was emptied, failed over or written by another node')
@@ -212,7 +215,7 @@ public final class ValkeyStore implements Store {
 
     private static <T> T await(CompletableFuture<T> answer) throws IOException {
         try {
-            return answer.join();
+            return answer.copy().orTimeout(LOST_SECONDS, TimeUnit.SECONDS).join();
         } catch (CompletionException e) {
             throw new IOException(Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
         }
