@@ -73,6 +73,35 @@ class NeedlessHoldsTest {
         assertThat(heldNanoUsd("repeat")).isZero();
     }
 
+    /** No claims can tell that both bidders mean the same wins. The rest of the backlog takes minutes. */
+    @Test
+    void aPausedCampaignsMoneyDoesNotWaitForTheWinsOfOthers() {
+        start(new Geography(List.of(List.of(0)), 1, List.of(0, 0)), 1);
+        put("busy", 1, Campaign.Status.ACTIVE);
+        put("sale", 20, Campaign.Status.ACTIVE);
+        List<Bid> ahead = bids("busy", 30_000);
+        List<Bid> won = bids("sale", 170).subList(0, 70);
+        long[] nextMillis = {world.scheduler().millis() + 4_000};
+        world.network().addFilter((_, to, message) -> {
+            if (!(message instanceof NoticeMessage.Receipts receipts && to instanceof BidderNode)) {
+                return false;
+            }
+            boolean tooSoon = world.scheduler().millis() < nextMillis[0];
+            nextMillis[0] += tooSoon ? 0 : 4L * receipts.receipts().size();
+            return tooSoon;
+        });
+        for (BidderNode bidder : world.bidders()) {
+            ahead.forEach(bid -> win(bidder, bid));
+            won.forEach(bid -> win(bidder, bid));
+        }
+        world.scheduler().runFor(5_000);
+        put("sale", 20, Campaign.Status.PAUSED);
+        world.scheduler().runFor(40_000);
+
+        assertThat(heldNanoUsd("busy")).isGreaterThan(10 * DOLLAR);
+        assertThat(heldNanoUsd("sale")).isZero();
+    }
+
     /** The others go on, and all their bids win at once. Where the raise falls among their reports depends on the seed. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5})
@@ -190,6 +219,20 @@ class NeedlessHoldsTest {
 
     private static List<String> names(String prefix, int count) {
         return IntStream.range(0, count).mapToObj(number -> prefix + number).toList();
+    }
+
+    private List<Bid> bids(String id, int count) {
+        List<Bid> bids = new ArrayList<>();
+        for (long untilMillis = world.scheduler().millis() + 10_000; bids.size() < count; ) {
+            Bid bid = world.bidders().getFirst().bid(id);
+            if (bid == null) {
+                assertThat(world.scheduler().millis()).isLessThan(untilMillis);
+                world.scheduler().runFor(10);
+            } else {
+                bids.add(bid);
+            }
+        }
+        return bids;
     }
 
     private static void win(BidderNode bidder, Bid bid) {

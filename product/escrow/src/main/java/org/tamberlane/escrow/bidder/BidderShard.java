@@ -44,6 +44,7 @@ public final class BidderShard {
 
     public void tick(long nowNanos) {
         String broker = route.choose(committer.awaitsReceipts(), nowNanos);
+        committer.favour(wallet::isRecalled, nowNanos);
         committer.tick(broker, wallet.newestStampMillis(), wallet.newestTerms(), nowNanos);
         String stamping = wallet.newestStampBroker();
         committer.sendClaims(isConnected.test(stamping) ? stamping : broker, wallet.newestStampMillis(), nowNanos);

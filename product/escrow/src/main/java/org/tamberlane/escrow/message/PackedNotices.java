@@ -3,6 +3,7 @@ package org.tamberlane.escrow.message;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.TextRange;
@@ -146,6 +147,16 @@ public final class PackedNotices extends AbstractList<Notice> {
 
     public NoticeCursor cursor() {
         return new NoticeCursor().over(this);
+    }
+
+    public PackedNotices only(Predicate<NoticeFields> isWanted) {
+        var wanted = new Packer();
+        for (NoticeCursor each = cursor(); each.next(); ) {
+            if (isWanted.test(each)) {
+                wanted.add(each);
+            }
+        }
+        return wanted.finish();
     }
 
     /** Unlike its use as a list, this keeps no objects. */

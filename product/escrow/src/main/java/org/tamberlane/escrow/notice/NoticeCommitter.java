@@ -3,6 +3,7 @@ package org.tamberlane.escrow.notice;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Notice;
@@ -143,6 +144,13 @@ public final class NoticeCommitter {
             claim(takenBy.takenStampMillis(), overdue, terms);
         }
         claims.sendCounted(nowNanos);
+    }
+
+    /** Call it before each tick. Pending wins whose accounts have been recalled are then forwarded first. */
+    public void favour(Predicate<NoticeFields> isRecalled, long nowNanos) {
+        if (!pending.isEmpty() && forwarder.isMoving(nowNanos)) {
+            pending.sortNext(isRecalled, nowNanos);
+        }
     }
 
     /** Call it after each tick, with the broker that brought the newest stamp. */

@@ -8,14 +8,18 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedCollection;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.message.PackedNotices;
 
 /**
@@ -32,8 +36,10 @@ final class PendingWins {
 
     private static final int MOST_FAILED_READS = 3;
 
+    private static final long SORT_GAP_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     static final class Batch {
-        final PackedNotices wins;
+        PackedNotices wins;
         private final long position;
         private long claimFromMillis;
         /** Null while only memory has it. */
@@ -59,6 +65,10 @@ final class PendingWins {
         final Set<Batch> batches = new LinkedHashSet<>();
 
         final ArrayDeque<Batch> unsent = new ArrayDeque<>();
+        /** Unsent too, and of recalled accounts. */
+        final ArrayDeque<Batch> urgent = new ArrayDeque<>();
+
+        long sortedNanos;
         Known known;
         int wins;
         /** Of the wins that were summed, while it is known by its sums. */
@@ -71,6 +81,7 @@ final class PendingWins {
             this.number = number;
             this.known = known;
             readAfterNanos = nowNanos;
+            sortedNanos = nowNanos;
         }
     }
 
@@ -161,16 +172,26 @@ final class PendingWins {
         read(nowNanos);
     }
 
-    /** The next batches to forward in one message. The oldest go first, unless the disk is not taking the newest. */
-    List<Batch> nextToSend(int enough, long nowNanos) {
-        Segment oldest = null;
-        if (unsavedAndUnsent.isEmpty() || !isDiskFailing(nowNanos)) {
-            oldest = segments.stream()
-                    .filter(each -> !each.unsent.isEmpty())
-                    .findFirst()
-                    .orElse(null);
+    /**
+     * Moves one segment's wins of recalled accounts ahead. A pause or a cut waits for that money, and claims can ask for
+     * more of it than the wins need: a win that was retried waits at several bidders, and each claims it.
+     */
+    void sortNext(Predicate<NoticeFields> isRecalled, long nowNanos) {
+        for (Segment segment : segments) {
+            boolean mayBeLeftToDisk = segment.equals(open) && rememberedWins > mostRemembered;
+            if (!segment.unsent.isEmpty() && !mayBeLeftToDisk && nowNanos - segment.sortedNanos >= SORT_GAP_NANOS) {
+                segment.sortedNanos = nowNanos;
+                for (int left = segment.unsent.size(); left > 0; left--) {
+                    sort(segment.unsent.remove(), segment, isRecalled);
+                }
+                return;
+            }
         }
-        var from = oldest == null ? unsavedAndUnsent : oldest.unsent;
+    }
+
+    /** The next batches to forward in one message. */
+    List<Batch> nextToSend(int enough, long nowNanos) {
+        SequencedCollection<Batch> from = firstInLine(nowNanos);
         List<Batch> next = new ArrayList<>();
         for (int wins = 0;
                 wins < Math.min(enough, Intake.MOST_IN_BATCH / 2) && !from.isEmpty();
@@ -219,6 +240,31 @@ final class PendingWins {
     /** Whether all that had been added at this position is on disk or committed. */
     boolean isSafeUpTo(long position) {
         return unsaved.isEmpty() || unsaved.getFirst().position > position;
+    }
+
+    private static void sort(Batch batch, Segment segment, Predicate<NoticeFields> isRecalled) {
+        PackedNotices recalled = batch.wins.only(isRecalled);
+        (recalled.size() == batch.wins.size() ? segment.urgent : segment.unsent).add(batch);
+        if (!recalled.isEmpty() && recalled.size() < batch.wins.size()) {
+            batch.wins = batch.wins.only(isRecalled.negate());
+            var part = new Batch(recalled, batch.position, batch.claimFromMillis);
+            part.segment = segment;
+            segment.batches.add(part);
+            segment.urgent.add(part);
+        }
+    }
+
+    /** The urgent go first and then the oldest, unless the disk is not taking the newest. */
+    private SequencedCollection<Batch> firstInLine(long nowNanos) {
+        if (!unsavedAndUnsent.isEmpty() && isDiskFailing(nowNanos)) {
+            return unsavedAndUnsent;
+        }
+        return Stream.<SequencedCollection<Batch>>concat(
+                        segments.stream().map(each -> each.urgent),
+                        segments.stream().map(each -> each.unsent))
+                .filter(batches -> !batches.isEmpty())
+                .findFirst()
+                .orElse(unsavedAndUnsent);
     }
 
     private boolean isNew(Content content) {
@@ -351,7 +397,7 @@ final class PendingWins {
                 });
                 return;
             }
-            othersFirst |= !segment.unsent.isEmpty();
+            othersFirst |= !segment.unsent.isEmpty() || !segment.urgent.isEmpty();
         }
     }
 
