@@ -30,7 +30,8 @@ import org.tamberlane.promisecheck.history.History.Request;
  * Sends one bidder its requests, from one thread, one at a time on each connection.
  *
  * <p>It polls about every millisecond and notes when each answer was last known not to have come. So a pause of this
- * process widens an answer's interval, and never shifts it. It never gives up on an answer.
+ * process widens an answer's interval, and never shifts it. If a bid is read after its deadline, the kernel's time of
+ * its arrival narrows the interval again. It never gives up on an answer.
  */
 public final class BidLoop {
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -166,6 +167,9 @@ public final class BidLoop {
         }
         int status = Integer.parseInt(text.substring(9, 12));
         if (status == 200) {
+            if (after - call.writeBegan > call.tmaxMillis * 1000L) {
+                after = Math.clamp(Arrivals.latest(call.channel), call.lastSilent, after);
+            }
             JsonNode bid = JSON.readTree(text.substring(bodyStart)).at("/seatbid/0/bid/0");
             var seen = new Bid(
                     bid.path("id").asText(),
@@ -184,7 +188,7 @@ public final class BidLoop {
         }
     }
 
-    private Request record(InFlight call, long answerRead, int status, @Nullable Bid bid) {
+    private Request record(InFlight call, long answeredBy, int status, @Nullable Bid bid) {
         var request = new Request(
                 call.id,
                 call.campaign.id(),
@@ -195,7 +199,7 @@ public final class BidLoop {
                 call.writeBegan,
                 call.writeEnded,
                 call.lastSilent,
-                answerRead,
+                answeredBy,
                 status,
                 bid);
         inFlight.remove(call);

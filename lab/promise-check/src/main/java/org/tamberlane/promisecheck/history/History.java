@@ -76,7 +76,7 @@ public record History(
 
     /**
      * The client can pause between any two steps, so each moment is known only as an interval. The request was written
-     * between {@code writeBegan} and {@code writeEnded}, and answered between {@code lastSilent} and {@code answerRead}.
+     * between {@code writeBegan} and {@code writeEnded}, and answered between {@code lastSilent} and {@code answeredBy}.
      */
     public record Request(
             String id,
@@ -88,7 +88,7 @@ public record History(
             long writeBegan,
             long writeEnded,
             long lastSilent,
-            long answerRead,
+            long answeredBy,
             int status,
             @Nullable Bid bid) {}
 

@@ -44,7 +44,7 @@ final class BidChecks {
             Request request = story.request();
             long margin = request.tmax() - (request.lastSilent() - request.writeEnded());
             leastMargin = Math.min(leastMargin, margin);
-            if (margin >= 0 && request.answerRead() - request.writeBegan() > request.tmax()) {
+            if (margin >= 0 && request.answeredBy() - request.writeBegan() > request.tmax()) {
                 undecided++;
             } else {
                 verdict.expect(margin >= 0, () -> "at least " + -margin + " us late: " + request);
@@ -117,7 +117,7 @@ final class BidChecks {
                 long after = request.lastSilent() - isolation.from();
                 if (request.region().equals(isolation.region())
                         && after > 0
-                        && request.answerRead() < isolation.until()) {
+                        && request.answeredBy() < isolation.until()) {
                     verdict.expect(
                             request.bid() == null || after <= 2 * History.SECOND, () -> isolation + " " + request);
                     longest = Math.max(longest, request.bid() == null ? 0 : after);

@@ -186,7 +186,7 @@ final class BudgetChecks {
             if (story.request().test()) {
                 continue;
             }
-            long opened = story.request().answerRead();
+            long opened = story.request().answeredBy();
             long closed = Math.max(
                     opened,
                     Math.min(story.windowEnd(), Math.min(story.firstSent(Kind.WIN), story.firstSent(Kind.LOSS))));

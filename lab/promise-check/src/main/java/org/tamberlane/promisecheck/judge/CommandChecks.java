@@ -39,7 +39,7 @@ final class CommandChecks {
             for (Request request : evidence.history.requests()) {
                 if (request.exchange().equals(stopped.subject())
                         && request.lastSilent() > stopped.from() + Evidence.CUT_TIME
-                        && request.answerRead() < stopped.until()) {
+                        && request.answeredBy() < stopped.until()) {
                     verdict.expect(request.bid() == null, () -> stopped + " " + request);
                 }
             }

@@ -26,7 +26,7 @@ final class DayChecks {
                     evidence.stories.stream()
                             .map(Story::request)
                             .anyMatch(request ->
-                                    day.from() <= request.writeBegan() && request.answerRead() <= day.until()),
+                                    day.from() <= request.writeBegan() && request.answeredBy() <= day.until()),
                     () -> "no bid in " + day);
         }
         return verdict;

@@ -92,7 +92,7 @@ final class Evidence {
     Optional<String> certainDay(Story story) {
         return history.days().stream()
                 .filter(day -> day.from() <= story.request().writeBegan()
-                        && story.request().answerRead() <= day.until())
+                        && story.request().answeredBy() <= day.until())
                 .map(Day::date)
                 .findAny();
     }

@@ -77,7 +77,7 @@ final class ReturnChecks {
     private static long longerWindow(Evidence evidence, String campaign) {
         return evidence.stories(campaign).stream()
                 .filter(story ->
-                        evidence.during(Condition.LONG_WINDOW, story.request().answerRead()))
+                        evidence.during(Condition.LONG_WINDOW, story.request().answeredBy()))
                 .mapToLong(story -> story.bid().exp() - WIN_WINDOW)
                 .reduce(0, Math::max);
     }

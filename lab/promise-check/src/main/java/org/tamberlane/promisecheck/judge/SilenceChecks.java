@@ -66,7 +66,7 @@ final class SilenceChecks {
         evidence.stories.stream()
                 .map(Story::request)
                 .filter(where.and(
-                        request -> !request.test() && from <= request.writeBegan() && request.answerRead() < until))
+                        request -> !request.test() && from <= request.writeBegan() && request.answeredBy() < until))
                 .forEach(request -> bids[isSilent(request) ? 0 : 1]++);
         return bids[0] / bids[1];
     }
