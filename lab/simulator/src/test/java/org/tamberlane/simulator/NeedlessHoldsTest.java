@@ -73,6 +73,32 @@ class NeedlessHoldsTest {
         assertThat(heldNanoUsd("repeat")).isZero();
     }
 
+    /** The probe's account is neither among the largest nor the smallest, unless it has no neighbours. */
+    @ParameterizedTest
+    @CsvSource({"0, 40", "0, 20", "700, 0", "700, 20", "700, 40"})
+    void inALargeBacklogAnAccountKeepsJustTheMoneyOfItsUnpaidWins(int neighbours, int paid) {
+        start(new Geography(List.of(List.of(0)), 1, List.of(0, 0)), 1);
+        names("dear", neighbours).forEach(id -> put(id, 50, Campaign.Status.ACTIVE));
+        names("cheap", neighbours).forEach(id -> put(id, 2, Campaign.Status.ACTIVE));
+        put("busy", 1, Campaign.Status.ACTIVE);
+        put("probe", 1, Campaign.Status.ACTIVE);
+        world.scheduler().runFor(10_000);
+        List<Bid> waiting = bids("busy", 25_000);
+        names("dear", neighbours).forEach(id -> waiting.addAll(bids(id, 1)));
+        names("cheap", neighbours).forEach(id -> waiting.addAll(bids(id, 1)));
+        List<Bid> won = bids("probe", 140).subList(0, 40);
+        waiting.addAll(won);
+
+        won.stream().limit(paid).forEach(bid -> win(world.bidders().getFirst(), bid));
+        world.scheduler().runFor(1_000);
+        world.network().addFilter((_, _, message) -> message instanceof NoticeMessage.Notices);
+        waiting.forEach(bid -> win(world.bidders().getLast(), bid));
+        put("probe", 1, Campaign.Status.PAUSED);
+        world.scheduler().runFor(40_000);
+
+        assertThat(heldNanoUsd("probe")).isEqualTo((won.size() - paid) * DOLLAR / 1_000);
+    }
+
     /** No claims can tell that both bidders mean the same wins. The rest of the backlog takes minutes. */
     @Test
     void aPausedCampaignsMoneyDoesNotWaitForTheWinsOfOthers() {

@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
@@ -23,6 +24,9 @@ import org.tamberlane.escrow.message.NoticeMessage.Claims;
 /** Picks the claims that the log needs, and cuts them down. */
 final class NeededClaims {
     private static final int MOST_TAKERS = 10_000;
+
+    /** Of one message's bids past the horizon, each of which may take a read of the archive. */
+    private static final int MOST_SEARCHES = 1_000;
 
     private final ShardState state;
 
@@ -59,19 +63,27 @@ final class NeededClaims {
             Claim claim = largest.get(place);
             placesByStamp.computeIfAbsent(claim.account(), _ -> new TreeMap<>()).put(claim.fromStampMillis(), place);
         }
+        Map<AccountId, Long> needlessOfUnlisted = new HashMap<>();
+        int searchesLeft = MOST_SEARCHES;
         for (Bid bid : claims.bids()) {
+            if (bid.stampMillis() < state.timeline().oldestStampMillis() && --searchesLeft < 0) {
+                continue;
+            }
             if (state.isSettled(bid) || state.isTooLateToClaim(claims.taker(), bid)) {
                 var place = placesByStamp
                         .getOrDefault(AccountId.of(bid), Collections.emptyNavigableMap())
                         .floorEntry(bid.stampMillis());
                 if (place != null) {
                     largest.set(place.getValue(), largest.get(place.getValue()).less(bid.reservedNanoUsd()));
+                } else {
+                    needlessOfUnlisted.merge(AccountId.of(bid), bid.reservedNanoUsd(), Claim::sum);
                 }
             }
         }
         BitSet existing = claims.otherCampaigns().get(0, state.campaigns().size());
-        List<ClaimGroup> groups =
-                claims.groups().stream().map(this::withExistingCampaigns).toList();
+        List<ClaimGroup> groups = claims.groups().stream()
+                .flatMap(group -> cutDown(group, needlessOfUnlisted))
+                .toList();
         return new Claims(
                 claims.shard(),
                 claims.taker(),
@@ -83,9 +95,18 @@ final class NeededClaims {
                 groups);
     }
 
-    private ClaimGroup withExistingCampaigns(ClaimGroup group) {
-        int count = state.campaigns().size();
-        IntList existing = IntArrayList.toList(group.campaigns().intStream().filter(number -> number < count));
-        return new ClaimGroup(group.brokerLease(), group.generation(), group.nanoUsd(), existing);
+    private Stream<ClaimGroup> cutDown(ClaimGroup group, Map<AccountId, Long> needless) {
+        Map<Long, IntList> campaignsByAmount = new LinkedHashMap<>();
+        for (int campaign : group.campaigns()) {
+            var account = new AccountId(group.brokerLease(), campaign, group.generation());
+            long nanoUsd = group.nanoUsd() - needless.getOrDefault(account, 0L);
+            if (nanoUsd > 0 && campaign < state.campaigns().size()) {
+                campaignsByAmount
+                        .computeIfAbsent(nanoUsd, _ -> new IntArrayList())
+                        .add(campaign);
+            }
+        }
+        return campaignsByAmount.entrySet().stream()
+                .map(each -> new ClaimGroup(group.brokerLease(), group.generation(), each.getKey(), each.getValue()));
     }
 }

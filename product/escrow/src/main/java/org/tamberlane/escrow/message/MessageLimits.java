@@ -59,7 +59,7 @@ public final class MessageLimits {
                                 .allMatch(count -> count.bids() >= 0 && count.bids() <= Integer.MAX_VALUE);
             case Claims claims ->
                 claims.largest().size() <= Claims.MOST_LISTED
-                        && claims.bids().size() <= Claims.MOST_LISTED
+                        && claims.itemsOfBids() <= Claims.MOST_LISTED
                         && claims.bids().stream().allMatch(MessageLimits::hasNoText)
                         && claims.groups().size() <= MOST_GROUPS
                         && claims.otherCampaigns().length() <= MOST_CAMPAIGNS;

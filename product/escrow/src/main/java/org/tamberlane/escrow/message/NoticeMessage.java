@@ -1,7 +1,9 @@
 package org.tamberlane.escrow.message;
 
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -46,8 +48,8 @@ public sealed interface NoticeMessage extends Message {
      * @param largest at most {@link #MOST_LISTED}, which include the largest accounts'. One account may have several
      * @param otherCampaigns those of the accounts that are neither listed nor in a group
      * @param otherNanoUsd the most that is claimed in any of those accounts
-     * @param bids up to {@link #MOST_LISTED} of those that {@code largest} sums, so that the leader can leave out the
-     *     ones on record
+     * @param bids some of those that {@code largest} and {@code groups} sum, so that the leader can leave out the ones
+     *     on record. They are {@link BidNames} once every node can read those
      * @param groups the accounts that are not listed, unless they are too many
      */
     record Claims(
@@ -57,7 +59,7 @@ public sealed interface NoticeMessage extends Message {
             List<Claim> largest,
             BitSet otherCampaigns,
             long otherNanoUsd,
-            List<Bid> bids,
+            Collection<Bid> bids,
             List<ClaimGroup> groups)
             implements NoticeMessage {
         public static final int MOST_LISTED = 1_000;
@@ -76,9 +78,14 @@ public sealed interface NoticeMessage extends Message {
         /** How many items it takes to send or log. */
         public int size() {
             return 1
-                    + Math.max(largest.size(), bids.size())
+                    + Math.max(largest.size(), itemsOfBids())
                     + otherCampaigns.length() / Long.SIZE
                     + groups.stream().mapToInt(ClaimGroup::size).sum();
+        }
+
+        /** At most {@link #MOST_LISTED}. */
+        public int itemsOfBids() {
+            return bids instanceof BidNames names ? names.items() : bids.size();
         }
 
         public boolean isEmpty() {
@@ -94,20 +101,25 @@ public sealed interface NoticeMessage extends Message {
         public void write(WireWriter out, int format) {
             out.number(taker).number(stampMillis).records(largest, Claim::write);
             out.bytes(otherCampaigns.toByteArray()).number(otherNanoUsd);
-            out.records(bids, Bid::write);
+            out.records(bids instanceof BidNames ? List.of() : bids, Bid::write);
             out.list(groups, ClaimGroupRun::write);
+            if (out.has(Format.EXACT_CLAIMS)) {
+                (bids instanceof BidNames names ? names : BidNames.NONE).write(out);
+            }
         }
 
         public static Claims read(WireReader in, int shard) {
-            return new Claims(
-                    shard,
-                    in.amount(),
-                    in.amount(),
-                    in.records(Claim::read),
-                    BitSet.valueOf(in.bytes()),
-                    in.amount(),
-                    in.more() ? in.records(Bid::read) : List.of(),
-                    in.more() ? in.list(ClaimGroup.MOST_ACCOUNTS, new ClaimGroupRun()::read) : List.of());
+            long taker = in.amount();
+            long stampMillis = in.amount();
+            List<Claim> largest = in.records(Claim::read);
+            BitSet otherCampaigns = BitSet.valueOf(in.bytes());
+            long otherNanoUsd = in.amount();
+            List<Bid> wholeBids = in.more() ? in.records(Bid::read) : List.of();
+            List<ClaimGroup> groups =
+                    in.more() ? in.list(ClaimGroup.MOST_ACCOUNTS, new ClaimGroupRun()::read) : List.of();
+            BidNames names = in.more() ? BidNames.read(in) : BidNames.NONE;
+            Collection<Bid> bids = names.isEmpty() ? wholeBids : names;
+            return new Claims(shard, taker, stampMillis, largest, otherCampaigns, otherNanoUsd, bids, groups);
         }
     }
 

@@ -85,8 +85,13 @@ final class ClaimSender {
             takers.addAll(byTaker.keySet());
             return takers.stream()
                     .filter(each -> knowsInherited || each == taker)
-                    .map(each ->
-                            ClaimSummary.of(shard, each, stampMillis, byTaker.getOrDefault(each, Due.NONE), mostListed))
+                    .map(each -> ClaimSummary.of(
+                            shard,
+                            each,
+                            stampMillis,
+                            byTaker.getOrDefault(each, Due.NONE),
+                            mostListed,
+                            waiting.terms.format()))
                     .toList();
         };
         count = new Count(CompletableFuture.supplyAsync(summarise, counter), mostListed, nowNanos);
@@ -101,10 +106,7 @@ final class ClaimSender {
         int longest = 0;
         for (Claims claims : count.claims.join()) {
             longest = Math.max(
-                    longest,
-                    Math.min(
-                            count.mostListed,
-                            claims.largest().size() + 2 * claims.bids().size()));
+                    longest, Math.min(count.mostListed, claims.largest().size() + 2 * claims.itemsOfBids()));
             if (claims.isEmpty()) {
                 withdrawalsByTaker.computeIfPresent(claims.taker(), (_, left) -> left > 1 ? left - 1 : null);
             } else {

@@ -10,11 +10,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.BidNames;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.ClaimGroup;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.notice.DueWins.Due;
+import org.tamberlane.escrow.notice.DueWins.Win;
+import org.tamberlane.escrow.wire.Format;
 
 /** Fits what one taker's wins have reserved into a bounded message, which asks for as little more as it can. */
 final class ClaimSummary {
@@ -24,15 +28,19 @@ final class ClaimSummary {
     /** A name is the longest item, so short claims have half as many, down to this. */
     private static final int LEAST_NAMED = 8;
 
-    private record Key(long brokerLease, int generation, int magnitude) {}
+    /** How many leading bits the amounts of a group may have to share: all, or enough for 1.6%, an eighth or a factor of two. */
+    private static final int[] PRECISIONS = {Long.SIZE, 7, 4, 1};
+
+    private record Key(long brokerLease, int generation, long roundedNanoUsd) {}
 
     private ClaimSummary() {}
 
     /** @param mostListed accounts that it may list, beyond which it only bounds their amounts */
-    static Claims of(int shard, long taker, long stampMillis, Due due, int mostListed) {
+    static Claims of(int shard, long taker, long stampMillis, Due due, int mostListed, int format) {
         List<Claim> listed = new ArrayList<>();
         due.nanoUsdByAccount().forEach((account, nanoUsd) -> listed.add(new Claim(account, nanoUsd)));
         listed.sort(Comparator.comparingLong(Claim::nanoUsd).reversed());
+        List<Claim> all = List.copyOf(listed);
         int unlisted = Math.max(0, listed.size() - mostListed);
         boolean grouped = unlisted <= ClaimGroup.MOST_ACCOUNTS;
         // A bound is furthest off for the largest, and a repeat of a charged win may be all that the smallest have.
@@ -44,6 +52,12 @@ final class ClaimSummary {
         if (!grouped) {
             others.forEach(claim -> otherCampaigns.set(claim.account().campaign()));
         }
+        List<ClaimGroup> groups = grouped ? groups(others, mostListed) : List.of();
+        // Nothing can be taken off a bound that several accounts of a campaign share.
+        boolean eachHasBound =
+                grouped && groups.stream().allMatch(group -> group.generation() != ClaimGroup.ANY_GENERATION);
+        Stream<Bid> names = names(eachHasBound ? all : listed, due);
+        int items = mostListed < Claims.MOST_LISTED ? Math.max(LEAST_NAMED, mostListed / 2) : mostListed;
         return new Claims(
                 shard,
                 taker,
@@ -51,11 +65,10 @@ final class ClaimSummary {
                 dated(listed, due, mostListed),
                 otherCampaigns,
                 otherCampaigns.isEmpty() ? 0 : others.getFirst().nanoUsd(),
-                names(
-                        listed,
-                        due,
-                        mostListed < Claims.MOST_LISTED ? Math.max(LEAST_NAMED, mostListed / 2) : mostListed),
-                grouped ? groups(others, GROUP_ITEMS * mostListed) : List.of());
+                format >= Format.EXACT_CLAIMS
+                        ? BidNames.of(names.iterator(), items)
+                        : names.limit(items).toList(),
+                groups);
     }
 
     /** Splits each claim by its bids' periods. Long messages go less often, so that may fill only half the list. */
@@ -91,24 +104,34 @@ final class ClaimSummary {
     }
 
     /** The smallest accounts' first. */
-    private static List<Bid> names(List<Claim> largestFirst, Due due, int most) {
+    private static Stream<Bid> names(List<Claim> largestFirst, Due due) {
         return largestFirst.reversed().stream()
-                .flatMap(claim -> due.bidsByAccount().getOrDefault(claim.account(), List.of()).stream())
-                .limit(most)
-                .toList();
+                .map(Claim::account)
+                .flatMap(account -> due.winsByAccount().getOrDefault(account, List.of()).stream()
+                        .sorted(Win.ORDER)
+                        .map(win -> win.nameIn(account)));
     }
 
-    /** Each bound is under twice its accounts' amounts, or if that takes too many items, is that of a whole lease. */
-    private static List<ClaimGroup> groups(List<Claim> claims, int mostItems) {
-        List<ClaimGroup> fine = groups(
-                claims,
-                claim -> new Key(
-                        claim.account().brokerLease(),
-                        claim.account().generation(),
-                        Long.numberOfLeadingZeros(claim.nanoUsd())));
-        return fine.stream().mapToInt(ClaimGroup::size).sum() <= mostItems
-                ? fine
-                : groups(claims, claim -> new Key(claim.account().brokerLease(), ClaimGroup.ANY_GENERATION, 0));
+    /** The closest bounds that fit, or else those of whole leases. A slow ledger is given little more to log for closeness. */
+    private static List<ClaimGroup> groups(List<Claim> claims, int mostListed) {
+        for (int bits : PRECISIONS) {
+            int mostItems = bits > 1 && mostListed < Claims.MOST_LISTED ? mostListed : GROUP_ITEMS * mostListed;
+            List<ClaimGroup> groups = groups(
+                    claims,
+                    claim -> new Key(
+                            claim.account().brokerLease(),
+                            claim.account().generation(),
+                            rounded(claim.nanoUsd(), bits)));
+            if (groups.stream().mapToInt(ClaimGroup::size).sum() <= mostItems) {
+                return groups;
+            }
+        }
+        return groups(claims, claim -> new Key(claim.account().brokerLease(), ClaimGroup.ANY_GENERATION, 0));
+    }
+
+    private static long rounded(long nanoUsd, int bits) {
+        int dropped = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(nanoUsd) - bits);
+        return nanoUsd >> dropped << dropped;
     }
 
     private static List<ClaimGroup> groups(List<Claim> largestFirst, Function<Claim, Key> keyOf) {

@@ -3,6 +3,7 @@ package org.tamberlane.escrow.notice;
 import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,6 +13,7 @@ import java.util.Set;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.BidNames;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.NoticeCursor;
@@ -23,35 +25,39 @@ final class DueWins {
     /** Periods close in steps, and a stamp is ahead of ledger time. */
     private static final long CLOSING_MARGIN_MILLIS = 10_000;
 
-    /** Once claims can't name all bids, they name those of the smallest accounts. */
-    private static final int FEW_BIDS = 2;
-
-    private static final int MOST_BIDS = 20_000;
-
     /** That of the ledger's periods. */
     private static final long PERIOD_MILLIS = 5_000;
 
     /**
-     * What some wins have reserved, and those of their bids that claims may name.
+     * What some wins have reserved, and which they are.
      *
      * @param openByAccount the parts of some accounts' amounts that lie in open periods, by the start of each
      */
     record Due(
             Map<AccountId, Long> nanoUsdByAccount,
-            Map<AccountId, List<Bid>> bidsByAccount,
+            Map<AccountId, List<Win>> winsByAccount,
             Map<AccountId, Long2LongSortedMap> openByAccount) {
         static final Due NONE = new Due(Map.of(), Map.of(), Map.of());
     }
 
-    /** The repeats of a notice count once. */
-    private record Win(long taker, long lease, int thread, long number) {}
+    /** The repeats of a notice count once. Of its stamp, only the start of the period matters. */
+    record Win(long taker, long lease, int thread, long number, long periodMillis, long reservedNanoUsd) {
+        /** The one in which names are shortest. */
+        static final Comparator<Win> ORDER = Comparator.comparingLong(Win::lease)
+                .thenComparingInt(Win::thread)
+                .thenComparingLong(Win::number);
+
+        Bid nameIn(AccountId account) {
+            return BidNames.bid(
+                    account.campaign(), account.generation(), thread, lease, periodMillis, reservedNanoUsd, number);
+        }
+    }
 
     private final Map<Long, Due> byTaker = new LinkedHashMap<>();
     private final Set<Win> counted = new HashSet<>();
     private final NoticeCursor win = new NoticeCursor();
     private final long openFromMillis;
     private final long dueMillis;
-    private int bids;
     private boolean stopsAtFirst;
 
     private DueWins(LedgerTerms terms, long dueMillis) {
@@ -85,18 +91,8 @@ final class DueWins {
     /** Counts a batch's wins from this stamp on. */
     void count(PackedNotices wins, long fromMillis) {
         for (win.over(wins); !isDone() && wins.oldestStampMillis() <= dueMillis && win.next(); ) {
-            if (win.stampMillis() >= fromMillis
-                    && win.stampMillis() <= dueMillis
-                    && counted.add(new Win(win.taker(), win.lease(), win.thread(), win.number()))) {
-                Due due = of(win.taker());
-                var account = new AccountId(Terms.brokerLease(win.lease()), win.campaign(), win.generation());
-                due.nanoUsdByAccount.merge(account, win.reservedNanoUsd(), Claim::sum);
-                if (win.stampMillis() >= openFromMillis) {
-                    date(due.openByAccount, account);
-                }
-                if (bids < MOST_BIDS) {
-                    keepBid(due.bidsByAccount.computeIfAbsent(account, _ -> new ArrayList<>()));
-                }
+            if (win.stampMillis() >= fromMillis && win.stampMillis() <= dueMillis) {
+                countOnce();
             }
         }
     }
@@ -113,24 +109,30 @@ final class DueWins {
         return byTaker;
     }
 
-    private void date(Map<AccountId, Long2LongSortedMap> openByAccount, AccountId account) {
+    private void countOnce() {
+        long periodMillis = win.stampMillis() - win.stampMillis() % PERIOD_MILLIS;
+        var one = new Win(win.taker(), win.lease(), win.thread(), win.number(), periodMillis, win.reservedNanoUsd());
+        if (counted.add(one)) {
+            Due due = of(win.taker());
+            var account = new AccountId(Terms.brokerLease(win.lease()), win.campaign(), win.generation());
+            due.nanoUsdByAccount.merge(account, win.reservedNanoUsd(), Claim::sum);
+            due.winsByAccount.computeIfAbsent(account, _ -> new ArrayList<>(1)).add(one);
+            if (win.stampMillis() >= openFromMillis) {
+                date(due.openByAccount, account, periodMillis);
+            }
+        }
+    }
+
+    private void date(Map<AccountId, Long2LongSortedMap> openByAccount, AccountId account, long periodMillis) {
         if (openByAccount.size() < Claims.MOST_LISTED || openByAccount.containsKey(account)) {
             openByAccount
                     .computeIfAbsent(account, _ -> new Long2LongAVLTreeMap())
-                    .mergeLong(
-                            win.stampMillis() - win.stampMillis() % PERIOD_MILLIS, win.reservedNanoUsd(), Claim::sum);
+                    .mergeLong(periodMillis, win.reservedNanoUsd(), Claim::sum);
         }
     }
 
     private boolean isDone() {
         return stopsAtFirst && !byTaker.isEmpty();
-    }
-
-    private void keepBid(List<Bid> ofAccount) {
-        if (bids < Claims.MOST_LISTED || ofAccount.size() < FEW_BIDS) {
-            ofAccount.add(win.notice().bid().forLoss());
-            bids++;
-        }
     }
 
     private Due of(long taker) {

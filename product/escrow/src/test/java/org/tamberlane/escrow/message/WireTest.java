@@ -86,6 +86,18 @@ class WireTest {
                         List.of(
                                 new ClaimGroup(1, 2, 3, IntList.of(0, 1, 9)),
                                 new ClaimGroup(4, 0, Long.MAX_VALUE, IntList.of(5, 70_000)))),
+                new NoticeMessage.Claims(
+                        1,
+                        2,
+                        3,
+                        List.of(),
+                        new BitSet(),
+                        0,
+                        BidNames.of(
+                                List.of(BidNames.bid(5, 6, 1, 4, 5_000, 7, 2), BidNames.bid(5, 6, 1, 4, 5_000, 7, 9))
+                                        .iterator(),
+                                1),
+                        List.of()),
                 new NoticeMessage.Receipts(1, 2, List.of(Receipt.GONE, Receipt.SAVED)),
                 new QuorumMessage.PermitQuery(1, -2, new FeedPosition(3, 4)),
                 new QuorumMessage.PermitVote(

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,7 @@ import org.tamberlane.escrow.message.ClaimGroup;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.notice.DueWins.Due;
+import org.tamberlane.escrow.wire.Format;
 
 /** Claims as short as a ledger that is far behind gets them. Even campaigns have wins under lease 1, and odd ones under 2. */
 class ClaimSummaryTest {
@@ -46,12 +48,12 @@ class ClaimSummaryTest {
     }
 
     @Test
-    void theyNameTheBidsOfListedAccountsThoughOthersAreLeftOut() {
+    void theyNameTheBidsOfTheSmallestAccountsThoughOthersAreLeftOut() {
         Claims claims = summarise(300);
 
-        assertThat(claims.bids().stream().map(AccountId::of))
-                .containsExactlyElementsOf(
-                        claims.largest().reversed().stream().map(Claim::account).toList());
+        assertThat(claims.bids().stream().map(Bid::campaign))
+                .hasSizeGreaterThan(2 * MOST_LISTED)
+                .isEqualTo(IntStream.range(0, claims.bids().size()).boxed().toList());
     }
 
     /** Expected to fail. */
@@ -81,12 +83,12 @@ class ClaimSummaryTest {
     private Claims summarise(int campaigns) {
         for (int campaign = 0; campaign < campaigns; campaign++) {
             long lease = Terms.bidderLease(1 + campaign % 2, 0);
-            var bid =
-                    new Bid(0, campaign, 1, 0, lease, 0, campaign, 1, reservedNanoUsd(campaign), 1, 0, "", "", "", "");
-            due.nanoUsdByAccount().put(AccountId.of(bid), bid.reservedNanoUsd());
-            due.bidsByAccount().put(AccountId.of(bid), List.of(bid));
+            var account = new AccountId(Terms.brokerLease(lease), campaign, 1);
+            due.nanoUsdByAccount().put(account, reservedNanoUsd(campaign));
+            due.winsByAccount()
+                    .put(account, List.of(new DueWins.Win(7, lease, 0, campaign, 0, reservedNanoUsd(campaign))));
         }
-        return (Claims) Wire.decode(Wire.encode(ClaimSummary.of(0, 7, 1, due, MOST_LISTED)));
+        return (Claims) Wire.decode(Wire.encode(ClaimSummary.of(0, 7, 1, due, MOST_LISTED, Format.NEWEST)));
     }
 
     private static long reservedNanoUsd(int campaign) {
