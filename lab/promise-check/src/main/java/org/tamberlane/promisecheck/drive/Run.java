@@ -26,7 +26,8 @@ public final class Run {
         History history = History.empty(scenario);
         var random = new SplittableRandom(seed);
         var tasks = new Tasks(history);
-        cluster.command(
+        cluster.commandWithJavaOptions(
+                scenario == Scenario.SPOOLS ? SpoolFaults.SHORT_LOG : "",
                 "up",
                 "--win-window=" + History.WIN_WINDOW / SECOND + "s",
                 "--horizon=" + History.HORIZON / SECOND + "s",

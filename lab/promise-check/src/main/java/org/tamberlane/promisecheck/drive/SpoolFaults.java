@@ -21,6 +21,9 @@ record SpoolFaults(
             .map(classes -> " -XX:CompileCommand=exclude," + classes + "::*")
             .collect(Collectors.joining("", "-XX:CompileCommand=quiet", ""));
 
+    /** A snapshot about twice a minute. Uncompiled, a replay of the whole run could outlast the wait for a restart. */
+    static final String SHORT_LOG = "-Dtamberlane.snapshot-every-bytes=2000000";
+
     void cause(Fault fault) throws IOException, InterruptedException {
         switch (fault) {
             case OTHER_WIN_WINDOW -> otherWindow();
