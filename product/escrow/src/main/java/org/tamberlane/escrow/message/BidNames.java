@@ -11,8 +11,8 @@ import org.tamberlane.escrow.wire.WireWriter;
  * in one number if only its own number has risen. They stay packed on their way.
  */
 public final class BidNames extends AbstractCollection<Bid> {
-    /** About what one bid takes when it is written whole. */
-    static final int BYTES_PER_ITEM = 40;
+    /** A little less than a bid takes when it is written whole. */
+    static final int BYTES_PER_ITEM = 30;
 
     private static final int FIELDS = 7;
     private static final int NUMBER = FIELDS - 1;

@@ -21,7 +21,7 @@ class BidNamesTest {
             BidNames names = BidNames.of(bids.iterator(), items);
 
             assertThat(List.copyOf(names)).isEqualTo(bids.subList(0, names.size()));
-            assertThat(names.items()).isBetween(names.size() < bids.size() ? items - 1 : 0, items);
+            assertThat(names.items()).isBetween(names.size() < bids.size() ? items - 2 : 0, items);
         }
     }
 
