@@ -263,8 +263,8 @@ class OverdueWinsTest {
     void withdrawnClaimsAreNotBroughtBackByABrokerThatTheBidderHasLeft() {
         setBudget(100_000);
         List<Bid> bids = new ArrayList<>();
-        while (bids.size() < 4 * Claims.MOST_LISTED) {
-            IntStream.range(0, 20)
+        while (bids.size() < 70 * Claims.MOST_LISTED) {
+            IntStream.range(0, 350)
                     .mapToObj(_ -> bidder.bid(ID))
                     .filter(Objects::nonNull)
                     .forEach(bids::add);
@@ -272,7 +272,7 @@ class OverdueWinsTest {
         }
         setBudget(0);
         // Too many to be named, so the ledger can't tell that they are on record.
-        List<Bid> winners = bids.subList(0, 2 * Claims.MOST_LISTED);
+        List<Bid> winners = bids.subList(0, 35 * Claims.MOST_LISTED);
         Runnable notifyAll =
                 () -> winners.forEach(bid -> bidder.take(new Notice(Notice.Kind.WIN, bid, DOLLAR, 0), _ -> {}));
         notifyAll.run();
