@@ -3,8 +3,13 @@ package org.tamberlane.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.admin.TestApi.campaign;
 
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.admin.shard.Position;
+import org.tamberlane.admin.shard.UnavailableException;
 
 /** A repeat under an edit's key is told whether the edit was made, whatever has happened since. */
 class KeyedRepeatsTest extends ApiTest {
@@ -73,5 +78,92 @@ class KeyedRepeatsTest extends ApiTest {
         assertThat(api.patch("a", "{\"daily_budget\": 200, \"status\": \"active\"}", KEY, "k")
                         .text("daily_budget"))
                 .isEqualTo("5.00");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFileThatWasMadeIsNotCalledStale(boolean hasVersions) {
+        String file = hasVersions ? "id,version,daily_budget\na,1,200\n" : "id,daily_budget\na,200\n";
+        String fence = position();
+        String first = send(file, fence, "k").expect(200).body();
+        api.patch("a", "{\"daily_budget\": 5}").expect(200);
+
+        assertThat(send(file, fence, "k").expect(200).body()).isEqualTo(first);
+        send(file, fence, "another").expect(412);
+        assertThat(api.get("/v1/campaigns/a").text("daily_budget")).isEqualTo("5.00");
+    }
+
+    @Test
+    void aFileThatWasMadeIsNotCalledSteep() {
+        send("id,daily_budget\na,200\n", position(), "k").expect(200);
+        api.patch("a", "{\"daily_budget\": 5}").expect(200);
+
+        send("id,daily_budget\na,200\n", position(), "k").expect(200);
+        assertThat(api.get("/v1/campaigns/a").text("daily_budget")).isEqualTo("5.00");
+    }
+
+    @Test
+    void theRepeatOfAFileThatOneShardTookMakesTheRest() {
+        String other = Stream.of("b", "c", "d", "e")
+                .filter(id -> !api.shardOf(id).equals(api.shardOf("a")))
+                .findFirst()
+                .orElseThrow();
+        api.put(campaign(other)).expect(201);
+        String file = "id,version,daily_budget\na,1,200\n" + other + ",1,7\n";
+        api.shardOf(other).beforeSubmit = _ -> {
+            throw new UnavailableException("there is no leader");
+        };
+        send(file, position(), "k").expect(503);
+        api.shardOf(other).beforeSubmit = _ -> {};
+        api.patch("a", "{\"daily_budget\": 5}").expect(200);
+
+        assertThat(send(file, position(), "k").expect(200).text("updated")).isEqualTo("2");
+        assertThat(api.get("/v1/campaigns/a").text("daily_budget")).isEqualTo("5.00");
+        assertThat(api.get("/v1/campaigns/" + other).text("daily_budget")).isEqualTo("7.00");
+    }
+
+    @Test
+    void aRowThatAnotherWriteOvertookCountsOnceToo() {
+        String other = Stream.of("b", "c", "d", "e", "f")
+                .filter(id -> api.shardOf(id).equals(api.shardOf("a")))
+                .findFirst()
+                .orElseThrow();
+        api.put(campaign(other)).expect(201);
+        String file = "id,name\na,ours\n" + other + ",ours\n";
+        api.shardOf("a").beforeSubmit = _ -> {
+            api.shardOf("a").beforeSubmit = _ -> {};
+            api.patch("a", "{\"name\": \"between\"}").expect(200);
+        };
+        api.call("PATCH", "/v1/campaigns", file, "Content-Type", "text/csv", KEY, "k")
+                .expect(200);
+        assertThat(api.get("/v1/campaigns/a").text("name")).isEqualTo("ours");
+        api.patch("a", "{\"name\": \"later\"}").expect(200);
+
+        assertThat(api.call("PATCH", "/v1/campaigns", file, "Content-Type", "text/csv", KEY, "k")
+                        .expect(200)
+                        .text("updated"))
+                .isEqualTo("2");
+        assertThat(api.get("/v1/campaigns/a").text("name")).isEqualTo("later");
+    }
+
+    private String position() {
+        return api.get("/v1/campaigns")
+                .response()
+                .headers()
+                .firstValue(Position.HEADER)
+                .orElseThrow();
+    }
+
+    private TestApi.Answer send(String file, String fence, String key) {
+        return api.call(
+                "PATCH",
+                "/v1/campaigns?refuse_steep_raises=true",
+                file,
+                "Content-Type",
+                "text/csv",
+                Position.FENCE_HEADER,
+                fence,
+                KEY,
+                key);
     }
 }

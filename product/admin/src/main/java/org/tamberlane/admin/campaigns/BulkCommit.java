@@ -50,12 +50,13 @@ final class BulkCommit {
 
     private final Writer writer;
     private final IntConsumer onProgress;
-    private final Tally tally = new Tally();
+    private final Tally tally;
     private volatile boolean isFirstRound = true;
     private volatile boolean wasFenced;
 
     /** {@code onProgress} hears the number of rows done, on the calling thread. */
-    BulkCommit(Shards shards, Writer writer, IntConsumer onProgress) {
+    BulkCommit(Shards shards, Writer writer, Tally tally, IntConsumer onProgress) {
+        this.tally = tally;
         this.shards = shards;
 
         this.writer = writer;
@@ -70,7 +71,7 @@ final class BulkCommit {
     List<Row> commit(List<Planned> plan) {
         List<Row> overtaken = new ArrayList<>();
         try (var flight = new Flight(overtaken)) {
-            if (isFirstRound && isRepeatable(plan)) {
+            if (isRepeatable(plan)) {
                 byShard(plan)
                         .forEach((shard, rows) -> flight.add(
                                 MOST_IN_FLIGHT, () -> commitBatch(shard, List.copyOf(rows), keyOf(rows), false)));
@@ -101,16 +102,13 @@ final class BulkCommit {
      * nodes it reaches. It is as urgent as a single edit, and waits for no credit.
      */
     private boolean isRepeatable(List<Planned> plan) {
-        return EditKeys.given(writer.call()).isPresent()
-                && writer.call().declaredBytes().orElse(Long.MAX_VALUE) <= Lane.SMALL_BYTES
+        return KeyedFile.isOne(writer.call())
                 && plan.stream().mapToLong(Planned::rewrittenBytes).sum() <= 4 * Lane.SMALL_BYTES
                 && plan.stream().mapToLong(Planned::touchedBytes).sum() <= IN_FLIGHT_TOUCHED_BYTES;
     }
 
     private long keyOf(Collection<Planned> rows) {
-        return EditKeys.ofRows(
-                writer.call(),
-                rows.stream().map(planned -> planned.row().json()).toList());
+        return KeyedFile.keyOf(writer.call(), rows.stream().map(Planned::row).toList());
     }
 
     private void commitByKind(List<Planned> plan, Flight flight) {

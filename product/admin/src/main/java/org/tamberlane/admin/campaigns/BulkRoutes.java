@@ -37,6 +37,9 @@ public final class BulkRoutes {
     /** The heap that a row takes beside its text. */
     private static final int ROW_BYTES = 100;
 
+    private static final String UNCHANGED = "nothing was changed";
+    private static final String INCOMPLETE = "the edit is incomplete: other writes came while it ran";
+
     private final Shards shards;
     private final Stalls stalls;
     private final Map<Shard, BulkGate> gates;
@@ -113,36 +116,54 @@ public final class BulkRoutes {
         boolean dryRun = call.query().flag("dry_run");
         boolean showProgress = call.query().flag("progress");
         List<Row> rows = fileType(call).read(body, planner.storedIds(), call.ticket()::take);
-        List<Planned> plan = check(call, planner, rows, "nothing was changed");
         if (dryRun) {
-            Tally.sendDryRun(plan, Planned::kind, Planned::change, call.reply());
-        } else if (showProgress) {
-            commitWithProgress(call, planner, writer, plan);
+            Tally.sendDryRun(check(call, planner, rows, UNCHANGED), Planned::kind, Planned::change, call.reply());
+            return;
+        }
+        var tally = new Tally();
+        var file = new KeyedFile(shards, writer, tally);
+        List<Planned> plan = checkUnmade(call, planner, file, file.unmade(rows));
+        if (showProgress) {
+            commitWithProgress(call, planner, tally, plan);
         } else {
-            call.reply().json(200, commit(call, planner, writer, plan, _ -> {}));
+            call.reply().json(200, commit(call, planner, tally, plan, _ -> {}));
+        }
+    }
+
+    private static List<Planned> checkUnmade(Call call, BulkPlan planner, KeyedFile file, List<Row> rows) {
+        try {
+            return check(call, planner, rows, file.tally().rows() == 0 ? UNCHANGED : INCOMPLETE);
+        } catch (Problem refusal) {
+            // Another node may have made them meanwhile.
+            List<Row> left = file.unmade(rows);
+            if (left.size() < rows.size()) {
+                return checkUnmade(call, planner, file, left);
+            }
+            throw file.tally().rows() == 0
+                    ? refusal
+                    : refusal.with("rows_done", file.tally().rows());
         }
     }
 
     /** The status is sent before the outcome is known, so the last line gives it: the tally, or a problem. */
-    private void commitWithProgress(Call call, BulkPlan planner, Writer writer, List<Planned> plan) throws IOException {
-        var progress = new Progress(call.reply().stream(Table.Format.JSONL.contentType()), plan.size());
+    private void commitWithProgress(Call call, BulkPlan planner, Tally tally, List<Planned> plan) throws IOException {
+        var progress = new Progress(call.reply().stream(Table.Format.JSONL.contentType()), tally.rows() + plan.size());
         progress.accept(0);
         try {
-            progress.send(commit(call, planner, writer, plan, progress));
+            progress.send(commit(call, planner, tally, plan, progress));
         } catch (Problem problem) {
             progress.send(problem.json());
         }
     }
 
-    private ObjectNode commit(Call call, BulkPlan planner, Writer writer, List<Planned> plan, IntConsumer onProgress) {
-        var commit = new BulkCommit(shards, writer, onProgress);
+    private ObjectNode commit(Call call, BulkPlan planner, Tally tally, List<Planned> plan, IntConsumer onProgress) {
+        var commit = new BulkCommit(shards, planner.writer(), tally, onProgress);
         try {
             List<Row> overtaken = commit.commit(plan);
             long start = System.nanoTime();
             while (!overtaken.isEmpty()) {
                 Editor.checkPatience(start);
-                overtaken = commit.commit(
-                        check(call, planner, overtaken, "the edit is incomplete: other writes came while it ran"));
+                overtaken = commit.commit(check(call, planner, overtaken, INCOMPLETE));
             }
             return commit.tally().json();
         } catch (Problem | UnavailableException e) {
