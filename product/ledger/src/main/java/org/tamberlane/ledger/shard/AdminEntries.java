@@ -9,10 +9,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.state.CommandCheck;
+import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.consensus.ReplicatedLog;
 
 /**
@@ -28,6 +31,9 @@ final class AdminEntries {
     private static final int SMALL_BYTES = 16 << 10;
 
     private static final int MOST_IN_AN_ENTRY = 200;
+
+    /** Of the stored campaigns that one entry copies, or writes to the history, while everything else waits. */
+    private static final int MOST_TOUCHED_BYTES = 24 << 20;
 
     record Waiting(Command command, int bytes, CompletableFuture<Result> result) {}
 
@@ -105,7 +111,7 @@ final class AdminEntries {
         }
         isFirstSinceTaken.set(true);
         List<Waiting> taken = take(small, MOST_IN_AN_ENTRY);
-        takenNanos = taken.size() < MOST_IN_AN_ENTRY ? nowNanos : nowNanos - QUIET_NANOS;
+        takenNanos = isReady(small) ? nowNanos - QUIET_NANOS : nowNanos;
         return taken;
     }
 
@@ -141,11 +147,29 @@ final class AdminEntries {
 
     private List<Waiting> take(Queue<Waiting> queue, int most) {
         List<Waiting> sound = new ArrayList<>();
-        while (sound.size() < most && isReady(queue)) {
+        for (long touchedBytes = 0; sound.size() < most && touchedBytes < MOST_TOUCHED_BYTES && isReady(queue); ) {
             Waiting next = queue.remove();
+            touchedBytes += touchedBytes(next.command);
             books.withBooks(now -> CommandCheck.whyRefused(next.command, now.state()))
                     .ifPresentOrElse(reason -> next.result.complete(new Result.Refused(reason)), () -> sound.add(next));
         }
         return sound;
+    }
+
+    private long touchedBytes(Command command) {
+        if (!(command instanceof EditCommand.Edit edit)) {
+            return 0;
+        }
+        List<CampaignWrite> rewrites = edit.writes().stream()
+                .filter(write ->
+                        write.named().contains(Merge.Part.REST) || write.named().contains(Merge.Part.BID_CPM))
+                .toList();
+        return rewrites.isEmpty()
+                ? 0
+                : books.withBooks(now -> rewrites.stream()
+                        .flatMap(write ->
+                                now.reports().packedCampaign(write.campaign().id()).stream())
+                        .mapToLong(PackedCampaign::bytes)
+                        .sum());
     }
 }

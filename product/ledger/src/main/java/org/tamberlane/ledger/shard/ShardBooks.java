@@ -63,6 +63,10 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     private final AtomicLong commandsNotApplied = new AtomicLong();
     private final WireWriter rows = new WireWriter();
     private Books books;
+
+    /** Empty unless the books are a blank that stands in for those being read. */
+    private volatile OptionalLong loadingSinceNanos = OptionalLong.empty();
+
     private volatile CampaignNumbers campaignNumbers;
     private volatile boolean awaitsRestore;
     private volatile OptionalLong epoch = OptionalLong.empty();
@@ -122,12 +126,12 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         }
     }
 
-    /** As {@link #withBooks}, for a call that would rather get 503 than wait while the books wait for their history. */
+    /** As {@link #withBooks}, for a call that would rather get 503 than wait while the books wait for their disk. */
     <T> T withBooksOrRefuse(Function<Books, T> use) {
         try {
             do {
-                if (history.hasHeldBooksFor(DISK_PATIENCE)) {
-                    throw new UnavailableException("shard " + shard + ": this node waits for its disk");
+                if (history.hasHeldBooksFor(DISK_PATIENCE) || isLongLoading()) {
+                    throw waitsForDisk();
                 }
             } while (!lock.tryLock(LOCK_CHECK_MILLIS, TimeUnit.MILLISECONDS));
         } catch (InterruptedException e) {
@@ -135,10 +139,23 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
             throw new UnavailableException("this node is stopping", e);
         }
         try {
+            if (loadingSinceNanos.isPresent()) {
+                // They could not be read, and the replica is about to stop.
+                throw waitsForDisk();
+            }
             return use.apply(books);
         } finally {
             lock.unlock();
         }
+    }
+
+    private boolean isLongLoading() {
+        OptionalLong since = loadingSinceNanos;
+        return since.isPresent() && System.nanoTime() - since.getAsLong() > DISK_PATIENCE.toNanos();
+    }
+
+    private UnavailableException waitsForDisk() {
+        return new UnavailableException("shard " + shard + ": this node waits for its disk");
     }
 
     /** Whether the disk keeps this replica from applying entries. */
@@ -240,7 +257,16 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         }
         long winLogEnd = header.readLong();
         awaitsRestore = header.readBoolean();
-        replace(Books.read(snapshot, history), winLogEnd);
+        awaitWhole();
+        lock.lock();
+        try {
+            // The heap may have no room for both the old books and the new.
+            loadingSinceNanos = OptionalLong.of(System.nanoTime());
+            books = new Books(history);
+            replace(Books.read(snapshot, history), winLogEnd);
+        } finally {
+            lock.unlock();
+        }
     }
 
     @Override
@@ -362,6 +388,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         lock.lock();
         try {
             books = replacement;
+            loadingSinceNanos = OptionalLong.empty();
             editPosition = books.state().editPosition();
             campaignNumbers = books.state().campaignNumbers();
             books.state().timeline().terms().requireFit(shards);

@@ -1,0 +1,98 @@
+package org.tamberlane.ledger.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.Merge;
+import org.tamberlane.books.command.Result;
+import org.tamberlane.campaign.codec.PackedCampaign;
+import org.tamberlane.campaign.json.CampaignJson;
+import org.tamberlane.consensus.ReplicatedLog;
+import org.tamberlane.ledger.blocks.BlockLog;
+import org.tamberlane.ledger.blocks.Segments;
+import org.tamberlane.ledger.history.HistoryFiles;
+
+class AdminEntriesTest {
+    private static final int CAMPAIGNS = 12;
+
+    private ShardBooks books;
+    private AdminEntries entries;
+
+    static ShardBooks emptyBooks(Path folder) throws IOException {
+        return new ShardBooks(0, 1, log(folder, Segments.WINS), new HistoryFiles(log(folder, Segments.HISTORY)));
+    }
+
+    @BeforeEach
+    void open(@TempDir Path folder) throws IOException {
+        books = emptyBooks(folder);
+        entries = new AdminEntries(books, () -> {});
+    }
+
+    @Test
+    void aCommandTooLargeForTheLogNeverReachesIt() {
+        var result = entries.submit(edit(CampaignWrite.read("a")), ReplicatedLog.MAX_ENTRY_BYTES + 1);
+
+        assertThat(entries.takeLarge()).isEmpty();
+        assertThat(result.resultNow()).isInstanceOf(Result.Refused.class);
+    }
+
+    @Test
+    void smallEditsThatReplaceLargeCampaignsTakeSeveralEntries() throws IOException {
+        storeLarge();
+        for (int i = 0; i < CAMPAIGNS; i++) {
+            var _ = entries.submit(edit(new CampaignWrite(campaign(i, 1), CampaignWrite.ANY_VERSION)), 200);
+        }
+
+        int first = entries.takeSmall(true, 0).size();
+
+        assertThat(first).isLessThan(CAMPAIGNS);
+        assertThat(entries.takeSmall(false, 0).size()).isEqualTo(CAMPAIGNS - first);
+    }
+
+    @Test
+    void editsOfTheirStatusShareOne() throws IOException {
+        storeLarge();
+        for (int i = 0; i < CAMPAIGNS; i++) {
+            var _ = entries.submit(edit(Merge.write(Set.of(Merge.Part.STATUS), campaign(i, 1), campaign(i, 1))), 200);
+        }
+
+        assertThat(entries.takeSmall(true, 0).size()).isEqualTo(CAMPAIGNS);
+    }
+
+    private void storeLarge() throws IOException {
+        for (int i = 0; i < CAMPAIGNS; i++) {
+            books.apply(books.encode(List.of(edit(new CampaignWrite(campaign(i, 50_000), CampaignWrite.ABSENT)))));
+        }
+    }
+
+    private static EditCommand.Edit edit(CampaignWrite write) {
+        return new EditCommand.Edit("dana", List.of(write));
+    }
+
+    private static PackedCampaign campaign(int number, int adBytes) {
+        String ads = IntStream.range(0, 60)
+                .mapToObj(i -> """
+                {"id": "c%d", "type": "banner", "sizes": ["300x250"], "markup": "%s", "domain": "acme.example"}
+                """.formatted(i, "x".repeat(adBytes)))
+                .collect(Collectors.joining(","));
+        return PackedCampaign.of(CampaignJson.parse("""
+                {"id": "c%d", "advertiser": "acme", "daily_budget": "1", "bid_cpm": "1", "creatives": [%s]}
+                """.formatted(number, ads)));
+    }
+
+    private static BlockLog log(Path folder, String suffix) throws IOException {
+        return new BlockLog(
+                new Segments(folder.resolve(suffix), suffix), _ -> Optional.empty(), Throwable::printStackTrace);
+    }
+}
