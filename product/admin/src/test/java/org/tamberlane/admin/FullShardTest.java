@@ -15,6 +15,7 @@ import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.CampaignJson;
+import org.tamberlane.campaign.json.Json;
 
 /** A shard refuses to grow past its limits, and nothing else. */
 class FullShardTest extends ApiTest {
@@ -56,13 +57,33 @@ class FullShardTest extends ApiTest {
                 .expect(200);
     }
 
-    /** The campaigns share one offer, which is never decoded, so that they fit the test's heap. */
+    @Test
+    void namesAndLabelsCountToo() {
+        api.put(TestApi.campaign("sale").put("name", "Sale")).expect(201);
+        api.call("PUT", "/v1/advertisers/acme", "{\"name\": \"Acme\"}").expect(201);
+        api.shards.forEach(shard -> fill(shard, 1_023, new byte[1 << 20]));
+        api.shards.forEach(shard -> fill(shard, 1, new byte[(1 << 20) - 1_000]));
+        String labels =
+                CommandSizesTest.labelled(Json.MAPPER.createObjectNode()).toString();
+
+        for (String path : List.of("/v1/campaigns/sale", "/v1/advertisers/acme")) {
+            assertThat(api.call("PATCH", path, labels).expect(507).text("detail"))
+                    .contains("1073741824 bytes");
+            api.call("PATCH", path, "{\"status\": \"paused\", \"name\": null}").expect(200);
+        }
+    }
+
     private void fill(int count, byte[] offer) {
+        fill(api.shardOf("sale"), count, offer);
+    }
+
+    /** The campaigns share one offer, which is never decoded, so that they fit the test's heap. */
+    private static void fill(MemoryShard shard, int count, byte[] offer) {
         List<CampaignWrite> writes = IntStream.range(0, count)
                 .mapToObj(number -> outline("filler-" + count + "-" + number))
                 .map(outline -> new CampaignWrite(new PackedCampaign(outline, offer), CampaignWrite.ABSENT))
                 .toList();
-        api.shardOf("sale").commitUnencoded(new EditCommand.Edit("filler", writes));
+        shard.commitUnencoded(new EditCommand.Edit("filler", writes));
     }
 
     private static Campaign outline(String id) {

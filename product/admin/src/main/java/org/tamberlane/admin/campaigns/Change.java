@@ -95,9 +95,7 @@ record Change(
     }
 
     Usage growth() {
-        return before == null
-                ? new Usage(1, after.offer().length)
-                : new Usage(0, after.offer().length - before.offer().length);
+        return before == null ? new Usage(1, after.bytes()) : new Usage(0, after.bytes() - before.bytes());
     }
 
     /** The heap that its result takes beside what the books hold. */

@@ -47,6 +47,9 @@ public final class ModelRoutes {
     /** About how much more heap a file takes while it is read than its own size. */
     private static final int EXPANSION = 3;
 
+    /** The heap that an unpacked cell takes if no other has its value. */
+    private static final int CELL_BYTES = 100;
+
     private final Shards shards;
     private final Shard home;
     private final Stalls stalls;
@@ -63,7 +66,7 @@ public final class ModelRoutes {
         return List.of(
                 Route.get("/v1/models", this::list),
                 Route.get("/v1/models/{id}", this::get),
-                Route.get("/v1/models/{id}/rows", this::rows, "format").in(Lane.SEARCH),
+                Route.get("/v1/models/{id}/rows", this::rows, "format"),
                 Route.write("PUT", "/v1/models/{id}", this::put, "default"),
                 Route.write("DELETE", "/v1/models/{id}", this::delete).in(Lane.SEARCH));
     }
@@ -101,11 +104,15 @@ public final class ModelRoutes {
 
     private void rows(Call call) throws IOException {
         ModelTable.Stored model = existing(call);
+        ModelCodec.Header header = Objects.requireNonNull(model.header);
+        call.ticket()
+                .moveTo(
+                        Lane.LARGE_READ,
+                        (long) CELL_BYTES * header.rows() * header.columns().size());
         List<List<String>> rows = ModelCodec.rows(ModelPiece.join(model.pieces));
-        Table table = call.tableOfNames(Stream.concat(
-                        Objects.requireNonNull(model.header).columns().stream().map(ModelColumn::heading),
-                        Stream.of("factor"))
-                .toList());
+        Table table = call.tableOfNames(
+                Stream.concat(header.columns().stream().map(ModelColumn::heading), Stream.of("factor"))
+                        .toList());
         for (List<String> row : rows) {
             for (String cell : row) {
                 table.text(cell);

@@ -17,6 +17,7 @@ import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
+import org.tamberlane.books.report.Usage;
 import org.tamberlane.books.state.GroupTable;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
@@ -86,6 +87,7 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
             try {
                 write = edit.against(stored, shards.all().size() > 1);
                 isRead = write.parts().isEmpty();
+                requireRoom(stored, write.group(), attempt > 0);
                 requireMembersInZone(stored, write.group(), attempt > 0);
             } catch (Problem | InvalidFieldException refusal) {
                 if (attempt > 0) {
@@ -102,6 +104,7 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
                 return written;
             }
             if (written.kind() == WriteOutcome.Kind.FULL) {
+                requireRoom(stored, write.group(), true);
                 throw new Problem(
                         Problem.Status.FULL,
                         "the ledger has room for " + GroupTable.MOST_GROUPS + " advertisers and orders");
@@ -114,6 +117,18 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
             }
         }
         throw new UnavailableException("other writes to the " + id + " kept coming between");
+    }
+
+    private void requireRoom(@Nullable Group stored, Group wanted, boolean wasRefused) {
+        Usage growth = Usage.growth(stored, wanted);
+        if (growth.bytes() > 0) {
+            if (wasRefused) {
+                first.catchUpOrRefuse();
+            }
+            first.read(books -> books.reports().usage()).whyNoRoomFor(growth).ifPresent(reason -> {
+                throw new Problem(Problem.Status.FULL, reason);
+            });
+        }
     }
 
     /** A write that its fence keeps refusing overrides the others, if it commits soon after its caller was seen to wait. */

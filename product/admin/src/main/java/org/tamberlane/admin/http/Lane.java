@@ -10,10 +10,10 @@ public enum Lane {
     /** Reads that need no leader, and so must not wait behind those that are waiting for one. */
     STATUS("reads of the fleet's state", 64, 0),
     READ("reads", 256, 0),
-    LARGE_READ("reads of large campaigns and groups", 4, 128),
+    LARGE_READ("reads of large campaigns, groups and models", 4, 128),
     SEARCH("searches", 4, 0),
     PAGE("pages of campaigns", 8, 0),
-    /** Only those that sum many lines or unpack a model count their heap. */
+    /** Only those that sum many lines count their heap. */
     DOWNLOAD("downloads", 16, 256),
     BACKUP("backups", 2, 0),
     EDIT("edits", 512, 0),

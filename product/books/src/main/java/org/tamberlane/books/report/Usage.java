@@ -1,15 +1,24 @@
 package org.tamberlane.books.report;
 
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tamberlane.campaign.Group;
 
 /**
  * How much of a shard's room some campaigns take. Every ledger node, broker and bidder holds them in memory.
  *
- * @param bytes the size of their offers, as stored
+ * @param bytes the size of their offers as stored, and of their names and labels and those of the shard's groups
  */
 public record Usage(long campaigns, long bytes) {
     public static final Usage NONE = new Usage(0, 0);
     public static final Usage MOST = new Usage(500_000, 1 << 30);
+
+    /** What a write of a group adds to every shard. */
+    public static Usage growth(@Nullable Group before, Group after) {
+        return new Usage(
+                0,
+                after.naming().bytes() - (before == null ? 0L : before.naming().bytes()));
+    }
 
     public Usage plus(Usage more) {
         return new Usage(campaigns + more.campaigns, bytes + more.bytes);
@@ -24,7 +33,7 @@ public record Usage(long campaigns, long bytes) {
         }
         if (more.bytes > 0 && bytes + more.bytes > MOST.bytes) {
             return Optional.of(("a shard's campaigns take at most %d bytes in all; one has %d, and this adds %d."
-                            + " Remove creatives or long lists from campaigns that have ended")
+                            + " Remove creatives, labels or long lists from campaigns that have ended")
                     .formatted(MOST.bytes, bytes, more.bytes));
         }
         return Optional.empty();

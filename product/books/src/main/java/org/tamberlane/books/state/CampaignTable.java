@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.PacerCommand;
@@ -24,6 +25,7 @@ import org.tamberlane.books.report.Usage;
 import org.tamberlane.books.snapshot.SnapshotReader;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.Naming;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.Windows;
@@ -58,6 +60,10 @@ final class CampaignTable {
     final Feed<Definition> definitions = new Feed<>();
 
     private long offerBytes;
+
+    /** Of those that are not deleted. */
+    private long namingBytes;
+
     private int deletedCount;
 
     /** The last one given to a listing or a definition. */
@@ -96,7 +102,16 @@ final class CampaignTable {
     }
 
     Usage usage() {
-        return new Usage(byNumber.size() - deletedCount, offerBytes);
+        return new Usage(byNumber.size() - deletedCount, offerBytes + namingBytes + groups.namingBytes());
+    }
+
+    private boolean lacksRoom(@Nullable CampaignBook book, PackedCampaign wanted) {
+        boolean countsNames = timeline.format() >= Format.COUNTED_SIZES;
+        ToIntFunction<PackedCampaign> size = countsNames ? PackedCampaign::bytes : each -> each.offer().length;
+        var growth = new Usage(
+                book == null ? 1 : 0, size.applyAsInt(wanted) - (book == null ? 0L : size.applyAsInt(book.packed())));
+        Usage used = countsNames ? usage() : new Usage(usage().campaigns(), offerBytes);
+        return timeline.format() >= Format.RECORDS && used.whyNoRoomFor(growth).isPresent();
     }
 
     WriteOutcome write(String actor, CampaignWrite write) {
@@ -112,9 +127,7 @@ final class CampaignTable {
         if (write.basedOnVersion() != CampaignWrite.ANY_VERSION && write.basedOnVersion() != version) {
             return new WriteOutcome(WriteOutcome.Kind.STALE, version);
         }
-        var growth =
-                book == null ? new Usage(1, offer.length) : new Usage(0, offer.length - book.definition.offer().length);
-        if (timeline.format() >= Format.RECORDS && usage().whyNoRoomFor(growth).isPresent()) {
+        if (lacksRoom(book, write.campaign())) {
             return new WriteOutcome(WriteOutcome.Kind.FULL, version);
         }
         if (groups.whyRefused(book == null ? null : book.packed().outline(), campaign)
@@ -153,13 +166,17 @@ final class CampaignTable {
 
     /** Its book stays, since bids and wins name campaigns by number, and its spend still counts against its groups. */
     void delete(String actor, CampaignBook book) {
-        Campaign emptied = book.packed().outline().withDailyBudget(new Money(0));
+        Campaign emptied = book.packed()
+                .outline()
+                .withDailyBudget(new Money(0))
+                .withNaming(timeline.format() >= Format.COUNTED_SIZES ? Naming.NONE : book.terms.naming());
         update(
                 actor,
                 book,
                 CampaignTerms.of(emptied, book.terms.version() + 1),
                 PackedCampaign.of(emptied).offer());
         book.deleted = true;
+        namingBytes -= book.terms.naming().bytes();
         deletedCount++;
     }
 
@@ -212,8 +229,8 @@ final class CampaignTable {
     }
 
     /** Takes the groups of a snapshot, which follow its campaigns. */
-    void loadGroups(SnapshotReader snapshot, int pageCount) throws IOException {
-        groups.read(snapshot, pageCount, byNumber);
+    void loadGroups(SnapshotReader snapshot, int pageCount, boolean keepPages) throws IOException {
+        groups.read(snapshot, pageCount, keepPages, byNumber);
         byNumber.stream().filter(book -> !book.groups().isEmpty()).forEach(calendar::schedule);
     }
 
@@ -274,6 +291,7 @@ final class CampaignTable {
             book.leftZoneName = hoursZone.equals(terms.zoneName()) ? null : hoursZone;
         }
         book.terms = terms;
+        namingBytes += terms.naming().bytes() - before.naming().bytes();
         recordChange(
                 actor,
                 book,
@@ -463,6 +481,7 @@ final class CampaignTable {
         groups.add(book);
         book.budget.copyToSums();
         offerBytes += book.definition.offer().length;
+        namingBytes += book.isDeleted() ? 0 : book.terms.naming().bytes();
         byId.put(book.terms.id(), book);
         numbers.add(book.terms.id(), book.number());
 

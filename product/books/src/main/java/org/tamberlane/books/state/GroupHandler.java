@@ -11,7 +11,9 @@ import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.history.History;
+import org.tamberlane.books.report.Usage;
 import org.tamberlane.campaign.Group;
+import org.tamberlane.escrow.wire.Format;
 
 /** Applies edits of advertisers and orders, and the rounds that move their budgets between shards. */
 final class GroupHandler {
@@ -69,6 +71,13 @@ final class GroupHandler {
                 return WriteOutcome.Kind.AGAINST_GROUP;
             }
             Group before = book == null ? null : book.group();
+            if (timeline.format() >= Format.COUNTED_SIZES
+                    && campaigns
+                            .usage()
+                            .whyNoRoomFor(Usage.growth(before, wanted))
+                            .isPresent()) {
+                return WriteOutcome.Kind.FULL;
+            }
             long version = before == null ? 1 : before.version() + 1;
             campaigns.zones.learn(write.zones());
             store(wanted.withVersion(Math.max(version, timeline.restoreWait.leastVersion())), write.shared());

@@ -37,6 +37,7 @@ public final class GroupTable {
     private final Timeline timeline;
     private final Zones zones;
     private long digest;
+    private long namingBytes;
 
     GroupTable(Timeline timeline, Zones zones) {
         this.timeline = timeline;
@@ -123,6 +124,10 @@ public final class GroupTable {
                                 + "' has " + member.zoneName()));
     }
 
+    long namingBytes() {
+        return namingBytes;
+    }
+
     /** Those of a campaign's groups that have records. */
     List<GroupBook> of(String advertiser, @Nullable String order) {
         if (byId.isEmpty()) {
@@ -167,6 +172,7 @@ public final class GroupTable {
             add(book);
         }
         digest += digestOf(group) - digestOf(book.group());
+        namingBytes += group.naming().bytes() - book.group().naming().bytes();
         set(book, group);
     }
 
@@ -181,9 +187,13 @@ public final class GroupTable {
     }
 
     /** Comes after the campaigns have been loaded. */
-    void read(SnapshotReader snapshot, int pageCount, List<CampaignBook> campaigns) throws IOException {
+    void read(SnapshotReader snapshot, int pageCount, boolean keepPages, List<CampaignBook> campaigns)
+            throws IOException {
         for (int left = pageCount; left > 0; left--) {
-            add(GroupBook.read(snapshot.next(), byNumber.size(), timeline, zones));
+            GroupBook book = GroupBook.read(snapshot.next(), byNumber.size(), timeline, zones);
+            if (keepPages) {
+                add(book);
+            }
         }
         campaigns.forEach(this::enrol);
     }
@@ -205,6 +215,7 @@ public final class GroupTable {
         byNumber.add(book);
         byId.put(id, book);
         digest += digestOf(book.group());
+        namingBytes += book.group().naming().bytes();
         members.forEach(this::enrol);
         if (id.kind() == GroupId.Kind.ADVERTISER) {
             campaignsByAdvertiser.remove(id.name());

@@ -170,10 +170,13 @@ public final class ModelTable {
         return byName.size();
     }
 
-    void read(SnapshotReader snapshot, int pageCount) throws IOException {
+    void read(SnapshotReader snapshot, int pageCount, boolean keepPages) throws IOException {
         for (int left = pageCount; left > 0; left--) {
             WireReader in = snapshot.next();
-            add(new Stored(in.amount(), in.amount(), in.records(ModelPiece::read)));
+            var model = new Stored(in.amount(), in.amount(), in.records(ModelPiece::read));
+            if (keepPages) {
+                add(model);
+            }
         }
     }
 }

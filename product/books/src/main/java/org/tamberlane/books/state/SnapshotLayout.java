@@ -164,8 +164,8 @@ public final class SnapshotLayout {
             state.editOrder.read(header);
             state.switches.readMarks(header);
             state.campaignMarks.read(snapshot, header.index());
-            state.uploads.read(snapshot, header.index());
-            state.models.read(snapshot, header.index());
+            state.uploads.read(snapshot, header.index(), keepPages);
+            state.models.read(snapshot, header.index(), keepPages);
             state.timeline.delayNotes.read(header);
         }
         if (state.timeline.format() >= Format.USERS) {
@@ -182,7 +182,7 @@ public final class SnapshotLayout {
             });
         }
         if (state.timeline.format() >= Format.GROUPS) {
-            state.campaigns.loadGroups(snapshot, header.index());
+            state.campaigns.loadGroups(snapshot, header.index(), keepPages);
             state.groupMarks.read(snapshot, header.index());
         }
         if (state.timeline.format() >= Format.DOUBTED_LOSSES) {

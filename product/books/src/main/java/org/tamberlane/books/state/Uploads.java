@@ -109,14 +109,16 @@ final class Uploads {
         return byId.size();
     }
 
-    void read(SnapshotReader snapshot, int pageCount) throws IOException {
+    void read(SnapshotReader snapshot, int pageCount, boolean keepPages) throws IOException {
         for (int left = pageCount; left > 0; left--) {
             WireReader in = snapshot.next();
             var pieces = new Pieces();
             pieces.addedMillis = in.amount();
             for (EditCommand.Piece piece : in.records(EditCommand.Piece::read)) {
                 pieces.add(piece);
-                byId.put(piece.upload(), pieces);
+                if (keepPages) {
+                    byId.put(piece.upload(), pieces);
+                }
             }
         }
     }
