@@ -1,0 +1,15 @@
+# `config check` passes a store whose password or authority can't be read
+
+**Found by** an independent tester, a model.
+
+**Promise.** `config check` loads all that the fleet file names, and fails on anything that nodes can't run with (O2).
+
+**How it showed.** It exited 0 for a `profile_store` whose `password_file` did not exist, and for one whose `ca_file` held no certificate. A missing key of an exchange failed it. The script is `users_check_passes_missing_store_files`.
+
+**Cause.** `FleetConfig.secretsOf` leaves out the store's password, and `FleetCheck` never reads its `ca_file`.
+
+**Relatives.** `bug-new-store-password-unnoticed.md`. From reading, a reload takes such a file too, and closes a working connection for one that can't be opened.
+
+**Suggested fix.** List the password among the secrets of that region's bidders and profiles node, and load the authority in the check.
+
+**State.** Open.
