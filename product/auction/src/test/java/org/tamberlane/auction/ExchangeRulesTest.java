@@ -218,7 +218,52 @@ class ExchangeRulesTest {
         assertThat(Jsoup.parse(market.firstBid().get("adm").asText())
                         .select("img")
                         .eachAttr("src"))
-                .containsExactly("x", URL);
+                .containsExactly(URL, "x");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<iframe src=x />",
+                "<script src=x />",
+                "<p>ad<!-- end of tag ->",
+                "<p>ad<textarea>",
+                "<p>ad<a href=\\'x",
+                "<!-- a --> <!-- b --><!DOCTYPE html><html><body><p>ad<style>",
+                "<?xml version=1?>\\n<!doctype html><p>ad<plaintext>"
+            })
+    void untidyMarkupSwallowsNoPixelAndKeepsItsDoctype(String markup) {
+        Market market = tracked("'type':'banner','sizes':['300x250'],'markup':'" + markup + "'");
+        market.answer(BANNER_IMP, "");
+        Document page = Jsoup.parse(market.firstBid().get("adm").asText());
+        assertThat(page.select("body > img").eachAttr("src")).containsExactly(URL);
+        assertThat(page.documentType() != null).isEqualTo(markup.contains("html>"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<Extensions><Extension><Impression>v</Impression></Extension></Extensions><Creatives/>",
+                "<Extensions><InLine><Creatives/></InLine></Extensions><Error/><Creatives/>",
+                "<Extensions a=\\'/>\\'><Wrapper></Wrapper></Extensions>",
+                "<Description>one<br>two</Description><Creatives/>"
+            })
+    void onlyTheAdItselfGetsTheImpression(String content) {
+        Market market = tracked(VIDEO + "'markup':'<VAST><Ad><InLine>" + content + "</InLine></Ad></VAST>'");
+        assertThat(market.bids(VIDEO_IMP, "")).isTrue();
+        assertThat(vast(market).select("Ad > InLine > Impression").eachText()).containsExactly(URL);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"<!---->", " a=\\'\\'", "<a \\'", "<a>"})
+    void longRunsInAnAdAreIndexed(String piece) {
+        String run = piece.repeat(60_000 / piece.length());
+        assertThat(tracked("'type':'banner','sizes':['300x250'],'markup':'" + run + "ad'")
+                        .bids(BANNER_IMP, ""))
+                .isTrue();
+        assertThat(tracked(VIDEO + "'markup':'<Wrapper></Wrapper><x" + run + ">'")
+                        .bids(VIDEO_IMP, ""))
+                .isTrue();
     }
 
     @Test
@@ -233,6 +278,9 @@ class ExchangeRulesTest {
     @Test
     void aVideoThatCanTakeNoTrackerDoesNotBidWhereOnlyTrackersBill() {
         assertThat(tracked(Market.VIDEO).bids(VIDEO_IMP, "")).isFalse();
+        assertThat(tracked(VIDEO + "'markup':'<x><!-- ${TAMBERLANE_BILLING_URL} --></x>'")
+                        .bids(VIDEO_IMP, ""))
+                .isFalse();
         assertThat(tracked(VIDEO + "'markup':'<x>${TAMBERLANE_BILLING_URL}</x>'")
                         .bids(VIDEO_IMP, ""))
                 .isTrue();

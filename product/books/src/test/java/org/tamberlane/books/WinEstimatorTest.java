@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +59,23 @@ class WinEstimatorTest {
                     .isGreaterThan(0.9 * waiting.size());
         }
         assertThat(winAfterAMinute(story, holder, 90, 2).share()).isCloseTo(0.5, within(0.1));
+    }
+
+    @Test
+    void winsThatUseTheirLongWindowAreAwaited() {
+        var story = new Story(10_000);
+        Story.Holder holder = story.holder(3_600).want(10_000);
+        for (int second = 0; second < 1_500; second++) {
+            waiting.add(holder.bid());
+            holder.renew();
+            story.pass(1_000, holder);
+            if (waiting.size() > 600) {
+                story.win(waiting.remove(), 1);
+            }
+        }
+
+        assertThat(story.books.estimator().awaited(story.book()).unheardNanoUsd() / DOLLAR)
+                .isGreaterThan(0.9 * waiting.size());
     }
 
     /** One bid in ten wins at once, but for the first few, whose wins come together after 100 s. Until more bids have passed that age, they could be the first of many. */

@@ -131,8 +131,10 @@ public final class AdTexts {
         };
         text.raw(",\"adm\":\"");
         if (creative.format() instanceof Creative.Banner) {
-            template.markup(markup, false);
+            int place = TrackerPlaces.inHtml(markup);
+            template.markup(markup.substring(0, place), false);
             template.gap(Gaps.Gap.PIXEL);
+            template.markup(markup.substring(place), false);
         } else {
             writeVast(markup);
         }
@@ -144,7 +146,7 @@ public final class AdTexts {
 
     private void writeVast(String markup) {
         int from = 0;
-        for (int place : TrackerPlaces.in(markup)) {
+        for (int place : TrackerPlaces.inVast(markup)) {
             template.markup(markup.substring(from, place), false);
             template.gap(Gaps.Gap.IMPRESSION);
             from = place;

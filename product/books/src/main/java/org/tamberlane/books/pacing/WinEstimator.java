@@ -221,7 +221,7 @@ public final class WinEstimator implements BidObserver {
     }
 
     private void followWindow() {
-        long millis = timeline.settings().winWindowMillis() + Timeline.GRACE_MILLIS;
+        long millis = timeline.settings().winWindowMillis() + leadMillis + Timeline.GRACE_MILLIS;
         if (millis != hold.millis()) {
             hold = new Hold(millis);
             fromStampMillis = timeline.ledgerMillis() - timeline.ledgerMillis() % Cohorts.FIRST_MILLIS;
