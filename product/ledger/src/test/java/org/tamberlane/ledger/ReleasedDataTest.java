@@ -53,11 +53,11 @@ class ReleasedDataTest {
     private static final String[] ALL = {"us-east-ledger-1", "us-east-ledger-2", "us-east-ledger-3"};
 
     /** These fall as the old leases run out. */
-    private static final List<String> PASSING_FIGURES = List.of("held", "limit");
+    private static final List<String> PASSING_FIGURES = List.of("held", "held_long", "limit");
 
     /** Releases before format 6 did not report these, so they must be zero. */
     private static final List<String> LATER_FIGURES =
-            List.of("held_long", "written_off_restore", "refused", "refused_earlier");
+            List.of("written_off_restore", "refused", "refused_earlier");
 
     @Parameter(0)
     private String release;
