@@ -21,6 +21,7 @@ import org.tamberlane.bidder.rehearsal.WarmUp;
 import org.tamberlane.bidder.route.Pages;
 import org.tamberlane.bidder.route.Router;
 import org.tamberlane.bidder.settings.CurrentSettings;
+import org.tamberlane.bidder.settings.KeyCheck;
 import org.tamberlane.bidder.settings.KeyNotes;
 import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.bidder.user.StoreConnection;
@@ -57,22 +58,19 @@ final class Bidder implements Service {
     Bidder(Node<BidderConfig> node, WarmUp warmUp) throws IOException {
         HeapTarget.follow(node.links().thread());
         String region = node.self().region();
-        var keys = new KeyNotes(
+        var notes = new KeyNotes(
                 node.self().dataDir(),
                 Executors.newSingleThreadExecutor(
                         Thread.ofPlatform().daemon().name("key-notes").factory()));
-        keys.admit(node.fleet().signing());
-        settings = new CurrentSettings(Settings.of(node.fleet(), region).checkedBy(keys));
-        node.onReload(fleet -> {
-            Settings next = Settings.of(fleet, region).checkedBy(keys);
-            keys.admit(fleet.signing());
-            settings.set(next);
-        });
+        var keys = new KeyCheck(notes, node.fleet().signing(), Settings.of(node.fleet(), region));
+        settings = keys.inForce();
+        node.onReload(fleet -> keys.reload(fleet.signing(), Settings.of(fleet, region)));
+
         Thread.Builder indexer = Node.vitalThread("indexer");
         campaigns = new CampaignIndexer(node.fleet().shards(), indexer::start);
         var meters = new Meters(node.metrics());
         auctionLog = startAuctionLog(node, campaigns, meters);
-        uplink = new Uplink(node.self(), node.fleet(), node.links(), campaigns::listenerFor, keys::hear);
+        uplink = new Uplink(node.self(), node.fleet(), node.links(), campaigns::listenerFor, keys::hearLedger);
         var matches = new MatchCounts(node.fleet().shards());
         var isReady = new AtomicBoolean();
         var store = new StoreConnection();
@@ -88,7 +86,7 @@ final class Bidder implements Service {
         } catch (IOException e) {
             throw new UserError("bidders.bid_port: " + e.getMessage(), e);
         }
-        new BidderReadiness(node.fleet(), uplink, this::isLoaded, warmUp, listener).addTo(node, isReady);
+        new BidderReadiness(node.fleet(), uplink, keys, this::isLoaded, warmUp, listener).addTo(node, isReady);
         addGauges(meters);
         meters.gauge(
                 "profile_store",

@@ -9,6 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.tamberlane.bidder.fleet.Uplink;
 import org.tamberlane.bidder.rehearsal.WarmUp;
+import org.tamberlane.bidder.settings.KeyCheck;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.http.HttpListener;
 import org.tamberlane.node.Node;
@@ -20,7 +21,12 @@ import org.tamberlane.node.job.Job;
  * notices} fail only where another bidder may do better, and not for what befalls the whole fleet.
  */
 record BidderReadiness(
-        FleetConfig fleet, Uplink uplink, BooleanSupplier isLoaded, WarmUp warmUp, HttpListener listener) {
+        FleetConfig fleet,
+        Uplink uplink,
+        KeyCheck keys,
+        BooleanSupplier isLoaded,
+        WarmUp warmUp,
+        HttpListener listener) {
     /** Wins go straight to the disk well before this, so it is not keeping up. */
     private static final int DISK_IS_BEHIND_AT = NoticeCommitter.SPOOL_WINS_AT * 3 / 2;
 
@@ -55,7 +61,7 @@ record BidderReadiness(
         if (!loaded) {
             return Optional.of("loading campaigns");
         }
-        return warmUp.isOver() ? Optional.empty() : Optional.of("warming up");
+        return warmUp.isOver() ? keys.whyNoBids() : Optional.of("warming up");
     }
 
     /** With no permit from brokers that stand beside a majority of the ledger, nobody else has one either. */

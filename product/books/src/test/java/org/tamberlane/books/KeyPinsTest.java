@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.ClockReading;
+import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.escrow.message.KeyPins;
 import org.tamberlane.escrow.message.LeaseMessage.Reply;
@@ -21,6 +22,15 @@ class KeyPinsTest {
         assertThat(vote("ab", Map.of("2", "new"))).containsKey("1");
         assertThat(vote("c", Map.of("2", "new"))).containsOnlyKeys("2");
         assertThat(vote("abc", Map.of("1", "remade"))).isEqualTo(Map.of("1", "remade"));
+    }
+
+    @Test
+    void aRestoreBringsBackNoRetiredValue() {
+        vote("abcde", Map.of("1", "retired"));
+        story.apply(new EpochCommand.Restore(story.books.reports().wallMillis(), 0, 1));
+
+        assertThat(vote("a", Map.of("1", "present"))).isEmpty();
+        assertThat(vote("bc", Map.of("1", "present"))).isEqualTo(Map.of("1", "present"));
     }
 
     /** Returns what a broker hears after a restart. */

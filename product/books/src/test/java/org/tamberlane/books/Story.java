@@ -40,6 +40,7 @@ import org.tamberlane.campaign.Targeting;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.BooksTime;
 import org.tamberlane.escrow.message.LeaseMessage.Open;
 import org.tamberlane.escrow.message.LeaseMessage.Opened;
 import org.tamberlane.escrow.message.LeaseMessage.Renewal;
@@ -225,7 +226,11 @@ final class Story {
     }
 
     Holder holder(String campaign, int windowSeconds) {
-        var answer = (Result.Answer) apply(new LeaseCommand.OpenLease("broker", new Open(0, KEY, "broker", "east")));
+        return holder(campaign, windowSeconds, "east");
+    }
+
+    Holder holder(String campaign, int windowSeconds, String region) {
+        var answer = (Result.Answer) apply(new LeaseCommand.OpenLease("broker", new Open(0, KEY, "broker", region)));
         return new Holder(
                 ((Opened) answer.message()).lease(),
                 books.state().campaignsById().get(campaign).listing(),
@@ -267,7 +272,7 @@ final class Story {
         long used;
         long returned;
         long wanted;
-        long countedMillis;
+        BooksTime counted = BooksTime.UNKNOWN;
 
         /** Whether replies are lost on their way. */
         boolean deaf;
@@ -300,7 +305,7 @@ final class Story {
                     false,
                     Windows.stampMillis(generation, stampMillis));
             var renewal = new Renewal(0, lease, ++sequence, lastReply, listingsSeen, false, List.of(report))
-                    .withTimes(0, countedMillis);
+                    .withTimes(0, counted);
             // Totals wrap around, so this is far above any that was granted.
             long plenty = wanted * DOLLAR + Long.MAX_VALUE / 2;
             var all = new Allotment(listing.campaign(), generation, plenty, Long.MAX_VALUE);

@@ -15,6 +15,7 @@ import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.BooksTime;
 import org.tamberlane.escrow.message.LeaseMessage.Reply;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.wire.Format;
@@ -123,7 +124,7 @@ class WrongClockTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"'', 600", "d, 600", "d, 0", "d, -600"})
+    @CsvSource({"'', 600", "d, 0", "d, -600"})
     void oneMachineThatKeptRunningTellsAMajorityThatBooted(String dead, long error) {
         nowMillis += 2 * DAY * 1_000;
         boot("abc");
@@ -207,21 +208,76 @@ class WrongClockTest {
 
     @ParameterizedTest
     @ValueSource(longs = {14 * MINUTE, 20, -20})
-    void aBrokerThatKeptRunningRefutesTheClocksOfALedgerThatBooted(long error) {
+    void twoRegionsBrokersThatKeptRunningCorrectTheClocksOfALedgerThatBooted(long error) {
         outageUntil("2027-01-04T23:50:00Z");
-        Story.Holder broker = story.holder().want(10);
+        story.holder().want(10);
         nowMillis += 30_000;
         boot("abcde");
         setErrors(error, "abcde");
         run(2);
-        broker.countedMillis = nowMillis;
-        broker.renew();
+        tell("east", 0, 0);
+        tell("west", 0, 0);
         story.restart();
         run(6);
 
         assertThat(awaitsTime()).isFalse();
         assertThat(lead()).isBetween(Duration.ofSeconds(-2), Duration.ZERO);
         assertThat(story.spend().day()).isEqualTo("2027-01-04");
+    }
+
+    /** Either the broker was suspended, or the clocks are wrong. */
+    @ParameterizedTest
+    @CsvSource({"-600, 0", "0, 20", "0, -600"})
+    void oneRegionsBrokersOnlyRefuteTheClocks(long countError, long clockError) {
+        story.holder();
+        nowMillis += 12 * MINUTE * 1_000;
+        boot("abcde");
+        setErrors(clockError, "abcde");
+        run(2);
+        tell("east", countError, 0);
+        tell("east", countError, 0);
+        run(20);
+        assertThat(awaitsTime()).isTrue();
+
+        tell("west", 0, 0);
+        run(3);
+        assertThat(awaitsTime()).isFalse();
+        assertThat(lead()).isBetween(Duration.ofSeconds(-2), Duration.ZERO);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"600, 0", "0, 600"})
+    void aLoneSurvivorThatIsBehindTheBootedClocksNeedsASecondWitness(long suspended, long clockError) {
+        nowMillis += 2 * DAY * 1_000;
+        boot("abc");
+        setErrors(clockError, "abc");
+        machines.get(3).isUp = false;
+        machines.get(4).bootMillis += suspended * 1_000;
+        run(20);
+        assertThat(awaitsTime()).isTrue();
+
+        tell("east", 0, 0);
+        run(3);
+        assertThat(awaitsTime()).isFalse();
+        assertThat(lead()).isBetween(Duration.ofSeconds(-2), Duration.ZERO);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {10 * MINUTE, -10 * MINUTE})
+    void brokersThatMissedAConfirmationAreNoWitnesses(long countError) {
+        run(1);
+        confirm();
+        story.holder();
+        story.restart();
+        nowMillis += (countError > 0 ? 2 : 12) * MINUTE * 1_000;
+        boot("abcde");
+        run(2);
+        tell("east", countError, 0);
+        tell("west", countError, 0);
+        run(6);
+
+        assertThat(awaitsTime()).isFalse();
+        assertThat(lead()).isZero();
     }
 
     @Test
@@ -361,6 +417,12 @@ class WrongClockTest {
         setErrors(YEAR, "abcde");
         run(40);
         assertThat(lead()).isZero();
+    }
+
+    private void tell(String region, long errorSeconds, int confirmations) {
+        Story.Holder broker = story.holder(Story.ID, 0, region);
+        broker.counted = new BooksTime(nowMillis + errorSeconds * 1_000, confirmations);
+        broker.renew();
     }
 
     private void run(long seconds) {

@@ -24,6 +24,7 @@ import org.tamberlane.escrow.quorum.ReplicaEndpoint;
 import org.tamberlane.escrow.quorum.ReplicaView;
 import org.tamberlane.escrow.wallet.Permit;
 import org.tamberlane.escrow.wallet.Wallet;
+import org.tamberlane.escrow.wallet.WindowNotes;
 import org.tamberlane.escrow.wire.Format;
 
 /** A wallet and two brokers under a ledger that has one campaign and grants whatever is wanted. */
@@ -99,6 +100,7 @@ final class Rig implements Wallet.Listener {
                 (name, message) -> carry(
                         new Hop(name, false, message), () -> brokers.get(name).fromBidder("bidder", message, nowNanos)),
                 this,
+                WindowNotes.Disk.NONE,
                 random,
                 nowNanos);
         startBrokers();

@@ -56,8 +56,7 @@ class ReleasedDataTest {
     private static final List<String> PASSING_FIGURES = List.of("held", "held_long", "limit");
 
     /** Releases before format 6 did not report these, so they must be zero. */
-    private static final List<String> LATER_FIGURES =
-            List.of("written_off_restore", "refused", "refused_earlier");
+    private static final List<String> LATER_FIGURES = List.of("written_off_restore", "refused", "refused_earlier");
 
     @Parameter(0)
     private String release;

@@ -60,7 +60,7 @@ public final class RestoreChecks implements Observer {
         if (nowMillis < waitUntilByCampaign.getOrDefault(campaign, 0L)) {
             throw new Violation("%s bid with money that may be in bids from before the restore", campaign);
         }
-        openUntilByCampaign.put(campaign, nowMillis + windowMillis);
+        openUntilByCampaign.merge(campaign, nowMillis + windowMillis, Math::max);
         windowEndByBid.put(bid.id(), nowMillis + windowMillis);
         if (campaignByBid.put(bid.id(), campaign) != null) {
             throw new Violation("two bids have the id %s", bid.id());

@@ -3,6 +3,7 @@ package org.tamberlane.simulator.scenario;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.tamberlane.books.command.BooksSettings;
@@ -15,11 +16,13 @@ import org.tamberlane.simulator.check.SettlementChecks;
 import org.tamberlane.simulator.check.Stall;
 import org.tamberlane.simulator.check.Tally.Figure;
 import org.tamberlane.simulator.check.Violation;
+import org.tamberlane.simulator.world.BidderNode;
 import org.tamberlane.simulator.world.Geography;
 import org.tamberlane.simulator.world.Layout;
 import org.tamberlane.simulator.world.Node;
 import org.tamberlane.simulator.world.Observer;
 import org.tamberlane.simulator.world.ShardStore;
+import org.tamberlane.simulator.world.VirtualDisk;
 
 /**
  * Campaigns are made and bid for, backups are taken, and any of them is restored, several times over. Win notices come
@@ -37,6 +40,7 @@ final class RestoreScript extends Script implements Observer {
     private final RestoreChecks checks = new RestoreChecks(world);
     private final List<Backup> backups = new ArrayList<>();
     private final List<Bid> allBids = new ArrayList<>();
+    private final Set<String> biddingLong = new HashSet<>();
     private final int windowSeconds;
     private List<Bid> pastBids = new ArrayList<>();
     private long restoredWaitUntilMillis;
@@ -96,10 +100,11 @@ final class RestoreScript extends Script implements Observer {
             operator.put(campaign(id, "3", "1000"));
             awaitBids(List.of(id), PATIENCE_MILLIS);
             awaitBids(campaigns(), Math.max(restoredWaitUntilMillis - scheduler.millis(), PATIENCE_MILLIS));
-            if (windowSeconds > 0
-                    && !scheduler.runUntil(
-                            () -> campaigns().stream().allMatch(each -> bidsLong(each, false)), 3 * PATIENCE_MILLIS)) {
-                throw new Stall("a campaign gets no money in the long window");
+            if (windowSeconds > 0) {
+                if (dice.chance(0.5)) {
+                    backups.add(backUp());
+                }
+                beginLongBids(id);
             }
             scheduler.runFor(dice.between(0, 2_000));
             if (backups.isEmpty() || dice.chance(0.6)) {
@@ -107,6 +112,33 @@ final class RestoreScript extends Script implements Observer {
             }
         }
         dice.pick(world.shards()).store().capture();
+    }
+
+    /** Its first long bid may be the last thing before a restore, while a slow disk is still writing. */
+    private void beginLongBids(String campaign) {
+        List<VirtualDisk> disks = world.bidders().getFirst().disks();
+        boolean isSudden = !backups.isEmpty() && dice.chance(0.2);
+        if (isSudden) {
+            disks.forEach(disk -> disk.set(VirtualDisk.Health.SOUND, 8_000));
+        }
+        biddingLong.add(campaign);
+        if (!scheduler.runUntil(
+                () -> campaigns().stream().allMatch(each -> bidsLong(each, false)) && bidsLong(campaign, true),
+                3 * PATIENCE_MILLIS)) {
+            throw new Stall("a campaign gets no money in the long window");
+        }
+        disks.forEach(disk -> disk.set(VirtualDisk.Health.SOUND, VirtualDisk.USUAL_ACCESS_MILLIS));
+        boolean losesNotes = !isSudden && dice.chance(0.15);
+        if (losesNotes) {
+            trace("the bidder loses its notes, and only a new backup knows of the long bids");
+            backups.add(backUp());
+            world.bidders().getFirst().crash();
+            disks.forEach(VirtualDisk::loseWindowNotes);
+        }
+        if (isSudden || losesNotes) {
+            restore(backups.getLast());
+            awaitBids(campaigns(), restoredWaitUntilMillis - scheduler.millis());
+        }
     }
 
     private Backup backUp() {
@@ -150,6 +182,13 @@ final class RestoreScript extends Script implements Observer {
     }
 
     private void restore(Backup backup) {
+        BidderNode longBidder = world.bidders().getFirst();
+        boolean returnsLate = windowSeconds > 0 && longBidder.isRunning() && dice.chance(0.2);
+        if (returnsLate) {
+            trace("the bidder with the long bids drains, and is back only after the others have money again");
+            longBidder.drain();
+            scheduler.runFor(10_000);
+        }
         if (dice.chance(0.5)) {
             // The bidders' spools then outlast the restore.
             world.ledgers().forEach(Node::crash);
@@ -169,7 +208,14 @@ final class RestoreScript extends Script implements Observer {
         if (dice.chance(0.5)) {
             dice.pick(world.ledgers()).setWallError(dice.spread(60_000, 48 * HOUR_MILLIS));
         }
-        world.nodes().forEach(Node::start);
+        world.nodes().stream()
+                .filter(node -> !returnsLate || !node.equals(longBidder))
+                .forEach(Node::start);
+        if (returnsLate) {
+            scheduler.runFor(world.layout().settings().winWindowMillis() + 35_000);
+            longBidder.start();
+            scheduler.runFor(5_000);
+        }
         scheduler.runFor(dice.between(0, 5_000));
         checks.checkWinLogs();
         stopped = false;
@@ -208,7 +254,8 @@ final class RestoreScript extends Script implements Observer {
     }
 
     private boolean bidsLong(String campaign, boolean sends) {
-        return world.bidders().getFirst().bid(campaign, "default", 1, 0, sends, windowSeconds) != null;
+        return biddingLong.contains(campaign)
+                && world.bidders().getFirst().bid(campaign, "default", 1, 0, sends, windowSeconds) != null;
     }
 
     private List<String> campaigns() {

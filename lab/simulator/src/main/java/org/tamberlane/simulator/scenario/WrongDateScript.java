@@ -14,6 +14,7 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.report.DaySpend;
+import org.tamberlane.books.state.Timeline;
 import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Offer;
@@ -34,6 +35,7 @@ import org.tamberlane.simulator.world.ShardLog;
  * Most of the ledger's wall clocks leap for a while, and their processes or machines may restart on them. The ledger's
  * time must not follow, nothing may be lost, a flight must go on, and the day must not bill two budgets. An outage of days
  * must then start the right day, which takes an operator only if the machines booted. So does taking back a false date.
+ * Last, the machines boot beside nodes whose count of the time is wrong.
  */
 final class WrongDateScript extends Script implements Observer {
     private static final String ID = "in-flight";
@@ -41,6 +43,7 @@ final class WrongDateScript extends Script implements Observer {
     private static final long SMALL_BIDS = 100;
     private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
     private static final long RECOVERY_MILLIS = 60_000;
+    private static final long LEAP_MILLIS = 10_000;
     private static final long BELIEVED_MILLIS = Duration.ofMinutes(15).toMillis();
 
     private final SortedMap<LocalDate, Long> chargedByDay = new TreeMap<>();
@@ -105,6 +108,49 @@ final class WrongDateScript extends Script implements Observer {
         confirmClocks(0);
         allowedLeadMillis = TimeChecks.WALL_SKEW_MILLIS;
         awaitTheRightDate();
+        if (dice.chance(0.5)) {
+            bootBesideASuspendedNode();
+        } else {
+            bootBesideBrokersThatMissedAConfirmation();
+        }
+        awaitTheRightDate();
+    }
+
+    private void bootBesideASuspendedNode() {
+        Node suspended = dice.chance(0.5) ? dice.pick(world.brokers()) : dice.pick(world.ledgers());
+        long millis = dice.between(30_000, 120_000);
+        trace("%s is suspended for %d ms, while the other brokers and ledger nodes boot".formatted(suspended, millis));
+        suspended.freeze();
+        suspended.drift(-1_000_000);
+        world.brokers().stream().filter(node -> !node.equals(suspended)).forEach(Node::crash);
+        world.ledgers().stream().filter(node -> !node.equals(suspended)).forEach(LedgerNode::reboot);
+        scheduler.runFor(millis);
+        suspended.drift(0);
+        suspended.thaw();
+        world.nodes().forEach(Node::start);
+        scheduler.runFor(20_000);
+        Timeline timeline = shard.store().books().state().timeline();
+        long lagMillis = world.wallMillis() - timeline.wallMillis();
+        if (lagMillis > LEAP_MILLIS && !timeline.wallClock().awaitsTime()) {
+            throw new Violation("the ledger goes on with a wall time that is %d ms behind", lagMillis);
+        }
+        confirmClocks(0);
+    }
+
+    private void bootBesideBrokersThatMissedAConfirmation() {
+        long error = dice.between(30_000, BELIEVED_MILLIS - 60_000);
+        trace("the brokers miss that the time is taken back by " + error + " ms, and the ledger's machines boot");
+        allowedLeadMillis = error + TimeChecks.WALL_SKEW_MILLIS;
+        world.ledgers().forEach(node -> node.setWallError(error));
+        confirmClocks(error);
+        scheduler.runFor(5_000);
+        world.brokers().forEach(Node::freeze);
+        world.ledgers().forEach(node -> node.setWallError(0));
+        confirmClocks(0);
+        allowedLeadMillis = TimeChecks.WALL_SKEW_MILLIS;
+        world.ledgers().forEach(LedgerNode::reboot);
+        world.ledgers().forEach(Node::start);
+        world.brokers().forEach(Node::thaw);
     }
 
     private void leapAndComeBack() {

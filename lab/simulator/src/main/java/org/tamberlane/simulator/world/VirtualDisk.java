@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.notice.SpoolDisk;
+import org.tamberlane.escrow.wallet.WindowNotes;
 
 /**
  * A bidder's spool for one shard, which outlasts the bidder's processes. A crash may or may not keep the append that is
@@ -39,6 +40,7 @@ public final class VirtualDisk {
     private final NavigableMap<Long, List<Notice>> segments = new TreeMap<>();
     private final Map<Long, List<Notice>> beingDeleted = new HashMap<>();
     private final NavigableMap<Long, List<Notice>> pages = new TreeMap<>();
+    private List<WindowNotes.Note> windowNotes = List.of();
     private Runnable beingAppended = () -> {};
     private Health health = Health.SOUND;
     private long accessMillis = USUAL_ACCESS_MILLIS;
@@ -90,6 +92,33 @@ public final class VirtualDisk {
         segments.clear();
         left.forEach(wins -> segments.put(segments.size() + 1L, wins));
         return new Opened(left.size());
+    }
+
+    public void loseWindowNotes() {
+        windowNotes = List.of();
+    }
+
+    WindowNotes.Disk openWindowNotes() {
+        return new WindowNotes.Disk() {
+            @Override
+            public List<WindowNotes.Note> inherited() {
+                return windowNotes;
+            }
+
+            @Override
+            public CompletableFuture<Void> save(List<WindowNotes.Note> notes) {
+                var result = new CompletableFuture<Void>();
+                bidder.runAfter(accessMillis, () -> {
+                    if (health == Health.SOUND) {
+                        windowNotes = notes;
+                        result.complete(null);
+                    } else {
+                        result.completeExceptionally(new IOException("the disk is " + health));
+                    }
+                });
+                return result;
+            }
+        };
     }
 
     private void write(long segment, List<List<Notice>> batches) {

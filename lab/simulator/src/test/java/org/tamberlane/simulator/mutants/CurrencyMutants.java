@@ -15,10 +15,20 @@ final class CurrencyMutants {
                         "/ step * step;",
                         "/ step * step + step;"),
                 without(
-                        "a win costs its share of the reservation, rounded up",
+                        "a win's cost is rounded up",
                         "campaign/Conversion",
-                        "Rates.scaleUp(reservedNanoUsd,",
-                        "Rates.scaleDown(reservedNanoUsd,"),
+                        "Rates.scaleUp(product,",
+                        "Rates.scaleDown(product,"),
+                without(
+                        "a bill is not rounded before it is converted",
+                        "campaign/Conversion",
+                        "Rates.scaleUp(product,",
+                        "Rates.scaleUp(Math.ceilDiv(product, 1000) * 1000,"),
+                without(
+                        "a bid reserves only what it is worth after its rounding",
+                        "campaign/Conversion",
+                        "costNanos(bidNanos(cpmNanoUsd), multiplierMillionths, rate)",
+                        "billNanos(cpmNanoUsd, multiplierMillionths)"),
                 without(
                         "a notice keeps the exchange's bill",
                         "escrow/message/NoticeFields",

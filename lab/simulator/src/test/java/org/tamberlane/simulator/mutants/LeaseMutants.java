@@ -246,7 +246,20 @@ final class LeaseMutants {
                         .in(Scenario.WRONG_DATE),
                 new Mutant(
                                 "a broker that kept running refutes the clocks",
-                                new Edit("books/state/Leases", "witness(renewal.booksMillis())", "witness(0)"))
+                                new Edit(
+                                        "books/state/Leases",
+                                        "timeline.wallClock.witness(lease.region(), renewal.counted());",
+                                        ""))
+                        .in(Scenario.WRONG_DATE),
+                new Mutant(
+                                "a count from before a confirmation means nothing",
+                                new Edit(WALL_CLOCK, "confirmations++;", ""))
+                        .in(Scenario.WRONG_DATE),
+                new Mutant("one witness does not set the time", new Edit("books/state/Witnesses", "> 1;", "> 0;"))
+                        .in(Scenario.WRONG_DATE),
+                new Mutant(
+                                "a lone survivor may have been suspended",
+                                new Edit(WALL_CLOCK, "|| witnesses.prove(millis)", "|| true"))
                         .in(Scenario.WRONG_DATE),
                 new Mutant(
                                 "only a brief outage is taken on trust",

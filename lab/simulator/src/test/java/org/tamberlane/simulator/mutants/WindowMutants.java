@@ -25,6 +25,21 @@ final class WindowMutants {
                                                         ""))
                                         .in(Scenario.LONG_RESTORES),
                                 new Mutant(
+                                                "and for those that the bidders noted after the backup",
+                                                new Edit("escrow/wallet/WindowNotes", "note.epoch != epoch", "false"))
+                                        .in(Scenario.LONG_RESTORES),
+                                new Mutant(
+                                                "a window is noted on disk before its first bid",
+                                                new Edit(
+                                                        "escrow/wallet/WindowNotes",
+                                                        "durable != null && durable.get(campaign)",
+                                                        "true"))
+                                        .in(Scenario.LONG_RESTORES),
+                                new Mutant(
+                                                "a note that comes late recalls the money",
+                                                new Edit("books/state/RestoreWait", "if (mayHaveMoney)", "if (false)"))
+                                        .in(Scenario.LONG_RESTORES),
+                                new Mutant(
                                                 "a long bid needs no win for twice its window",
                                                 new Edit(SOURCES, "2 * Windows.leadMillis(window)", "0"))
                                         .in(Scenario.SILENT_EXCHANGE),

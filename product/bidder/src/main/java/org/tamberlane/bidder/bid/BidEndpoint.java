@@ -129,6 +129,10 @@ public final class BidEndpoint {
             decline(Decline.DEADLINE, exchange, responder, meters);
             return;
         }
+        if (!urls.maySign()) {
+            decline(Decline.NO_PERMIT, exchange, responder, meters);
+            return;
+        }
         long wallMillis = System.currentTimeMillis();
         lookUps.start(deadlineNanos);
         switch (reservations.open(exchange, urls, deadlineNanos, nowNanos)) {

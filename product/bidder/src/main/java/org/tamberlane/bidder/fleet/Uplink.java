@@ -13,8 +13,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.bidder.notice.ThreadedSpool;
@@ -22,8 +22,8 @@ import org.tamberlane.command.UserError;
 import org.tamberlane.escrow.bidder.BidderShard;
 import org.tamberlane.escrow.bidder.SourceWatch;
 import org.tamberlane.escrow.lease.KnownEpoch;
-import org.tamberlane.escrow.message.KeyPins;
 import org.tamberlane.escrow.message.LeaseMessage;
+import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.message.Wire;
@@ -50,7 +50,7 @@ public final class Uplink implements AutoCloseable {
     private Future<?> nextTick = CompletableFuture.completedFuture(null);
     private boolean settled;
     private volatile boolean closed;
-    private final Consumer<KeyPins> keyCheck;
+    private final ObjIntConsumer<LedgerTerms> keyCheck;
     private volatile boolean upToDate;
     private volatile boolean leasesReturned;
 
@@ -59,7 +59,7 @@ public final class Uplink implements AutoCloseable {
             FleetConfig fleet,
             Links links,
             IntFunction<Wallet.Listener> listenerByShard,
-            Consumer<KeyPins> keyCheck)
+            ObjIntConsumer<LedgerTerms> keyCheck)
             throws IOException {
         control = links.thread();
         this.keyCheck = keyCheck;
@@ -76,6 +76,7 @@ public final class Uplink implements AutoCloseable {
                     names,
                     Outbox.withClock(this::send, System::currentTimeMillis),
                     listenerByShard.apply(shard),
+                    new WindowNotesFile(shard, self.dataDir(), control),
                     random,
                     nowNanos);
             var committer = new NoticeCommitter(shard, spool, this::send, random, nowNanos);
@@ -233,7 +234,7 @@ public final class Uplink implements AutoCloseable {
                 if (message instanceof LeaseMessage.Reply reply) {
                     reply.terms().requireFit(shards.size());
                     if (reply.terms().isFromLedger()) {
-                        keyCheck.accept(reply.terms().keyPins());
+                        keyCheck.accept(reply.terms(), reply.shard());
                     }
                 }
                 shard.receive(broker, message, System.nanoTime());

@@ -114,11 +114,11 @@ public final class Meters {
     public void watchSigningKeys(Supplier<Settings> latest) {
         GaugeWithCallback.builder()
                 .name(PREFIX + "signing_key")
-                .help("1 for the key that signs, and 0 for each key that only verifies.")
+                .help("1 for the key that signs, and 0 for each other that the ledger has pinned to the same value.")
                 .labelNames("id")
                 .callback(gauge -> {
                     Settings settings = latest.get();
-                    for (String id : settings.signingSecretsById().keySet()) {
+                    for (String id : settings.agreedKeyIds()) {
                         gauge.call(id.equals(settings.signingKeyId()) ? 1 : 0, id);
                     }
                 })

@@ -25,6 +25,7 @@ import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.wallet.Wallet;
+import org.tamberlane.escrow.wallet.WindowNotes;
 import org.tamberlane.escrow.wire.Format;
 
 /** A real wallet with no ledger behind it: a stand-in for the broker grants whatever it asks, except that
@@ -58,6 +59,7 @@ public final class PlayMoney {
                 List.of(BROKER),
                 (_, message) -> fromWallet.add(Wire.decode(Wire.encode(message))),
                 listener,
+                WindowNotes.Disk.NONE,
                 new SplittableRandom(),
                 System.nanoTime());
     }

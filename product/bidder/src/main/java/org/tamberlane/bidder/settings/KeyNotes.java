@@ -8,19 +8,18 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.command.UserError;
-import org.tamberlane.escrow.message.KeyPins;
 import org.tamberlane.node.config.Signing;
 import org.tamberlane.node.config.SigningKey;
 
 /**
  * The signing keys that this bidder last ran with, as empty files named by id and fingerprint. They speak where the
  * fleet's file of fingerprints can't: before the fleet has one, and after it was lost and made again from a wrong key.
- * A key that is not among them must agree with the ledger's pins, and is noted only then. Only the start reads the disk, which may later stall.
+ * A key is noted once the fleet has agreed to it. Only the start reads the disk, which may later stall.
  */
 public final class KeyNotes {
     private static final Logger LOG = LoggerFactory.getLogger(KeyNotes.class);
@@ -28,9 +27,6 @@ public final class KeyNotes {
     private final Path folder;
     private final Executor writer;
     private Set<String> noted;
-    private List<SigningKey> keys = List.of();
-    private volatile boolean areSure;
-    private @Nullable KeyPins ledgersPins;
 
     /** @param writer runs one task at a time, in order */
     public KeyNotes(Path dataDir, Executor writer) throws IOException {
@@ -39,10 +35,10 @@ public final class KeyNotes {
         noted = onDisk();
     }
 
-    /** Takes these keys in place of the last. It throws a {@link UserError} if the bidder must not use one of them. */
-    public synchronized void admit(Signing signing) {
+    /** Throws a {@link UserError} if a key differs from its fingerprint or its note. */
+    void requireUnchanged(Signing signing) {
         for (SigningKey key : signing.keys()) {
-            boolean isNoted = noted.contains(nameOf(key));
+            boolean isNoted = has(key);
             if (!isNoted || !signing.fingerprintsById().isEmpty()) {
                 signing.requirePinned(key);
             }
@@ -53,41 +49,22 @@ public final class KeyNotes {
                         + folder);
             }
         }
-        if (ledgersPins != null) {
-            note(signing.keys(), ledgersPins);
-        }
-        keys = signing.keys();
-        areSure = keys.stream().map(KeyNotes::nameOf).allMatch(noted::contains);
     }
 
-    /** Call it before a permit is used. The first time, it throws as {@link #admit} does. */
-    public synchronized void hear(KeyPins pins) {
-        if (areSure && pins.equals(ledgersPins)) {
-            return;
-        }
-        if (ledgersPins == null) {
-            note(keys, pins);
-        }
-        ledgersPins = pins;
-        areSure = keys.stream().allMatch(key -> pins.allows(String.valueOf(key.id()), key.fingerprint()));
+    boolean has(SigningKey key) {
+        return noted.contains(nameOf(key));
     }
 
-    /** Whether a token that these keys don't verify is surely not the fleet's. */
-    public boolean areSure() {
-        return areSure;
-    }
-
-    private void note(List<SigningKey> next, KeyPins pins) {
-        for (SigningKey key : next) {
-            if (!noted.contains(nameOf(key)) && !pins.allows(String.valueOf(key.id()), key.fingerprint())) {
-                throw new UserError(key.secret().setting() + ": the ledger knows another value for key " + key.id()
-                        + ", so this one would refuse the fleet's wins. Copy the key and its fingerprint from a bidder"
-                        + " that runs, or add this value under a new id");
-            }
+    /** Notes the listed keys that are agreed, and forgets those that are no longer listed. */
+    void keep(List<SigningKey> listed, Predicate<SigningKey> isAgreed) {
+        Set<String> names = listed.stream()
+                .filter(isAgreed.or(this::has))
+                .map(KeyNotes::nameOf)
+                .collect(toSet());
+        if (!names.equals(noted)) {
+            noted = names;
+            writer.execute(() -> write(names));
         }
-        Set<String> names = next.stream().map(KeyNotes::nameOf).collect(toSet());
-        noted = names;
-        writer.execute(() -> write(names));
     }
 
     private void write(Set<String> names) {

@@ -3,10 +3,10 @@ package org.tamberlane.bidder.settings;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.tamberlane.command.UserError;
 import org.tamberlane.escrow.bidder.Source;
@@ -16,25 +16,42 @@ import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.RegionConfig;
 import org.tamberlane.node.config.SigningKey;
 
-/** The settings that a running bidder takes up again whenever the fleet file or a secret changes. */
+/**
+ * The settings that a running bidder takes up again whenever the fleet file or a secret changes.
+ *
+ * @param agreedKeyIds the signing keys that the rest of the fleet is known to have the same value for
+ * @param hasEveryKey whether a token that these keys don't verify is surely not the fleet's
+ */
 public record Settings(
         Map<String, Exchange> exchangesByName,
         String noticeUrl,
         Map<String, byte[]> signingSecretsById,
         String signingKeyId,
         Set<String> readyPaths,
-        BooleanSupplier keysAreSure) {
+        List<String> agreedKeyIds,
+        boolean hasEveryKey) {
 
     public Settings(
             Map<String, Exchange> exchangesByName,
             String noticeUrl,
             Map<String, byte[]> signingSecretsById,
             String signingKeyId) {
-        this(exchangesByName, noticeUrl, signingSecretsById, signingKeyId, Set.of(), () -> true);
+        this(
+                exchangesByName,
+                noticeUrl,
+                signingSecretsById,
+                signingKeyId,
+                Set.of(),
+                List.copyOf(signingSecretsById.keySet()),
+                true);
     }
 
-    public Settings checkedBy(KeyNotes notes) {
-        return new Settings(exchangesByName, noticeUrl, signingSecretsById, signingKeyId, readyPaths, notes::areSure);
+    public boolean maySign() {
+        return agreedKeyIds.contains(signingKeyId);
+    }
+
+    Settings withKeys(String signing, List<String> agreed, boolean areAll) {
+        return new Settings(exchangesByName, noticeUrl, signingSecretsById, signing, readyPaths, agreed, areAll);
     }
 
     public static Settings of(FleetConfig fleet, String region) {
@@ -51,7 +68,10 @@ public record Settings(
                         .map(ExchangeConfig::readyPath)
                         .filter(Objects::nonNull)
                         .collect(Collectors.toUnmodifiableSet()),
-                () -> true);
+                fleet.signing().keys().stream()
+                        .map(key -> String.valueOf(key.id()))
+                        .toList(),
+                true);
     }
 
     private static void requireDistinctSources(FleetConfig fleet) {

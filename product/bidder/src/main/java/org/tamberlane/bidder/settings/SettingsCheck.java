@@ -25,7 +25,7 @@ public final class SettingsCheck implements StartCheck {
         }
         try (DirectoryStream<Path> nodes = Files.newDirectoryStream(fleet.dataDir())) {
             for (Path node : nodes) {
-                new KeyNotes(node, Runnable::run).admit(fleet.signing());
+                new KeyNotes(node, Runnable::run).requireUnchanged(fleet.signing());
             }
         } catch (IOException e) {
             throw new UserError("data_dir: cannot read " + fleet.dataDir() + ": " + e, e);

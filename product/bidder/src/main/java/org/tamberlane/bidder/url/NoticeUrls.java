@@ -39,6 +39,7 @@ public final class NoticeUrls {
     private static final byte[] REASON = ("?reason=" + LossReason.MACRO).getBytes(ISO_8859_1);
 
     private final Settings settings;
+    private final boolean maySign;
     private final Tokens tokens;
     private final FeedbackTokens feedback;
     private final EventUrls events;
@@ -47,6 +48,7 @@ public final class NoticeUrls {
 
     public NoticeUrls(Settings settings) {
         this.settings = settings;
+        maySign = settings.maySign();
         tokens = settings.newTokens();
         feedback = new FeedbackTokens(settings.signingSecretsById(), settings.signingKeyId());
         events = new EventUrls(settings);
@@ -78,6 +80,10 @@ public final class NoticeUrls {
         }
     }
 
+    public boolean maySign() {
+        return maySign;
+    }
+
     public EventUrls events() {
         return events;
     }
@@ -99,7 +105,7 @@ public final class NoticeUrls {
             return NoticeOutcome.UNSAVED;
         }
         if (token == null) {
-            return settings.keysAreSure().getAsBoolean() ? NoticeOutcome.NOT_OURS : NoticeOutcome.UNSAVED;
+            return settings.hasEveryKey() ? NoticeOutcome.NOT_OURS : NoticeOutcome.UNSAVED;
         }
         int from = target.valueFrom(purpose == Purpose.WIN ? "price" : "reason");
         int to = target.valueTo(from);

@@ -151,8 +151,14 @@ final class CampaignTable {
         if (book.terms.status() != Campaign.Status.ARCHIVED) {
             return Optional.of("only an archived campaign can be deleted");
         }
+        boolean awaitsUnknownBids = timeline.format() >= Format.UNKNOWN_BIDS;
+        if (awaitsUnknownBids && timeline.restoreWait.mayBringWins(book)) {
+            return Optional.of("its bids from before the restore may still win");
+        }
         for (Day day : book.recentDays()) {
-            if ((day.usedNanoUsd() != 0 || day.hasBills()) && !day.isFinal(timeline.oldestStampMillis())) {
+            // What a dead holder had does not count as used, but it lapses.
+            boolean mayHaveBid = day.usedNanoUsd() != 0 || (awaitsUnknownBids && day.lapsedNanoUsd() != 0);
+            if ((mayHaveBid || day.hasBills()) && !day.isFinal(timeline.oldestStampMillis())) {
                 return Optional.of("it bid on " + day.date() + ", which is not final yet");
             }
             if (day.heldNanoUsd() != 0) {

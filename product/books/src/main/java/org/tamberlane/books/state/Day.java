@@ -176,6 +176,10 @@ public final class Day {
         return unsettled;
     }
 
+    long lastLongStampMillis() {
+        return lastLongStampMillis;
+    }
+
     public Refused refused() {
         return refused;
     }

@@ -124,6 +124,9 @@ final class EpochHandler {
         campaigns.republish(restoreMillis * SEQUENCES_PER_MILLI);
         campaigns.groups.all().forEach(GroupBook::restore);
         switches.stopEverything();
+        if (timeline.format() >= Format.RESTORE_UNPINS) {
+            timeline.keyVotes.clear();
+        }
         timeline.wallClock.restart(backupMillis, timeline.reachedWallMillis());
         if (timeline.format() >= Format.RESTORE_WAITS) {
             timeline.restoreWait.begin(

@@ -31,6 +31,11 @@ final class KeyVotes {
         }
     }
 
+    void clear() {
+        byReplica.clear();
+        pins = KeyPins.NONE;
+    }
+
     void write(WireWriter out) {
         pins.write(out);
         out.records(byReplica.entrySet(), (item, vote) -> vote.getValue().write(item.text(vote.getKey())));

@@ -81,7 +81,7 @@ final class Leases {
             end(lease, !sound);
             return new Ended(renewal.shard(), renewal.lease());
         }
-        timeline.wallClock.witness(renewal.booksMillis());
+        timeline.wallClock.witness(lease.region(), renewal.counted());
         boolean awaitsTime = timeline.wallClock.awaitsTime();
         grant(lease, awaitsTime ? List.of() : allotments);
         lease.newestStampMillis = Math.max(lease.newestStampMillis, timeline.bidStampMillis());

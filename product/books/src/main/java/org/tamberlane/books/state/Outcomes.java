@@ -78,6 +78,7 @@ final class Outcomes {
 
     /** Records a notice. It has a finding if it needs one. */
     Receipt record(NoticeFields notice, @Nullable Finding finding, WinSink winLog) {
+        timeline.restoreWait.learnWindowOf(notice, campaigns);
         boolean isOurs = timeline.epochs.shareCampaignOf(notice);
         if (notice.isLoss()) {
             // Past the horizon, nothing tells whether the bid has won.

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.tamberlane.books.command.PacerCommand;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.released.LimitsBeforeCut;
 import org.tamberlane.books.released.OwedWins;
@@ -54,7 +55,7 @@ final class RestoreWait {
     /** The campaigns that still wait after the window. */
     private BitSet claimed = new BitSet();
 
-    /** The campaigns that had accounts in a long billing window, by that window. They wait for it too. */
+    /** The campaigns that may have bids in a long billing window, by that window. They wait for it too. */
     private final NavigableMap<Integer, BitSet> waitingByWindow = new TreeMap<>();
     /** Whether a restore has had a nonce. Until then no win is {@link #owed}, and no refusal counts ahead of its stamp. */
     private boolean hadNonce;
@@ -91,11 +92,38 @@ final class RestoreWait {
     private void awaitLongBids(CampaignBook book) {
         for (LedgerAccount account : book.accounts()) {
             if (account.window() != Windows.ORDINARY) {
-                waitingByWindow
-                        .computeIfAbsent(account.window(), _ -> new BitSet())
-                        .set(book.number());
+                await(book, account.window());
             }
         }
+    }
+
+    /** A notice of a lost bid in a long window shows that its campaign may have more, which the backup need not know. */
+    void learnWindowOf(NoticeFields bid, CampaignTable table) {
+        int window = Windows.of(bid.generation());
+        if (window == Windows.ORDINARY || !awaitsStatements || !hasReleased(bid) || hasPassed(window)) {
+            return;
+        }
+        if (timeline.format() < Format.NOTED_WINDOWS) {
+            return;
+        }
+        BitSet waiting = waitingByWindow.get(window);
+        CampaignBook book = bid.campaign() < campaigns ? table.get(bid.campaign()) : null;
+        if (book != null && (waiting == null || !waiting.get(book.number()))) {
+            boolean mayHaveMoney = !holdsBack(book.number());
+            book.beforeChange();
+            await(book, window);
+            if (mayHaveMoney) {
+                table.recall(new PacerCommand.Recall(book.number(), book.listing.generation()));
+            }
+        }
+    }
+
+    private boolean hasPassed(int window) {
+        return !timeline.isOpen(Timeline.periodOf(lastStampMillis + Windows.leadMillis(window)));
+    }
+
+    private void await(CampaignBook book, int window) {
+        waitingByWindow.computeIfAbsent(window, _ -> new BitSet()).set(book.number());
         for (Day day : book.recentDays()) {
             if (!day.isFinal(timeline.oldestStampMillis())) {
                 day.awaitLongStamp(lastLongStampMillis(book.number()));
@@ -117,7 +145,7 @@ final class RestoreWait {
     /** Follows each step of ledger time. */
     void review(Claimants claimants) {
         waitingByWindow.forEach((window, waiting) -> {
-            if (!timeline.isOpen(Timeline.periodOf(lastStampMillis + Windows.leadMillis(window)))) {
+            if (hasPassed(window)) {
                 waiting.and(claimants.campaignsClaimedBefore(firstLease, campaigns));
             }
         });
@@ -146,6 +174,13 @@ final class RestoreWait {
         return stage == Stage.WINDOW
                 ? campaign < campaigns
                 : claimed.get(campaign) || (!waitingByWindow.isEmpty() && lastLongStampMillis(campaign) > 0);
+    }
+
+    /** Whether a bid that a restore lost may still bring this campaign a win. */
+    boolean mayBringWins(CampaignBook book) {
+        long stampMillis =
+                book.recentDays().stream().mapToLong(Day::lastLongStampMillis).reduce(lastStampMillis, Math::max);
+        return book.number() < campaigns && (holdsBack(book.number()) || stampMillis >= timeline.oldestStampMillis());
     }
 
     /** Whether a restore has let go of all that was held or kept for this bid. */

@@ -74,6 +74,7 @@ public final class SnapshotLayout {
                 timeline.wallClock.write(out);
                 timeline.keyVotes.write(out);
                 out.record(timeline.rates, RateTable::write);
+                timeline.wallClock.writeWitnesses(out);
             });
         }
         if (state.timeline.format() >= Format.GROUPS) {
@@ -179,6 +180,7 @@ public final class SnapshotLayout {
                 state.timeline.wallClock.read(in);
                 state.timeline.keyVotes.read(in);
                 state.timeline.rates = in.more() ? in.record(RateTable::read) : RateTable.NONE;
+                state.timeline.wallClock.readWitnesses(in);
             });
         }
         if (state.timeline.format() >= Format.GROUPS) {

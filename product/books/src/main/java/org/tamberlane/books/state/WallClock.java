@@ -4,10 +4,12 @@ import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.state.ReplicaClock.State;
+import org.tamberlane.escrow.message.BooksTime;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -17,7 +19,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * which takes in elections, outages and restarts of every process.
  *
  * <p>A replica whose machine has booted takes the time from the books, once another has brought them up to date. If a
- * majority has booted and no other is heard, the wall clocks say how long that took, unless a broker has counted otherwise.
+ * majority has booted and no other is heard, the wall clocks say how long that took, unless {@link Witnesses} have counted otherwise.
  * They are believed for {@link #MOST_BELIEVED_MILLIS}. Beyond that the time stands still, and the shard {@link #awaitsTime waits}.
  */
 public final class WallClock {
@@ -46,10 +48,24 @@ public final class WallClock {
 
     private long believedAtMillis;
 
-    /** The latest time that a broker has counted to, since it began to await the time. Zero if none has. */
+    /** Those that were heard since a replica lost the time. */
+    private final Witnesses witnesses = new Witnesses();
+
+    private int confirmations;
+
+    /** False at format 7, where the latest count of any broker was proof. */
+    private final BooleanSupplier needsTwoWitnesses;
+
+    /** That count, since it began to await the time, or zero. */
     private long witnessedMillis;
 
-    WallClock() {}
+    WallClock(BooleanSupplier needsTwoWitnesses) {
+        this.needsTwoWitnesses = needsTwoWitnesses;
+    }
+
+    BooksTime told() {
+        return awaitsTime() ? BooksTime.UNKNOWN : new BooksTime(millis, confirmations);
+    }
 
     /** Zero until a majority has reported. */
     long millis() {
@@ -117,15 +133,23 @@ public final class WallClock {
         reachedMillis += reachedMillis == 0 ? 0 : byMillis;
         waitedMillis = awaitsTime() ? waitedMillis + byMillis : 0;
         witnessedMillis = awaitsTime() && witnessedMillis > 0 ? witnessedMillis + byMillis : 0;
+        if (countOf(State.LOST) > 0) {
+            witnesses.step(byMillis);
+        } else {
+            witnesses.clear();
+        }
         for (ReplicaClock clock : byReplica.values()) {
             clock.age(byMillis);
         }
     }
 
-    /** Hears a broker's count of the time, which is zero if it has none. */
-    void witness(long countedMillis) {
-        if (awaitsTime() && countedMillis > millis) {
-            witnessedMillis = Math.max(witnessedMillis, countedMillis);
+    void witness(String region, BooksTime counted) {
+        if (!needsTwoWitnesses.getAsBoolean()) {
+            if (awaitsTime() && counted.millis() > millis) {
+                witnessedMillis = Math.max(witnessedMillis, counted.millis());
+            }
+        } else if (counted.confirmations() == confirmations && !isPast(counted.millis()) && awaitsTime()) {
+            witnesses.hearBroker(region, counted.millis());
         }
     }
 
@@ -144,6 +168,10 @@ public final class WallClock {
             // All that was heard before it is stale.
             waitedMillis = 0;
             witnessedMillis = 0;
+            witnesses.clear();
+            if (needsTwoWitnesses.getAsBoolean()) {
+                heard().filter(other -> other.state == State.TOLD).forEach(other -> other.state = State.LOST);
+            }
         }
         clock.hear(reading, seenMillis);
         if (!isSet) {
@@ -155,8 +183,14 @@ public final class WallClock {
         } else if (clock.state == State.TOLD && !isPast(seenMillis)) {
             clock.countFrom(seenMillis);
         }
+        if (clock.state == State.COUNTING && countOf(State.LOST) > 0 && needsTwoWitnesses.getAsBoolean()) {
+            witnesses.hearReplica(time.replica(), clock.countedMillis);
+        }
         if (clock.state == State.COUNTING && heard().count() >= majority()) {
-            followCounts(clock);
+            followCounts();
+            if (clock.countedMillis <= millis + ReplicaClock.SILENT_MILLIS) {
+                tellLostReplicas();
+            }
         } else if (awaitsTime()) {
             // The slowest of them sets the time, and only those that are near it can then bring it up.
             clocksMillis(ReplicaClock.LEAP_MILLIS).ifPresent(clocksMillis -> {
@@ -177,11 +211,14 @@ public final class WallClock {
         boolean goesBack = isPast(clocksMillis.getAsLong());
         millis = goesBack ? clocksMillis.getAsLong() : millis;
         believedMillis = 0;
+        if (needsTwoWitnesses.getAsBoolean()) {
+            confirmations++;
+        }
         set(clocksMillis.getAsLong());
         return goesBack;
     }
 
-    private void followCounts(ReplicaClock reporter) {
+    private void followCounts() {
         long[] counts = heard().filter(clock -> clock.state == State.COUNTING)
                 .mapToLong(clock -> clock.countedMillis)
                 .sorted()
@@ -192,9 +229,14 @@ public final class WallClock {
         long passedMillis = times[times.length - majority()];
         boolean isHeldBack = passedMillis < countedMillis && countedMillis - passedMillis <= ReplicaClock.LEAP_MILLIS;
         millis = Math.max(millis, isHeldBack ? passedMillis : countedMillis);
-        if (reporter.countedMillis <= millis + ReplicaClock.SILENT_MILLIS) {
-            heard().filter(clock -> clock.state == State.LOST).forEach(clock -> clock.state = State.TOLD);
-        }
+    }
+
+    /** One whose clock is later than the books needs two witnesses, as the first may have been suspended. */
+    private void tellLostReplicas() {
+        boolean isProved = !needsTwoWitnesses.getAsBoolean() || witnesses.prove(millis);
+        heard().filter(clock -> clock.state == State.LOST)
+                .filter(clock -> isProved || clock.last.wallMillis() - millis <= ReplicaClock.LEAP_MILLIS)
+                .forEach(clock -> clock.state = State.TOLD);
     }
 
     private void believeIfBrief(long clocksMillis) {
@@ -203,10 +245,13 @@ public final class WallClock {
         if (isPast(clocksMillis) || totalMillis > MOST_BELIEVED_MILLIS) {
             return;
         }
-        if (witnessedMillis > 0 && !isWitnessed(clocksMillis) && witnessedMillis - millis <= MOST_BELIEVED_MILLIS) {
-            millis = Math.max(millis, witnessedMillis);
-            heard().filter(clock -> clock.state == State.LOST).forEach(clock -> clock.state = State.TOLD);
-        } else {
+        long countedMillis = latestCountMillis();
+        boolean isRefuted = countedMillis > 0 && !isWitnessed(clocksMillis);
+        boolean isProved = !needsTwoWitnesses.getAsBoolean() || witnesses.prove(countedMillis);
+        if (isRefuted && isProved && countedMillis - millis <= MOST_BELIEVED_MILLIS) {
+            millis = Math.max(millis, countedMillis);
+            tellLostReplicas();
+        } else if (!isRefuted || !needsTwoWitnesses.getAsBoolean()) {
             believedMillis = totalMillis;
             believedAtMillis = reachedMillis;
             set(clocksMillis);
@@ -214,7 +259,11 @@ public final class WallClock {
     }
 
     private boolean isWitnessed(long clocksMillis) {
-        return Math.abs(clocksMillis - witnessedMillis) <= ReplicaClock.LEAP_MILLIS;
+        return Math.abs(clocksMillis - latestCountMillis()) <= ReplicaClock.LEAP_MILLIS;
+    }
+
+    private long latestCountMillis() {
+        return needsTwoWitnesses.getAsBoolean() ? witnesses.latestMillis() : witnessedMillis;
     }
 
     /** The replicas that show this time count on from it, and the others will take it from the books. */
@@ -229,6 +278,7 @@ public final class WallClock {
         millis = Math.max(millis, clocksMillis);
         reachedMillis = reachedMillis == 0 ? millis : reachedMillis;
         isSet = true;
+        witnesses.clear();
     }
 
     private long[] wallTimes() {
@@ -258,6 +308,10 @@ public final class WallClock {
         out.number(witnessedMillis);
     }
 
+    void writeWitnesses(WireWriter out) {
+        witnesses.write(out.number(confirmations));
+    }
+
     void read(WireReader in) {
         millis = in.amount();
         reachedMillis = in.amount();
@@ -270,5 +324,10 @@ public final class WallClock {
             in.recordInto(item -> byReplica.put(item.text(), ReplicaClock.read(item)));
         }
         witnessedMillis = in.more() ? in.amount() : 0;
+    }
+
+    void readWitnesses(WireReader in) {
+        confirmations = in.more() ? in.index() : 0;
+        witnesses.read(in);
     }
 }

@@ -3,9 +3,12 @@ package org.tamberlane.escrow.bidder;
 import java.util.function.Predicate;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.notice.NoticeCommitter;
+import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.escrow.wallet.Wallet;
+import org.tamberlane.escrow.wallet.WindowNotes;
 
 /** All that a bidder's control thread does for one shard: it joins the wallet to the notice committer. */
 public final class BidderShard {
@@ -17,6 +20,8 @@ public final class BidderShard {
 
     /** Links open in any order. Taking the first broker, and then moving to the best, would fill two leases. */
     private static final long BEST_BROKER_WAIT_NANOS = 1_500 * Terms.NANOS_PER_MILLI;
+
+    private static final int NOTES_PER_TICK = 1_000;
 
     private final Wallet wallet;
     private final NoticeCommitter committer;
@@ -43,6 +48,7 @@ public final class BidderShard {
     }
 
     public void tick(long nowNanos) {
+        tellOfLostWindows();
         String broker = route.choose(committer.awaitsReceipts(), nowNanos);
         committer.favour(wallet::isRecalled, nowNanos);
         committer.tick(broker, wallet.newestStampMillis(), wallet.newestTerms(), nowNanos);
@@ -52,6 +58,18 @@ public final class BidderShard {
         searching = searching || isConnected.test(wallet.broker()) || nowNanos - startedNanos >= BEST_BROKER_WAIT_NANOS;
         if (searching) {
             wallet.tick(nowNanos);
+        }
+    }
+
+    /** A notice that is shed comes back at once, so only so many are tried. */
+    private void tellOfLostWindows() {
+        WindowNotes notes = wallet.windowNotes();
+        for (int left = wallet.isUsingLease() ? NOTES_PER_TICK : 0; left > 0; left--) {
+            Notice notice = notes.nextToTell();
+            if (notice == null) {
+                return;
+            }
+            committer.submit(notice, (_, outcome) -> notes.told(notice, outcome == NoticeOutcome.SAVED), 0);
         }
     }
 

@@ -1,6 +1,7 @@
 package org.tamberlane.escrow.broker;
 
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.message.BooksTime;
 
 /**
  * The books' wall time, counted on by a broker's monotonic clock. If the ledger's machines all boot, this has measured
@@ -14,29 +15,34 @@ final class BooksClock {
     private static final long LEAST_RUN_MILLIS = 1_500;
 
     private long runFromMillis;
-    private long toldMillis;
+    private BooksTime told = BooksTime.UNKNOWN;
     private long toldNanos;
-    private long sureMillis;
+    private BooksTime sure = BooksTime.UNKNOWN;
     private long sureNanos;
     private boolean isAsked;
 
-    void hear(long wallMillis, long nowNanos) {
-        isAsked = wallMillis == 0;
-        if (isAsked || wallMillis == toldMillis) {
+    void hear(BooksTime time, long nowNanos) {
+        isAsked = !time.isKnown();
+        if (isAsked || time.equals(told)) {
             return;
         }
-        if (toldMillis == 0 || wallMillis < toldMillis || nowNanos - toldNanos > SILENCE_NANOS) {
-            runFromMillis = wallMillis;
-        } else if (wallMillis - runFromMillis >= LEAST_RUN_MILLIS) {
-            sureMillis = wallMillis;
+        if (!told.isKnown()
+                || time.millis() < told.millis()
+                || time.confirmations() != told.confirmations()
+                || nowNanos - toldNanos > SILENCE_NANOS) {
+            runFromMillis = time.millis();
+        } else if (time.millis() - runFromMillis >= LEAST_RUN_MILLIS) {
+            sure = time;
             sureNanos = nowNanos;
         }
-        toldMillis = wallMillis;
+        told = time;
         toldNanos = nowNanos;
     }
 
-    /** Zero unless it has seen the time move, and the books have since lost it. A count that set out before then may be stale. */
-    long millis(long nowNanos) {
-        return !isAsked || sureMillis == 0 ? 0 : sureMillis + (nowNanos - sureNanos) / Terms.NANOS_PER_MILLI;
+    /** Unknown unless it has seen the time move, and the books have since lost it. A count that set out before then may be stale. */
+    BooksTime counted(long nowNanos) {
+        return isAsked && sure.isKnown()
+                ? new BooksTime(sure.millis() + (nowNanos - sureNanos) / Terms.NANOS_PER_MILLI, sure.confirmations())
+                : BooksTime.UNKNOWN;
     }
 }

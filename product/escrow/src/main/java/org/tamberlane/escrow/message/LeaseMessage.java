@@ -72,7 +72,7 @@ public sealed interface LeaseMessage extends Message {
      * @param wantsStanding a bidder wants each campaign's standing money on top of what it reports, or with no report
      * @param fleetBidders the size of the fleet as the holder last heard it, or zero, for a grantor that has heard none
      * @param wallMillis the latest wall clock of the holder and those that it lends to, or zero
-     * @param booksMillis the books' wall time as a broker has counted it on, or zero
+     * @param counted the books' wall time as a broker has counted it on
      */
     record Renewal(
             int shard,
@@ -88,7 +88,7 @@ public sealed interface LeaseMessage extends Message {
             boolean wantsStanding,
             int fleetBidders,
             long wallMillis,
-            long booksMillis)
+            BooksTime counted)
             implements LeaseMessage {
         /** Fits no lease. */
         public static final long NO_KEY = 0;
@@ -133,7 +133,7 @@ public sealed interface LeaseMessage extends Message {
                     wantsStanding,
                     fleetBidders,
                     0,
-                    0);
+                    BooksTime.UNKNOWN);
         }
 
         /** A broker's. */
@@ -165,10 +165,10 @@ public sealed interface LeaseMessage extends Message {
 
         /** With one more clock's reading. */
         public Renewal seenAt(long otherWallMillis) {
-            return withTimes(Math.max(wallMillis, otherWallMillis), booksMillis);
+            return withTimes(Math.max(wallMillis, otherWallMillis), counted);
         }
 
-        public Renewal withTimes(long newWallMillis, long newBooksMillis) {
+        public Renewal withTimes(long newWallMillis, BooksTime newCounted) {
             return new Renewal(
                     shard,
                     lease,
@@ -183,7 +183,7 @@ public sealed interface LeaseMessage extends Message {
                     wantsStanding,
                     fleetBidders,
                     newWallMillis,
-                    newBooksMillis);
+                    newCounted);
         }
 
         public boolean hasKey(long leaseKey) {
@@ -215,7 +215,10 @@ public sealed interface LeaseMessage extends Message {
             out.number(fleetBidders);
             out.number(wallMillis);
             if (out.has(Format.STEADY_TIME)) {
-                out.number(booksMillis);
+                out.number(counted.millis());
+            }
+            if (out.has(Format.TWO_WITNESSES)) {
+                out.number(counted.confirmations());
             }
         }
 
@@ -234,7 +237,7 @@ public sealed interface LeaseMessage extends Message {
                     in.more() && in.flag(),
                     in.more() ? in.index() : 0,
                     in.more() ? in.amount() : 0,
-                    in.more() ? in.amount() : 0);
+                    new BooksTime(in.more() ? in.amount() : 0, in.more() ? in.index() : 0));
         }
     }
 

@@ -16,7 +16,6 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param closingBeforeMillis the periods of older stamps are due to close while claims made now stand
  * @param windowFromMillis bids under this window take no older stamp, so that they share no period with the last window's
  * @param withoutWins the sources that have long had no new win here
- * @param wallMillis the books' wall time, or zero if they do not know it
  * @param keyPins the fingerprint that each signing key's id had first
  * @param modelSequence that of the newest {@link ModelPiece}, or zero
  */
@@ -29,7 +28,7 @@ public record LedgerTerms(
         long closingBeforeMillis,
         long windowFromMillis,
         List<Winless> withoutWins,
-        long wallMillis,
+        BooksTime time,
         KeyPins keyPins,
         RateTable rates,
         long modelSequence) {
@@ -55,10 +54,15 @@ public record LedgerTerms(
                 closingBeforeMillis,
                 windowFromMillis,
                 withoutWins,
-                0,
+                BooksTime.UNKNOWN,
                 KeyPins.NONE,
                 RateTable.NONE,
                 0);
+    }
+
+    /** The books' wall time, or zero if they do not know it. */
+    public long wallMillis() {
+        return time.millis();
     }
 
     /** A broker that has yet to hear the ledger names no window. */
@@ -91,22 +95,35 @@ public record LedgerTerms(
                 .number(terms.wallMillis());
         terms.keyPins().write(out);
         out.record(terms.rates(), RateTable::write);
-        out.number(terms.modelSequence());
+        out.number(terms.modelSequence()).number(terms.time().confirmations());
     }
 
     public static LedgerTerms read(WireReader in) {
+        int format = in.index();
+        int shards = in.index();
+        long winWindowMillis = in.amount();
+        long openFromMillis = in.amount();
+        long epoch = in.number();
+        long closingBeforeMillis = in.amount();
+        long windowFromMillis = in.more() ? in.amount() : 0;
+        List<Winless> withoutWins = in.more() ? in.records(Winless::read) : List.of();
+        long wallMillis = in.more() ? in.amount() : 0;
+        KeyPins keyPins = KeyPins.read(in);
+        RateTable rates = in.more() ? in.record(RateTable::read) : RateTable.NONE;
+        long modelSequence = in.more() ? in.amount() : 0;
+        var time = new BooksTime(wallMillis, in.more() ? in.index() : 0);
         return new LedgerTerms(
-                in.index(),
-                in.index(),
-                in.amount(),
-                in.amount(),
-                in.number(),
-                in.amount(),
-                in.more() ? in.amount() : 0,
-                in.more() ? in.records(Winless::read) : List.of(),
-                in.more() ? in.amount() : 0,
-                KeyPins.read(in),
-                in.more() ? in.record(RateTable::read) : RateTable.NONE,
-                in.more() ? in.amount() : 0);
+                format,
+                shards,
+                winWindowMillis,
+                openFromMillis,
+                epoch,
+                closingBeforeMillis,
+                windowFromMillis,
+                withoutWins,
+                time,
+                keyPins,
+                rates,
+                modelSequence);
     }
 }

@@ -212,6 +212,18 @@ public final class Format {
     /** A win with no believable price counts against its budgets for its whole bid, and costs the least that its notices say. */
     public static final int DOUBTED_PRICES = 8;
 
+    /** After a restore, a notice of a lost bid makes its campaign wait for that bid's billing window. */
+    public static final int NOTED_WINDOWS = 8;
+
+    /** A campaign is not deleted while bids that a death or a restore hid may still win. */
+    public static final int UNKNOWN_BIDS = 8;
+
+    /** A restore forgets the signing keys' pins. */
+    public static final int RESTORE_UNPINS = 8;
+
+    /** After a boot, a count of the time needs a second witness, and one from before a confirmation is none. */
+    public static final int TWO_WITNESSES = 8;
+
     /**
      * No shard runs below this, since a leader's first entry raises it. So the constants up to here matter only where stored
      * bytes are read, and where old entries are replayed.

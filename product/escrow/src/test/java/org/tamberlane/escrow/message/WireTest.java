@@ -40,7 +40,7 @@ class WireTest {
                         true,
                         15,
                         16,
-                        0),
+                        new BooksTime(0, 7)),
                 new LeaseMessage.Reply(
                         1,
                         2,
@@ -62,7 +62,7 @@ class WireTest {
                                 19,
                                 22,
                                 List.of(new Winless(20, -21, 23, List.of(new Winless.Run(24, -25)))),
-                                26,
+                                new BooksTime(26, 34),
                                 KeyPins.NONE,
                                 new RateTable(27, 28, new TreeMap<>(Map.of(29, 30L, 31, 32L))),
                                 33)),

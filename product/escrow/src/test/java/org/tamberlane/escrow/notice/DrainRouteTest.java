@@ -16,6 +16,7 @@ import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.wallet.Wallet;
+import org.tamberlane.escrow.wallet.WindowNotes;
 
 class DrainRouteTest {
     private static final class Deaf implements Wallet.Listener {
@@ -38,7 +39,16 @@ class DrainRouteTest {
         var random = new SplittableRandom(1);
         var disk = new ModelDisk(8_000, List.of());
         var shard = new BidderShard(
-                new Wallet(0, "bidder", "east", List.of("dead", "live"), outbox, new Deaf(), random, 0),
+                new Wallet(
+                        0,
+                        "bidder",
+                        "east",
+                        List.of("dead", "live"),
+                        outbox,
+                        new Deaf(),
+                        WindowNotes.Disk.NONE,
+                        random,
+                        0),
                 new NoticeCommitter(0, disk, outbox, random, 0),
                 broker -> deadOneSeemsConnected || broker.equals("live"),
                 0);

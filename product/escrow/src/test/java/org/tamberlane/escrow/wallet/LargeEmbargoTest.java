@@ -27,6 +27,7 @@ class LargeEmbargoTest {
             "broker",
             listings,
             new Demand.Table(0),
+            new WindowNotes(0, WindowNotes.Disk.NONE),
             new Wallet.Listener() {
                 @Override
                 public void defined(List<Definition> definitions) {}
