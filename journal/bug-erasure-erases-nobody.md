@@ -8,11 +8,13 @@
 
 **Fix.** The node catches up and takes the time from the books. An upload is dated after every erasure so far, and an erasure no earlier than any list that has its user. So their order is that of the log, even beside dates that a fast clock left at format 7.
 
-An erasure must also part the bids before it from those after it, and the books' time lags. So the node uses its own clock if that is less than 3 s ahead of the books, and otherwise the end of those 3 s.
+An erasure must also part the bids before it from those after it, and the books' time lags. So the node takes the later of its own clock and the books' if the two are close, and otherwise 3 s past the books'.
 It answers only once that moment has passed, as Spanner's commit wait does. Stamping in the state machine was the first plan. Its time moves once a second, so with right clocks it would have missed the last second's bids.
+
+**Wrong guess.** The first version took the books' time to be never ahead, and a win just after an erasure then went uncounted on real processes. By our reading, a step of ledger time also covers some time before the last report. The wait now lasts until both clocks have passed the date, and 0.25 s more.
 
 From format 8 each replica's report of its clocks has its user key's fingerprint. The books keep the last that a majority had, and a node with another refuses uploads, erasures and feeds.
 
 **Tests.** In `UsersTest`: `anErasureIsDatedByTheBooks`, `whatAFastClockHasDatedKeepsItsPlaceInTheOrder` and `aNodeWithAnotherKeyThanTheMajoritysWritesNothing`. `UserBookTest.theUserKeyIsTheLastThatAMajorityHad`. They need the new field, so only the scripts ran against the old code.
 
-**Cost.** Up to ten bytes in each report. An erasure takes 3 s at a node whose clock is wrong.
+**Cost.** Up to ten bytes in each report. An erasure takes at least 0.25 s, and over 3 s at a node whose clock is wrong.

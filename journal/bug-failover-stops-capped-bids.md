@@ -20,6 +20,6 @@ The logs of those runs showed a second fault. The profiles node kept failing to 
 
 **Fix.** Closing waits a second at most, and then ends the client's threads. Nodes that the cluster has marked as failed are left out. The feed waits 10 s at most for any answer.
 
-**Tests.** `ShutDownTest` closes a client that never finishes. `ValkeyTest` is unchanged.
+**Tests.** `ShutDownTest` closes a client that never finishes. `ValkeyTest` is unchanged, and passed ten runs of ten after the fix, five on Redis 7.0 and five on Valkey.
 
 **Cost.** Up to a second more before such a reader is replaced.

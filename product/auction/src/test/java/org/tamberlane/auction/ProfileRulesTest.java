@@ -24,6 +24,7 @@ class ProfileRulesTest {
     private final List<String> askedIds = new ArrayList<>();
     private final ByteBuffer profile = ByteBuffer.allocate(Profile.MOST_ENTRIES * Profile.ENTRY_BYTES);
     private User.Status status = User.Status.KNOWN;
+    private long booksMillis;
 
     @BeforeEach
     void useStore() {
@@ -44,7 +45,7 @@ class ProfileRulesTest {
             askedIds.add(id.toString());
             if (!id.is("0")) {
                 user.identify(7, status);
-                user.setProfile(Arrays.copyOf(profile.array(), profile.position()), audiences);
+                user.setProfile(Arrays.copyOf(profile.array(), profile.position()), audiences, booksMillis);
             }
         });
     }
@@ -58,6 +59,16 @@ class ProfileRulesTest {
         won("other", 1);
         assertThat(answer(ANN)).isEqualTo("c");
         won("c", 86_399);
+        assertThat(answer(ANN)).isEqualTo("plain");
+    }
+
+    @Test
+    void winsHaveTheirAgeByTheLedgersTime() {
+        market.add("c", "2", TWICE, Market.BANNER);
+        won("c", 86_401);
+        won("c", 86_402);
+        assertThat(answer(ANN)).isEqualTo("c");
+        booksMillis = Profile.wallMillis(profile.getLong(Long.BYTES)) + 3_000;
         assertThat(answer(ANN)).isEqualTo("plain");
     }
 

@@ -51,6 +51,10 @@ public final class Profile {
         return tail >>> SERIAL_BITS;
     }
 
+    public static int serial(long tail) {
+        return (int) tail & ((1 << SERIAL_BITS) - 1);
+    }
+
     public static long headAt(byte[] profile, int offset) {
         return (long) WORDS.get(profile, offset);
     }

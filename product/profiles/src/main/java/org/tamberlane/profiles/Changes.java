@@ -26,6 +26,7 @@ final class Changes {
     private final Long2ObjectOpenHashMap<List<Entry>> addedByUser = new Long2ObjectOpenHashMap<>();
     private final Map<Long, Integer> mostByKey = new HashMap<>();
     private final Map<Long, Long> erasedUntilByUser = new HashMap<>();
+    private final Map<Long, List<Batch.Impression>> resentByUser = new HashMap<>();
     private final LongPredicate isListInUse;
     private final long wallMillis;
 
@@ -43,6 +44,11 @@ final class Changes {
         for (Batch.Impression each : batch.impressions()) {
             touch(each.user()).add(new Entry(each.head(), each.tail()));
             mostByKey.put(Profile.key(each.head()), each.most());
+            if (each.lostFromMillis() != 0) {
+                resentByUser
+                        .computeIfAbsent(each.user(), _ -> new ArrayList<>(1))
+                        .add(each);
+            }
         }
         for (Members page : batch.members()) {
             var entry = new Entry(page.list(), Profile.tail(page.wallMillis(), 0));
@@ -64,6 +70,9 @@ final class Changes {
                 entries.add(new Entry(Profile.headAt(profile, at), Profile.tailAt(profile, at)));
             }
         }
+        for (Batch.Impression resent : resentByUser.getOrDefault(user, List.of())) {
+            entries.subList(added.size(), entries.size()).removeIf(stored -> isOfEarlierNotice(stored, resent));
+        }
         entries.removeIf(this::hasExpired);
         entries.sort(NEWEST_FIRST);
         ByteBuffer out = ByteBuffer.allocate(Math.min(entries.size(), Profile.MOST_ENTRIES) * Profile.ENTRY_BYTES);
@@ -83,6 +92,14 @@ final class Changes {
             }
         }
         return out.hasRemaining() ? Arrays.copyOf(out.array(), out.position()) : out.array();
+    }
+
+    /** Whether the entry is for the same bid, under the date of a notice that a restore lost. */
+    private static boolean isOfEarlierNotice(Entry stored, Batch.Impression resent) {
+        return Profile.key(stored.head) == Profile.key(resent.head())
+                && stored.tail != resent.tail()
+                && Profile.serial(stored.tail) == Profile.serial(resent.tail())
+                && Profile.wallMillis(stored.tail) >= resent.lostFromMillis();
     }
 
     private boolean hasExpired(Entry entry) {

@@ -41,13 +41,21 @@ final class Feeder {
     private long sealedUntilNanos = System.nanoTime();
     private long renewAtNanos = System.nanoTime();
 
-    Feeder(String region, Source ledger, Store store, ErasureFile erasures) throws IOException {
+    /** Until then, seals of another feeder may vouch for any list. */
+    private boolean hasWritten;
+
+    /** @param lastInForce by the feeder before it. A store that was set back has older lists, which must not come back */
+    Feeder(String region, Source ledger, Store store, ErasureFile erasures, Catalog lastInForce) throws IOException {
         this.region = region;
         this.ledger = ledger;
         this.store = store;
         this.erasures = erasures;
         progress = store.progress();
-        inForce = store.catalog().loadedBefore(progress.serial(), Catalog.EMPTY);
+        inForce = store.catalog().sharedWith(lastInForce).loadedBefore(progress.serial(), Catalog.EMPTY);
+    }
+
+    Catalog inForce() {
+        return inForce;
     }
 
     long sealedUntilNanos() {
@@ -74,11 +82,12 @@ final class Feeder {
         return hasMore;
     }
 
-    private void apply(Batch batch, boolean tidies, long untilNanos) throws IOException {
+    private void apply(Batch batch, boolean tidies, long untilNanos) throws IOException, InterruptedException {
         // Bidders go by the old catalog until this batch is written, so its lists stay until the next.
         var listsInUse = new LongOpenHashSet();
         Stream.concat(inForce.items().stream(), ofLedger.items().stream()).forEach(item -> listsInUse.add(item.list()));
-        var changes = new Changes(batch, tidies ? store.someUsers() : new long[0], listsInUse::contains);
+        var changes = new Changes(
+                batch, tidies ? store.someUsers() : new long[0], list -> !hasWritten || listsInUse.contains(list));
         long[] users = changes.users();
         byte[][] profiles = store.read(users);
         int changed = 0;
@@ -91,13 +100,15 @@ final class Feeder {
         }
         Catalog catalog = ofLedger.loadedBefore(
                 batch.next().serial(), batch.next().epoch() == progress.epoch() ? inForce : Catalog.EMPTY);
-        var seal = new Seal(batch.fingerprint(), catalog.digest());
+        var seal = new Seal(batch.fingerprint(), catalog.digest(), batch.wallMillis());
+        // Even a write that fails may bring it into force.
+        inForce = catalog;
         store.write(
                 Arrays.copyOf(users, changed),
                 Arrays.copyOf(profiles, changed),
                 new Store.State(batch.next(), catalog, seal, untilNanos));
         progress = batch.next();
-        inForce = catalog;
+        hasWritten = true;
         sealedUntilNanos = untilNanos;
     }
 

@@ -12,6 +12,7 @@ import org.tamberlane.node.Service;
 import org.tamberlane.node.config.ProfilesConfig;
 import org.tamberlane.node.config.StoreConfig;
 import org.tamberlane.node.link.Links;
+import org.tamberlane.profiles.feed.Catalog;
 import org.tamberlane.profiles.store.OwnStore;
 import org.tamberlane.profiles.store.Store;
 import org.tamberlane.profiles.store.ValkeyStore;
@@ -28,6 +29,7 @@ final class ProfilesService implements Service {
     private final LedgerLinks ledger;
     private final ErasureFile erasures;
     private final OwnStore ownStore = new OwnStore();
+    private @Nullable Feeder lastFeeder;
     private volatile long sealedUntilNanos = System.nanoTime();
     private volatile String trouble = CATCHING_UP;
     private volatile @Nullable String erasureTrouble = COPYING;
@@ -106,7 +108,13 @@ final class ProfilesService implements Service {
     /** Returns when the fleet file names another store. */
     private void feed(@Nullable StoreConfig config) throws IOException, InterruptedException {
         try (Store store = config == null ? ownStore : new ValkeyStore(config)) {
-            var feeder = new Feeder(node.self().region(), ledger, store, erasures);
+            var feeder = new Feeder(
+                    node.self().region(),
+                    ledger,
+                    store,
+                    erasures,
+                    lastFeeder == null ? Catalog.EMPTY : lastFeeder.inForce());
+            lastFeeder = feeder;
             while (Objects.equals(config, storeConfig())) {
                 boolean hasMore = feeder.feed();
                 sealedUntilNanos = feeder.sealedUntilNanos();

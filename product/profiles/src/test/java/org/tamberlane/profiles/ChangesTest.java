@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.Erasure;
 import org.tamberlane.books.command.Members;
+import org.tamberlane.books.users.Audience;
 import org.tamberlane.campaign.Profile;
 import org.tamberlane.profiles.feed.Batch;
 import org.tamberlane.profiles.feed.Catalog;
@@ -53,6 +54,26 @@ class ChangesTest {
     }
 
     @Test
+    void aWinThatIsSentAgainAfterARestoreCountsOnce() {
+        feed(List.of(), List.of(), win(30, 1, 24), win(9, 1, 24));
+        Batch.Impression again = win(2, 1, 24);
+        var resent = new Batch.Impression(USER, again.head(), again.tail(), 3, NOW - 10 * 60_000);
+        feed(List.of(), List.of(), resent);
+        feed(List.of(), List.of(), resent);
+        assertThat(agesInMinutes()).containsExactly(2, 30);
+    }
+
+    @Test
+    void anExpiryWaitsForNoOtherListToLoad() {
+        var old = new Catalog(List.of(new Catalog.Item(1, 10, 1)));
+        var expired = new Catalog.Item(1, Audience.EXPIRED, 3);
+        assertThat(new Catalog(List.of(expired, new Catalog.Item(2, 20, 2)))
+                        .loadedBefore(2, old)
+                        .items())
+                .containsExactly(expired);
+    }
+
+    @Test
     void theOldListHoldsUntilTheNewOneIsLoaded() {
         var old = new Catalog(List.of(new Catalog.Item(1, 10, 1), new Catalog.Item(2, 20, 2)));
         var next = new Catalog(List.of(new Catalog.Item(1, 11, 3), new Catalog.Item(3, 30, 4)));
@@ -65,7 +86,7 @@ class ChangesTest {
 
     private static Batch.Impression win(long minutesAgo, int serial, int keptHours) {
         return new Batch.Impression(
-                USER, Profile.head(CAP, keptHours), Profile.tail(NOW - minutesAgo * 60_000, serial), 3);
+                USER, Profile.head(CAP, keptHours), Profile.tail(NOW - minutesAgo * 60_000, serial), 3, 0);
     }
 
     private static Members page(long list, long minutesAgo) {

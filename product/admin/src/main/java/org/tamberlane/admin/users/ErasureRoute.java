@@ -17,6 +17,7 @@ import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Erasure;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.books.users.Audience;
 import org.tamberlane.books.users.UserBook;
@@ -28,6 +29,12 @@ import org.tamberlane.escrow.wire.Format;
 record ErasureRoute(UserShard home, Stalls stalls) {
     /** The books' time is no further behind that of any capped bid, since seals run out within 2 s of its standing still. */
     private static final long MOST_LAG_MILLIS = 3_000;
+
+    /** It can be ahead by one step of ledger time. */
+    private static final long MOST_LEAD_MILLIS = TimeCommand.Step.LONGEST_MILLIS;
+
+    /** For a bidder whose clock is a little behind, and so goes uncorrected. */
+    private static final long MARGIN_MILLIS = 250;
 
     private static final Duration COPYING = Duration.ofSeconds(5);
 
@@ -44,7 +51,9 @@ record ErasureRoute(UserShard home, Stalls stalls) {
         long readNanos = System.nanoTime();
         // This node's clock only narrows down a time that the books bear out.
         long leadMillis = System.currentTimeMillis() - nowMillis;
-        long lagMillis = leadMillis >= 0 && leadMillis < MOST_LAG_MILLIS ? leadMillis : MOST_LAG_MILLIS;
+        boolean agrees = leadMillis >= -MOST_LEAD_MILLIS && leadMillis < MOST_LAG_MILLIS;
+        long lagMillis = agrees ? Math.max(leadMillis, 0) : MOST_LAG_MILLIS;
+        long doubtMillis = (agrees ? Math.abs(leadMillis) : MOST_LAG_MILLIS) + MARGIN_MILLIS;
         List<Erasure> erasures = users.stream()
                 .map(user ->
                         new Erasure(user, home.read(state -> pastListsOf(user, nowMillis + lagMillis, state.users()))))
@@ -58,7 +67,7 @@ record ErasureRoute(UserShard home, Stalls stalls) {
         if (home.hasFormat(Format.FENCED_USERS)) {
             awaitCopy();
         }
-        UserShard.sleep(Duration.ofMillis(lagMillis + 1).minusNanos(System.nanoTime() - readNanos));
+        UserShard.sleep(Duration.ofMillis(doubtMillis).minusNanos(System.nanoTime() - readNanos));
         call.reply().json(200, Json.MAPPER.createObjectNode().put("erased", true));
     }
 

@@ -243,7 +243,7 @@ public final class UserRoutes {
                     .createObjectNode()
                     .put("id", audience.id())
                     .put("version", audience.serial())
-                    .put("members", books.state().users().membersOf(audience.list()))
+                    .put("members", books.state().users().membersOf(audience.listInForce()))
                     .put(
                             "ready",
                             waiting.isEmpty()
@@ -256,6 +256,12 @@ public final class UserRoutes {
             if (audience.expiresMillis() != Audience.NEVER) {
                 long leftMillis =
                         audience.expiresMillis() - books.state().timeline().ledgerMillis();
+                if (audience.endsWallMillis() != 0) {
+                    leftMillis = Math.min(
+                            leftMillis,
+                            audience.endsWallMillis()
+                                    - books.state().timeline().wallClock().nowMillis());
+                }
                 json.put("expires_in_seconds", Math.max(0, Math.ceilDiv(leftMillis, 1_000)));
             }
             return isOfOtherKey

@@ -65,6 +65,7 @@ public final class User {
     private boolean resolved;
     private Status status = Status.NO_ID;
     private long hash;
+    private long profileMillis;
     private byte[] profile = NO_ENTRIES;
     private @Nullable Audiences audiences;
 
@@ -84,8 +85,12 @@ public final class User {
         status = newStatus;
     }
 
-    /** @param inForce null if they can't be told */
-    public void setProfile(byte[] entries, @Nullable Audiences inForce) {
+    /**
+     * @param inForce null if they can't be told
+     * @param booksMillis the ledger's time as the store has it, or zero
+     */
+    public void setProfile(byte[] entries, @Nullable Audiences inForce, long booksMillis) {
+        profileMillis = booksMillis;
         profile = entries;
         audiences = inForce;
     }
@@ -125,6 +130,11 @@ public final class User {
         }
     }
 
+    /** The time by which the profile's wins have their age. It is the ledger's, so that no bidder's clock lifts a cap. */
+    public long profileMillis(long ownMillis) {
+        return profileMillis == 0 ? ownMillis : profileMillis;
+    }
+
     /** The wins under a cap's key after a time, and this response's bids. */
     public int impressions(long key, long afterMillis) {
         int count = 0;
@@ -155,7 +165,7 @@ public final class User {
 
     private void resolve() {
         status = Status.NO_ID;
-        setProfile(NO_ENTRIES, null);
+        setProfile(NO_ENTRIES, null, 0);
         memberships.clear();
         ofThisResponse.clear();
         for (int kind = 0; ids != null && kind < ID_KINDS.length && status == Status.NO_ID; kind++) {

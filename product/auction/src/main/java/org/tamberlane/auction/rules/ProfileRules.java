@@ -91,7 +91,7 @@ public final class ProfileRules {
             }
         }
         for (int cap = clause + 1; cap < capsEnd(words, clause); cap += 2) {
-            if (user.impressions(words[cap], wallMillis - 1_000L * Clauses.low(words[cap + 1]))
+            if (user.impressions(words[cap], user.profileMillis(wallMillis) - 1_000L * Clauses.low(words[cap + 1]))
                     >= Clauses.high(words[cap + 1])) {
                 return Verdict.CAPPED;
             }

@@ -4,6 +4,7 @@ import org.tamberlane.auction.Bid;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.auction.text.Text;
 import org.tamberlane.bidder.settings.Exchange;
+import org.tamberlane.bidder.user.StoreConnection;
 import org.tamberlane.campaign.Conversion;
 import org.tamberlane.campaign.Currencies;
 import org.tamberlane.escrow.bidder.Source;
@@ -17,8 +18,10 @@ final class BidTokens {
     private final Token token = new Token();
     private final int thread;
     private final int shards;
+    private final StoreConnection store;
 
-    BidTokens(int thread, int shards) {
+    BidTokens(int thread, int shards, StoreConnection store) {
+        this.store = store;
         this.thread = thread;
         this.shards = shards;
     }
@@ -34,7 +37,7 @@ final class BidTokens {
                         permit.epoch())
                 .setBid(permit.lease(), thread, number, permit.stampMillis(row), source.id())
                 .setAmounts(bid.test() ? 0 : bid.costNanoUsd(), bid.multiplierMillionths())
-                .set(BidField.TIME, bid.wallMillis());
+                .set(BidField.TIME, bid.wallMillis() + (bid.user() == 0 ? 0 : store.clockCorrectionMillis()));
         token.set(BidField.USER, bid.user());
         Output<?> creative = bid.creativeId();
         token.creativeText().set(creative.bytes(), 0, creative.length());

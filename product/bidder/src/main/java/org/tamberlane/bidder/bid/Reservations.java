@@ -122,7 +122,7 @@ final class Reservations implements Buyer {
         latestFunding = slot ->
                 parts.wallets().get(slot % shards.length).permit().fundingState(slot / shards.length, refusedWindow);
         admission = new Admission(parts.region(), parts.wallets());
-        tokens = new BidTokens(thread, shards.length);
+        tokens = new BidTokens(thread, shards.length, parts.store());
     }
 
     /** Call it before taking the request's index. */

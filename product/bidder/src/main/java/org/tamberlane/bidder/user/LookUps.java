@@ -123,7 +123,7 @@ public final class LookUps implements User.Profiles {
             user.identify(lastUser, User.Status.UNAVAILABLE);
         } else {
             user.identify(lastUser, User.Status.KNOWN);
-            user.setProfile(resumed.profiles[resumedPlace], store.audiencesUnder(seal));
+            user.setProfile(resumed.profiles[resumedPlace], store.audiencesUnder(seal), seal.wallMillis());
         }
     }
 

@@ -38,6 +38,7 @@ public final class StoreConnection {
     /** A call that has not ended by then never will, as its reader was closed under it. */
     static final long LOST_NANOS = 2 * StoreReader.PATIENCE.toNanos();
 
+    private final ClockCorrection correction = new ClockCorrection();
     private volatile @Nullable String key;
     private volatile @Nullable StoreReader reader;
     private volatile long soundUntilNanos = System.nanoTime();
@@ -110,6 +111,11 @@ public final class StoreConnection {
         return soundUntilNanos - System.nanoTime() > 0;
     }
 
+    /** What to add to this machine's wall clock to date a bid or a win that counts against a cap. */
+    public long clockCorrectionMillis() {
+        return correction.millis();
+    }
+
     /** Under which ids are hashed. */
     @Nullable
     String key() {
@@ -136,6 +142,7 @@ public final class StoreConnection {
             return;
         }
         soundUntilNanos = System.nanoTime() + StoreReader.PATIENCE.toNanos();
+        correction.hear(seal.wallMillis(), System.currentTimeMillis(), System.nanoTime());
         if (audiencesUnder(seal) == null && System.nanoTime() - catalogDueNanos >= 0) {
             catalogDueNanos = System.nanoTime() + LOST_NANOS;
             var _ = from.catalog()

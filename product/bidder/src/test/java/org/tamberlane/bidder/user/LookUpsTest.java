@@ -30,7 +30,7 @@ import org.tamberlane.profiles.store.StoreReader;
 class LookUpsTest implements StoreReader, Postponed {
     private static final PrivacyTerms TERMS = new PrivacyTerms(0, true);
 
-    private final Seal sound = new Seal(new UserHasher("key").fingerprint(), Catalog.EMPTY.digest());
+    private final Seal sound = new Seal(new UserHasher("key").fingerprint(), Catalog.EMPTY.digest(), 0);
     private final StoreConnection store = new StoreConnection("key", this);
     private final LookUps lookUps = new LookUps(store);
     private final Context context = new Context();
@@ -76,7 +76,7 @@ class LookUpsTest implements StoreReader, Postponed {
 
     @Test
     void noProfileIsBelievedWithoutASealUnderTheSameKey() {
-        for (Seal each : Arrays.asList(sound, null, new Seal(1, sound.catalogDigest()))) {
+        for (Seal each : Arrays.asList(sound, null, new Seal(1, sound.catalogDigest(), 0))) {
             seal = each;
             postpone(1);
             lookUps.tend(this);

@@ -31,6 +31,7 @@ final class EpochHandler {
     private final Switches switches;
     private final TimeHandler time;
     private final UserBook users;
+    private final UserEdits userEdits;
 
     EpochHandler(ShardState state) {
         timeline = state.timeline;
@@ -43,6 +44,7 @@ final class EpochHandler {
         switches = state.switches;
         time = state.time;
         users = state.users;
+        userEdits = state.userEdits;
     }
 
     Result apply(EpochCommand command, WinSink winLog) {
@@ -91,6 +93,7 @@ final class EpochHandler {
                 campaigns.months.startAfter(timeline.wallMillis());
             }
             timeline.setFormat(format);
+            userEdits.followWallTime();
             campaigns.all().forEach(book -> book.budget.copyToSums());
             if (leavesFirstFormats) {
                 campaigns.migrateHistory();

@@ -23,6 +23,7 @@ final class TimeHandler {
     private final KeptMoney kept;
     private final Outcomes outcomes;
     private final UserBook users;
+    private final UserEdits userEdits;
 
     TimeHandler(ShardState state) {
         timeline = state.timeline;
@@ -34,6 +35,7 @@ final class TimeHandler {
         kept = state.kept;
         outcomes = state.outcomes;
         users = state.users;
+        userEdits = state.userEdits;
     }
 
     Result apply(TimeCommand command) {
@@ -89,6 +91,7 @@ final class TimeHandler {
         if (timeline.isSteady()) {
             timeline.wallClock.report(time, !leases.all().isEmpty());
             timeline.keyVotes.count(time);
+            userEdits.followWallTime();
         } else if (timeline.medianClock.hear(
                 time, timeline.format(), !campaigns.all().isEmpty())) {
             campaigns.calendar.goBack();

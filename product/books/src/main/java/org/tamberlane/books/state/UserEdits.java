@@ -61,6 +61,13 @@ public final class UserEdits {
         };
     }
 
+    /** A list gets its end in wall time at the first call after it was set. */
+    void followWallTime() {
+        if (timeline.format() >= Format.STAMPED_USERS) {
+            users.followWallTime(timeline.wallMillis(), timeline.wallClock.nowMillis() - timeline.ledgerMillis());
+        }
+    }
+
     void write(WireWriter out) {
         marks.write(out.number(erasureMark));
     }
@@ -79,7 +86,11 @@ public final class UserEdits {
             return stale(set.id());
         }
         marks.set(set.id(), order.nextMark());
-        return refusal == null ? make(set) : Result.DONE;
+        if (refusal == null) {
+            make(set);
+            followWallTime();
+        }
+        return Result.DONE;
     }
 
     private Result remove(UserCommand.RemoveAudience remove) {

@@ -11,16 +11,35 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param serial rises with each list that is set, so stores load lists in this order
  * @param expiresMillis in ledger time, or {@link #NEVER}
  * @param fingerprint of the key under which its ids were hashed
+ * @param endsWallMillis when it expires by the books' wall time, which runs on through outages and restores. Zero if never
+ * @param hasEnded that time has come. The list is kept until ledger time agrees, since a wall clock may destroy nothing
  */
 public record Audience(
-        String id, long key, long list, long serial, long uploadedWallMillis, long expiresMillis, long fingerprint) {
+        String id,
+        long key,
+        long list,
+        long serial,
+        long uploadedWallMillis,
+        long expiresMillis,
+        long fingerprint,
+        long endsWallMillis,
+        boolean hasEnded) {
     public static final long NEVER = Long.MAX_VALUE;
 
     /** The list of an audience that has expired. It has no members. */
     public static final long EXPIRED = 0;
 
     Audience(String id, long list, long serial, long uploadedWallMillis, long expiresMillis, long fingerprint) {
-        this(id, Profile.keyOf(id), list, serial, uploadedWallMillis, expiresMillis, fingerprint);
+        this(id, Profile.keyOf(id), list, serial, uploadedWallMillis, expiresMillis, fingerprint, 0, false);
+    }
+
+    public long listInForce() {
+        return hasEnded ? EXPIRED : list;
+    }
+
+    Audience ending(long wallMillis, boolean ended, long newSerial) {
+        return new Audience(
+                id, key, list, newSerial, uploadedWallMillis, expiresMillis, fingerprint, wallMillis, ended);
     }
 
     void write(WireWriter out) {
@@ -30,9 +49,13 @@ public record Audience(
                 .number(uploadedWallMillis)
                 .number(expiresMillis)
                 .number(fingerprint);
+        if (endsWallMillis != 0) {
+            out.number(endsWallMillis).flag(hasEnded);
+        }
     }
 
     static Audience read(WireReader in) {
-        return new Audience(in.text(), in.number(), in.amount(), in.amount(), in.amount(), in.number());
+        var audience = new Audience(in.text(), in.number(), in.amount(), in.amount(), in.amount(), in.number());
+        return in.more() ? audience.ending(in.amount(), in.flag(), audience.serial) : audience;
     }
 }

@@ -102,6 +102,24 @@ public final class UserBook {
         }
     }
 
+    /**
+     * Takes lists out of force by wall time, or has stores load them again if that has gone back.
+     *
+     * @param leadMillis of wall time over ledger time
+     */
+    public void followWallTime(long wallMillis, long leadMillis) {
+        audiences.replaceAll((_, each) -> {
+            if (each.expiresMillis() == Audience.NEVER || each.list() == Audience.EXPIRED || wallMillis == 0) {
+                return each;
+            }
+            long endsMillis = each.endsWallMillis() != 0 ? each.endsWallMillis() : each.expiresMillis() + leadMillis;
+            boolean hasEnded = wallMillis >= endsMillis;
+            return endsMillis == each.endsWallMillis() && hasEnded == each.hasEnded()
+                    ? each
+                    : each.ending(endsMillis, hasEnded, each.hasEnded() ? ++serial : each.serial());
+        });
+    }
+
     /** A store's progress holds only within one epoch of the books and under one key, since lists of another key leave it. */
     public static long storeEpoch(long booksEpoch, long fingerprint) {
         return booksEpoch ^ fingerprint;

@@ -91,6 +91,21 @@ class UserBookTest {
     }
 
     @Test
+    void aListEndsByWallTimeAfterARestoreAndReturnsIfThatTimeIsTakenBack() throws IOException {
+        long startMillis = 1_800_000_000_000L;
+        apply(new TimeCommand.WallTime("a", startMillis, List.of("a")), page(1, 0, 10), set(1, 1, 100_000));
+        books.apply(List.of(new EpochCommand.Restore(startMillis + 200_000, 0, 1)), new WinRows());
+        apply(new TimeCommand.WallTime("a", startMillis + 200_000, List.of("a")));
+        assertThat(members()).isEmpty();
+
+        long version = users().versionOf("a");
+        var corrected = new TimeCommand.WallTime("a", startMillis + 50_000, List.of("a"));
+        apply(corrected, new TimeCommand.ConfirmTime(startMillis + 50_000), corrected);
+        assertThat(members()).containsExactly(10);
+        assertThat(users().versionOf("a")).as("so that stores load it again").isGreaterThan(version);
+    }
+
+    @Test
     void theUserKeyIsTheLastThatAMajorityHad() throws IOException {
         apply(vote("a", 7), vote("b", 8));
         assertThat(users().keyVotes().agreed()).isEmpty();
@@ -145,7 +160,7 @@ class UserBookTest {
     }
 
     private long[] members() {
-        return users().pagesOf(users().audience("a").orElseThrow().list()).stream()
+        return users().pagesOf(users().audience("a").orElseThrow().listInForce()).stream()
                 .flatMapToLong(page -> LongStream.of(page.users()))
                 .toArray();
     }

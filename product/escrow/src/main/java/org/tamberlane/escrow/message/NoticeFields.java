@@ -149,6 +149,11 @@ public class NoticeFields {
         return this;
     }
 
+    /** Moves the time at which the notice came. */
+    public final void correctTime(long byMillis) {
+        numbers[NOTICE_TIME] += byMillis;
+    }
+
     /** See {@link Notice#billedNanos}. Call it after {@link #setOutcome}. */
     public final NoticeFields setBilled(long nanos) {
         numbers[BILLED] = nanos;

@@ -83,6 +83,7 @@ final class CappedWins {
     }
 
     Read read(long fromRow, int mostWins) throws IOException {
+        long epoch = shard.read(books -> books.state().epochs().getLast().tag());
         var scan = new Shard.WinVisitor() {
             final Map<Integer, Collection<Counter>> counters = new HashMap<>();
             final List<Win> wins = new ArrayList<>();
@@ -106,7 +107,11 @@ final class CappedWins {
                         wins.add(new Win(
                                 bid.timeMillis(),
                                 new Batch.Impression(
-                                        bid.user(), Profile.head(counter.key, counter.hours), tail, counter.most)));
+                                        bid.user(),
+                                        Profile.head(counter.key, counter.hours),
+                                        tail,
+                                        counter.most,
+                                        bid.epoch() == epoch ? 0 : bid.timeMillis())));
                     }
                 }
             }

@@ -142,6 +142,9 @@ public final class UserFeed {
             throw new IOException("the restored ledger waits for the erasures of the profiles nodes in "
                     + first.read(books -> books.state().users().copies().awaitedAmong(regions())));
         }
+        if (!first.read(books -> books.state().timeline().wallClock().isSet())) {
+            throw new IOException("the ledger nodes' clocks have not agreed on the time yet");
+        }
         Progress from =
                 ask.progress().epoch() == epoch && ask.progress().winRows().size() == wins.size()
                         ? ask.progress()
@@ -214,7 +217,7 @@ public final class UserFeed {
                 .filter(each -> each.serial() >= from.serial())
                 .sorted(Comparator.comparingLong(Audience::serial))
                 .toList()) {
-            List<Members> pages = users.pagesOf(audience.list());
+            List<Members> pages = users.pagesOf(audience.listInForce());
             page = audience.serial() == serial ? page : 0;
             serial = audience.serial();
             for (; page < pages.size() && room > 0; page++) {
@@ -235,7 +238,7 @@ public final class UserFeed {
                 serial,
                 page);
         var catalog = new Catalog(audiences.stream()
-                .map(each -> new Catalog.Item(each.key(), each.list(), each.serial()))
+                .map(each -> new Catalog.Item(each.key(), each.listInForce(), each.serial()))
                 .toList());
         return new Batch(
                 ask.id(),

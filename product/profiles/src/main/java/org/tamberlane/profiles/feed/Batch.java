@@ -1,5 +1,6 @@
 package org.tamberlane.profiles.feed;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Erasure;
@@ -33,8 +34,9 @@ public record Batch(
      * A win as an entry of a profile.
      *
      * @param most how many entries with its key a profile needs
+     * @param lostFromMillis its bid's time if books that a restore lost may have fed it too, with another notice's date. Else zero
      */
-    public record Impression(long user, long head, long tail, int most) {}
+    public record Impression(long user, long head, long tail, int most, long lostFromMillis) {}
 
     public static Batch refusing(long id, String reason) {
         return new Batch(id, reason, Progress.NONE, false, 0, 0, null, List.of(), List.of(), List.of());
@@ -62,13 +64,14 @@ public record Batch(
                                 .number(each.tail)
                                 .number(each.most))
                 .list(members, Members::write)
+                .list(impressions, (out, each) -> out.number(each.lostFromMillis))
                 .toBytes();
     }
 
     public static Batch decode(byte[] frame) {
         var in = new WireReader(frame);
         in.header("answer to a profiles node");
-        return new Batch(
+        var batch = new Batch(
                 in.number(),
                 in.text(),
                 in.record(Progress::read),
@@ -77,7 +80,16 @@ public record Batch(
                 in.number(),
                 in.optional(field -> Catalog.decode(field.bytes())),
                 in.list(Erasure::read),
-                in.list(item -> new Impression(item.number(), item.number(), item.number(), item.index())),
+                in.list(item -> new Impression(item.number(), item.number(), item.number(), item.index(), 0)),
                 in.list(Members::read));
+        return in.atEnd() ? batch : batch.lostFrom(in.list(WireReader::amount));
+    }
+
+    private Batch lostFrom(List<Long> millis) {
+        List<Impression> dated = new ArrayList<>();
+        for (Impression each : impressions) {
+            dated.add(new Impression(each.user, each.head, each.tail, each.most, millis.get(dated.size())));
+        }
+        return new Batch(id, refusal, next, hasAllWins, wallMillis, fingerprint, catalog, erasures, dated, members);
     }
 }

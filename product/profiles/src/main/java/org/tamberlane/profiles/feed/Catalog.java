@@ -3,8 +3,10 @@ package org.tamberlane.profiles.feed;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.tamberlane.books.users.Audience;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -13,7 +15,12 @@ public record Catalog(List<Item> items) {
     public static final Catalog EMPTY = new Catalog(List.of());
 
     /** @param audience the key of its id */
-    public record Item(long audience, long list, long serial) {}
+    public record Item(long audience, long list, long serial) {
+        /** An expired list has nothing to load. */
+        private boolean isLoadedBefore(long nextSerial) {
+            return serial < nextSerial || list == Audience.EXPIRED;
+        }
+    }
 
     public long digest() {
         return ByteBuffer.wrap(encode()).getLong();
@@ -23,9 +30,14 @@ public record Catalog(List<Item> items) {
     public Catalog loadedBefore(long serial, Catalog older) {
         Map<Long, Item> olderItems = older.items.stream().collect(Collectors.toMap(Item::audience, item -> item));
         return new Catalog(items.stream()
-                .map(item -> item.serial < serial ? item : olderItems.getOrDefault(item.audience, item))
-                .filter(item -> item.serial < serial)
+                .map(item -> item.isLoadedBefore(serial) ? item : olderItems.getOrDefault(item.audience, item))
+                .filter(item -> item.isLoadedBefore(serial))
                 .toList());
+    }
+
+    public Catalog sharedWith(Catalog other) {
+        return new Catalog(
+                items.stream().filter(Set.copyOf(other.items)::contains).toList());
     }
 
     /** It starts with the digest of the rest. */

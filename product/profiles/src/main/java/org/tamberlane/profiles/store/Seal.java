@@ -8,18 +8,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fingerprint of the key under which its users were hashed
  * @param catalogDigest names the lists that its profiles are whole for
+ * @param wallMillis the books' time when it was made, or zero if an older release made it
  */
-public record Seal(long fingerprint, long catalogDigest) {
+public record Seal(long fingerprint, long catalogDigest, long wallMillis) {
     byte[] encode() {
-        return ByteBuffer.allocate(2 * Long.BYTES)
+        return ByteBuffer.allocate(3 * Long.BYTES)
                 .putLong(fingerprint)
                 .putLong(catalogDigest)
+                .putLong(wallMillis)
                 .array();
     }
 
     /** Null for no bytes. */
     static @Nullable Seal decode(byte[] bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes);
-        return in.hasRemaining() ? new Seal(in.getLong(), in.getLong()) : null;
+        return in.hasRemaining() ? new Seal(in.getLong(), in.getLong(), in.hasRemaining() ? in.getLong() : 0) : null;
     }
 }

@@ -19,8 +19,8 @@ public interface Store extends AutoCloseable {
     /** Throws if the store has lost or gained a write since it was opened. It must then be opened again. */
     void write(long[] users, byte[][] profiles, State state) throws IOException;
 
-    /** The next thousand or so, going round for ever. */
-    long[] someUsers() throws IOException;
+    /** The next thousand or so, going round for ever. Throws if the store has lost profiles. */
+    long[] someUsers() throws IOException, InterruptedException;
 
     @Override
     default void close() {}

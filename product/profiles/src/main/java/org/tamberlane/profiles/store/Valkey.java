@@ -54,6 +54,8 @@ public final class Valkey implements StoreReader {
 
     // No name is as long as a user's eight bytes.
     static final String SEAL = "seal";
+    static final String TOKEN = "token";
+    static final String PROGRESS = "fed";
     static final String CATALOG = "lists";
 
     private final DefaultEventLoopGroupProvider loops = new DefaultEventLoopGroupProvider(1);

@@ -9,6 +9,7 @@ import io.lettuce.core.ScriptOutputType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +31,6 @@ import org.tamberlane.profiles.feed.Progress;
  * or a start from an old file, nothing is written and no seal is renewed until the feed has gone back to what the bucket has.
  */
 public final class ValkeyStore implements Store {
-    private static final String TOKEN = "token";
-    private static final String PROGRESS = "fed";
 
     /** A look-up waits for one command, which this keeps to a fraction of a millisecond. */
     private static final int USERS_PER_COMMAND = 128;
@@ -51,14 +50,8 @@ public final class ValkeyStore implements Store {
             return now[1] * 1000 + math.floor(now[2] / 1000)
             """;
 
-    /** Only seals expire, so the other policies evict no profile. */
-    private static final String CHECK = """
-            local info = redis.call('INFO', 'memory')
-            if info:find('maxmemory_policy:allkeys') and not info:find('\\nmaxmemory:0') then
-              return redis.error_reply('the store may evict profiles, which would lift caps; set maxmemory-policy to noeviction')
-            end
-            return 0
-            """;
+    /** A rebuild waits until no canary has gone for this long, since a deletion that goes on would take its first profiles. */
+    private static final Duration QUIET = Duration.ofSeconds(3);
 
     private final Valkey valkey;
     private final List<Bucket> buckets = new ArrayList<>();
@@ -81,7 +74,7 @@ public final class ValkeyStore implements Store {
         /** A value after those of the keys is when the last key expires. */
         CompletableFuture<Void> write(List<byte[]> keys, List<byte[]> values) {
             byte[] next = UUID.randomUUID().toString().getBytes(US_ASCII);
-            keys.addFirst(valkey.key(number, TOKEN));
+            keys.addFirst(valkey.key(number, Valkey.TOKEN));
             values.addFirst(next);
             values.add(token);
             token = next;
@@ -92,24 +85,21 @@ public final class ValkeyStore implements Store {
                     .thenAccept(serverMillis ->
                             clockLeadMillis = serverMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
         }
-
-        CompletableFuture<?> check() {
-            return valkey.commands
-                    .eval(CHECK, ScriptOutputType.INTEGER, valkey.key(number, TOKEN))
-                    .toCompletableFuture();
-        }
     }
 
-    public ValkeyStore(StoreConfig config) throws IOException {
+    public ValkeyStore(StoreConfig config) throws IOException, InterruptedException {
         valkey = new Valkey(config);
         try {
+            while (isLosingKeys()) {
+                Thread.sleep(QUIET);
+            }
             for (int number = 0; number < valkey.buckets(); number++) {
-                var bucket = new Bucket(number, await(valkey.get(number, TOKEN)));
-                await(bucket.check());
+                var bucket = new Bucket(number, await(valkey.get(number, Valkey.TOKEN)));
+
                 await(bucket.write(new ArrayList<>(), new ArrayList<>()));
                 buckets.add(bucket);
             }
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | InterruptedException | RuntimeException e) {
             valkey.close();
             throw e;
         }
@@ -119,7 +109,7 @@ public final class ValkeyStore implements Store {
     public Progress progress() throws IOException {
         List<Progress> each = new ArrayList<>();
         for (Bucket bucket : buckets) {
-            byte[] bytes = await(valkey.get(bucket.number, PROGRESS));
+            byte[] bytes = await(valkey.get(bucket.number, Valkey.PROGRESS));
             each.add(bytes.length == 0 ? Progress.NONE : Progress.read(new WireReader(bytes)));
         }
         return each.stream().reduce(Progress::least).orElseThrow();
@@ -160,9 +150,16 @@ public final class ValkeyStore implements Store {
     }
 
     @Override
-    public long[] someUsers() throws IOException {
+    public long[] someUsers() throws IOException, InterruptedException {
         nextChecked = (nextChecked + 1) % buckets.size();
-        await(buckets.get(nextChecked).check());
+        LossCheck.Finding finding = await(LossCheck.run(valkey, nextChecked, false));
+        if (finding != LossCheck.Finding.WHOLE) {
+            // This takes the other buckets' seals too, if they have lost keys.
+            if (isLosingKeys() || finding == LossCheck.Finding.LOSING) {
+                Thread.sleep(QUIET);
+            }
+            throw new IOException("the store has lost keys, and must be rebuilt");
+        }
         KeyScanCursor<byte[]> page =
                 await(valkey.commands.scan(cursor, ScanArgs.Builder.limit(500)).toCompletableFuture());
         cursor = page.isFinished() ? ScanCursor.INITIAL : page;
@@ -174,12 +171,20 @@ public final class ValkeyStore implements Store {
         valkey.close();
     }
 
+    private boolean isLosingKeys() throws IOException {
+        boolean isLosing = false;
+        for (int number = 0; number < valkey.buckets(); number++) {
+            isLosing |= await(LossCheck.run(valkey, number, buckets.isEmpty())) == LossCheck.Finding.LOSING;
+        }
+        return isLosing;
+    }
+
     private CompletableFuture<?> write(Bucket bucket, State state) {
         var progress = new WireWriter();
         Progress.write(progress, state.progress());
         long expiryMillis = TimeUnit.NANOSECONDS.toMillis(state.sealedUntilNanos()) + bucket.clockLeadMillis;
-        var keys =
-                new ArrayList<>(List.of(valkey.key(bucket.number, PROGRESS), valkey.key(bucket.number, Valkey.SEAL)));
+        var keys = new ArrayList<>(
+                List.of(valkey.key(bucket.number, Valkey.PROGRESS), valkey.key(bucket.number, Valkey.SEAL)));
         var values = new ArrayList<>(List.of(
                 progress.toBytes(),
                 state.seal().encode(),

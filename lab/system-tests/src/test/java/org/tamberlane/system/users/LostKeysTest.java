@@ -1,0 +1,109 @@
+package org.tamberlane.system.users;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.node.config.Address;
+import org.tamberlane.node.config.StoreConfig;
+import org.tamberlane.profiles.feed.Catalog;
+import org.tamberlane.profiles.feed.Progress;
+import org.tamberlane.profiles.store.Seal;
+import org.tamberlane.profiles.store.Store;
+import org.tamberlane.profiles.store.ValkeyStore;
+
+/** A real server loses profiles, and keeps the keys that vouch for them. */
+class LostKeysTest {
+    private static final Progress FED = new Progress(1, List.of(5L), 0, 0, 0);
+
+    @TempDir
+    Path dir;
+
+    private ValkeyServer server;
+
+    @BeforeEach
+    void feed() throws Exception {
+        server = new ValkeyServer(dir).start();
+        try (var store = open()) {
+            store.write(
+                    LongStream.range(0, 2_000).toArray(),
+                    Collections.nCopies(2_000, new byte[16]).toArray(byte[][]::new),
+                    new Store.State(
+                            FED,
+                            Catalog.EMPTY,
+                            new Seal(1, 1, 1),
+                            System.nanoTime() + Duration.ofHours(1).toNanos()));
+        }
+    }
+
+    @AfterEach
+    void stop() {
+        server.close();
+    }
+
+    @Test
+    void aDeletionKeyByKeyEndsTheSealAndStartsARebuild() throws Exception {
+        try (var store = open()) {
+            delete(
+                    "for i, key in ipairs(redis.call('KEYS', 'tl:????????*')) do if i % 5 == 0 then redis.call('DEL', key) end end");
+
+            assertThatThrownBy(store::someUsers).hasMessageContaining("lost keys");
+            assertThat(server.cli("exists", "tl:seal")).startsWith("0");
+        }
+        assertThat(progress()).isEqualTo(Progress.NONE);
+    }
+
+    /** The server does not say which keys it evicted, so here it is made to spare the canaries. */
+    @Test
+    void anEvictionWhileNobodyWatchedStartsARebuild() throws Exception {
+        server.cli("config", "set", "maxmemory-policy", "volatile-random", "maxmemory", "1");
+        server.cli("set", "other", "1");
+        server.cli("config", "set", "maxmemory-policy", "noeviction", "maxmemory", "0");
+        assertThat(server.cli("info", "stats")).contains("evicted_keys:1");
+
+        assertThat(progress()).isEqualTo(Progress.NONE);
+    }
+
+    @Test
+    void aPolicyThatMayEvictProfilesIsRefusedBeforeThereIsALimit() throws Exception {
+        server.cli("config", "set", "maxmemory-policy", "allkeys-lru");
+        assertThatThrownBy(this::progress).hasMessageContaining("may evict");
+
+        server.cli("config", "set", "maxmemory-policy", "noeviction");
+        assertThat(progress()).isEqualTo(FED);
+    }
+
+    @Test
+    void aStoreOfTheLastReleaseOrFromADumpIsFedFromWhereItStood() throws Exception {
+        delete("redis.call('DEL', 'tl:evicted', unpack(redis.call('KEYS', 'tl:canaries:*')))");
+        assertThat(progress()).isEqualTo(FED);
+
+        server.cli("save");
+        server.kill();
+        server.restart();
+        assertThat(progress()).isEqualTo(FED);
+    }
+
+    private void delete(String script) throws Exception {
+        assertThat(server.cli("eval", script, "0")).isBlank();
+    }
+
+    private Progress progress() throws Exception {
+        try (var store = open()) {
+            return store.progress();
+        }
+    }
+
+    private ValkeyStore open() throws Exception {
+        return new ValkeyStore(
+                new StoreConfig(List.of(new Address("127.0.0.1", server.port)), "default", null, false, null));
+    }
+}

@@ -1,0 +1,41 @@
+package org.tamberlane.bidder.user;
+
+import java.time.Duration;
+
+/** What to add to this machine's wall clock to get the books' time. A seal's time can only lag, so the highest of late is believed. */
+final class ClockCorrection {
+    private static final long SPAN_NANOS = Duration.ofSeconds(15).toNanos();
+
+    // Between these, the difference may be no more than a seal's age and the ledger's own error.
+    private static final long LEAST_MILLIS = -1_500;
+    private static final long MOST_MILLIS = 250;
+
+    private boolean hasHeard;
+    private long spanFromNanos;
+    private long highestMillis;
+    private long highestBeforeMillis;
+    private long lastBooksMillis;
+    private volatile long millis;
+
+    /** Zero while the clock seems right. */
+    long millis() {
+        return millis;
+    }
+
+    synchronized void hear(long booksMillis, long ownMillis, long nowNanos) {
+        if (booksMillis == 0 || booksMillis == lastBooksMillis) {
+            return;
+        }
+        lastBooksMillis = booksMillis;
+        long leadMillis = booksMillis - ownMillis;
+        if (!hasHeard || nowNanos - spanFromNanos > SPAN_NANOS) {
+            highestBeforeMillis = hasHeard ? highestMillis : leadMillis;
+            highestMillis = leadMillis;
+            spanFromNanos = nowNanos;
+            hasHeard = true;
+        }
+        highestMillis = Math.max(highestMillis, leadMillis);
+        long believed = Math.max(highestMillis, highestBeforeMillis);
+        millis = believed >= LEAST_MILLIS && believed <= MOST_MILLIS ? 0 : believed;
+    }
+}

@@ -1,0 +1,55 @@
+package org.tamberlane.profiles;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.campaign.Profile;
+import org.tamberlane.profiles.feed.Ask;
+import org.tamberlane.profiles.feed.Batch;
+import org.tamberlane.profiles.feed.Catalog;
+import org.tamberlane.profiles.feed.Progress;
+import org.tamberlane.profiles.store.OwnStore;
+import org.tamberlane.profiles.store.Seal;
+import org.tamberlane.profiles.store.Store;
+
+/** A feeder opens a store that has an audience's old list, and has yet to load its new one. */
+class FeederTest implements Feeder.Source {
+    private static final Catalog OLD = new Catalog(List.of(new Catalog.Item(1, Profile.keyOf("old"), 1)));
+    private static final Catalog NEW = new Catalog(List.of(new Catalog.Item(1, Profile.keyOf("new"), 2)));
+    private static final Progress LOADING = new Progress(1, List.of(0L), 0, 2, 0);
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void theOldListGoesOnIfItWasTheLastInForce() throws Exception {
+        assertThat(sealedAfter(OLD)).isEqualTo(OLD);
+    }
+
+    @Test
+    void aListThatWasOrMayHaveBeenReplacedDoesNotComeBack() throws Exception {
+        assertThat(sealedAfter(NEW)).isEqualTo(Catalog.EMPTY);
+        assertThat(sealedAfter(Catalog.EMPTY)).isEqualTo(Catalog.EMPTY);
+    }
+
+    private Catalog sealedAfter(Catalog lastInForce) throws Exception {
+        var store = new OwnStore();
+        store.write(new long[0], new byte[0][], new Store.State(LOADING, OLD, new Seal(0, OLD.digest(), 0), 0));
+        try (var erasures = new ErasureFile(dir)) {
+            erasures.markKnownTo(LOADING.epoch());
+            new Feeder("east", this, store, erasures, lastInForce).feed();
+        }
+        return store.catalog();
+    }
+
+    @Override
+    public Batch ask(Ask ask) {
+        return new Batch(ask.id(), "", LOADING, true, 1, 0, NEW, List.of(), List.of(), List.of());
+    }
+
+    @Override
+    public void report(Ask report) {}
+}
