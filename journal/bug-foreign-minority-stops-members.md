@@ -8,6 +8,8 @@
 
 **Fix.** It follows the fleet file. Counting only members as foreign was suggested too. We left that out, as a disk from another ledger has other members, and would never stop.
 
-**Test.** `MemberChangeTest.twoForeignNodesOfFiveStopNoMember` fails without the fix. The script passes.
+The script then passed, but its last line said that the fleet no longer bid. A broker takes the leader with the highest term, which was the foreigners'. It now passes over voters whose epoch is outnumbered.
+
+**Test.** `MemberChangeTest.twoForeignNodesOfFiveStopNoMember` and `QuorumTest.aBrokerDoesNotTurnToTheLeaderOfAForeignMinority` fail without their fixes. The script passes.
 
 **Cost.** None.

@@ -10,6 +10,8 @@
 
 Our first design had one memory for all. A listed node of another ledger with a longer log would then have superseded the real members, so lists are compared only within an epoch.
 
+The testers suspected a relative, and it was real. Each replica reports its clock and settings with its own list of members, by which the books count majorities. One report with an old list of one changed the ledger's settings. The leader now drops a report whose list is not its own, and `LedgerTest.aMemberThatReportsAnOldListOfMembersIsNoMajority` fails without that.
+
 **Test.** `QuorumTest.replicasThatMissedAChangeMakeNoMajorityByTheirOldList` and `aListThatWasSupersededLongAgoStopsNeitherPermitsNorCuts` fail when the new field is ignored. Both scripts pass. The simulator's members still never change.
 
 **Cost.** A vote or note carries the names once more. Older readers pass over them, and count as before.

@@ -10,7 +10,7 @@
 
 The log no longer shows that the two steps belong together, yet a repeat must finish a run that stopped between them, and naming a member by a slip must be refused. So the leader first tells the other nodes, in its probes, and each writes the same empty file as before. We thought of marking the newcomer's entry in the list instead. That is less code, but a new stored field, and `replace` must work before an upgrade.
 
-**A relative, found by reading.** A leaving member can't stand. If it alone had the joint entry after the leader crashed, no candidate's log would have been long enough, for good. It now gets only what is on the leader's disk. We did not provoke that. One wait remains, also by reading: if only the leader and the leaving member of four have the entry when the leader dies, the shard waits for the leader to return.
+**A relative, found by reading.** A leaving member can't stand. If it alone had the joint entry when the leader died, no candidate's log was long enough. At first we held back only what was not yet on the leader's disk, and `MemberChangeTest.aLeaderThatDiesAsItBeginsARemovalHasASuccessor` then still found three healthy members of four with no leader. It now gets only what a majority of the rest has.
 
 **Test.** `MemberChangeTest.aReplacementChangesOneNameAtATime` fails on 996f03a2 with one, two and three members. `aChangeThatMeetsAFaultLosesNothingAndItsRepeatFinishes` has a case for each size from one to five, each change, each of its entries and each of three faults. The fault follows the entry as fast as a thread can, so it may land a step late. All 114 cases passed in one run on busy processors, and CI runs nine. Both scripts pass.
 

@@ -373,7 +373,7 @@ final class ShardMachine<R> extends BaseStateMachine {
                         .join()
                         .getDivision(getGroupId())
                         .getRaftLog()
-                        .purge(previous.getIndex());
+                        .purge(snapshots.logKeeper().trimTo(previous.getIndex(), System.nanoTime()));
             }
         } catch (IOException | RuntimeException e) {
             onFailure.accept(e);

@@ -31,6 +31,7 @@ class LongCatchUpTest {
     @BeforeEach
     void beginTheSnapshot(@TempDir Path folder) throws Exception {
         cluster = new TestCluster(folder);
+        cluster.snapshotEveryBytes = 4 << 20;
         for (String name : OTHERS) {
             Replica.prepare(cluster.disk(name), name, "no numbers, and padding");
             Replica.seed(cluster.disk(name), 0, 1, out -> out.write(new byte[32 << 20]));
@@ -77,6 +78,24 @@ class LongCatchUpTest {
         Thread.sleep(Duration.ofSeconds(14));
 
         assertThat(fences()).isEqualTo(fences);
+    }
+
+    @Test
+    void theLogAfterASnapshotIsKeptWhileThatIsOnItsWay() throws Exception {
+        long term = cluster.log("a").term();
+        // Only whole files of 16 MB are trimmed.
+        for (int snapshots = 1; snapshots <= 7; snapshots++) {
+            int checks = cluster.state(cluster.leader()).checks.get();
+            await().atMost(PATIENCE).pollInSameThread().until(() -> {
+                cluster.commit(4, 1 << 20);
+                return cluster.state(cluster.leader()).checks.get() > checks;
+            });
+        }
+        toNewcomer.isSlow = false;
+
+        cluster.assertNothingLost();
+        assertThat(cluster.state("e").restores())
+                .isLessThanOrEqualTo(1 + (int) (cluster.log("a").term() - term));
     }
 
     private List<Long> fences() throws IOException {

@@ -239,6 +239,32 @@ class MemberChangeTest {
     }
 
     @Test
+    void aLeaderThatDiesAsItBeginsARemovalHasASuccessor() throws Exception {
+        found(4);
+        String leader = cluster.leader();
+        String[] followers = cluster.followers();
+        ReplicatedLog<Integer> log = cluster.log(leader);
+        Stream.of(followers).limit(2).forEach(name -> cluster.log(name).shun(log.term(), PATIENCE));
+        Future<?> change = inBackground(() -> changeAt(leader, Set.of(leader, followers[0], followers[1])));
+        await().atMost(PATIENCE).until(() -> log.members().size() == 3 || change.isDone());
+        // Time for the entry to reach the one follower that takes it, who is leaving and so can't stand.
+        Thread.sleep(100);
+
+        cluster.stop(leader);
+
+        cluster.commit(1, 4);
+    }
+
+    @Test
+    void twoMembersOutlastTheLossOfTheLeadersDisk() throws Exception {
+        found(2);
+
+        loseDisk(cluster.leader());
+
+        cluster.assertNothingLost();
+    }
+
+    @Test
     void twoForeignNodesOfFiveStopNoMember() throws Exception {
         found(3);
         Map<String, String> own = Map.copyOf(cluster.members);
@@ -298,7 +324,8 @@ class MemberChangeTest {
     enum Fault {
         LEADER_IS_CUT_OFF,
         LEADER_RESTARTS,
-        ALL_RESTART
+        ALL_RESTART,
+        LEADER_LOSES_ITS_DISK
     }
 
     /** @param step the fault comes once the leader has logged this many lists */
@@ -313,6 +340,7 @@ class MemberChangeTest {
                                 .limit(change == Change.REPLACE ? 4 : 2)
                                 .flatMap(step ->
                                         Stream.of(Fault.values()).map(fault -> new Case(size, change, step, fault)))))
+                .filter(each -> each.size >= 3 || each.fault != Fault.LEADER_LOSES_ITS_DISK)
                 .toList();
         int every = Integer.getInteger("tamberlane.member-cases-every", 13);
         return all.stream().filter(each -> all.indexOf(each) % every == 2 % every);
@@ -345,6 +373,7 @@ class MemberChangeTest {
                 Stream.of(nodes).forEach(name -> cluster.log(name).shun(term, A_WHILE));
             case LEADER_RESTARTS -> restart(leader);
             case ALL_RESTART -> restart(nodes);
+            case LEADER_LOSES_ITS_DISK -> loseDisk(leader);
         }
 
         cluster.commit(10, 4);
@@ -386,6 +415,12 @@ class MemberChangeTest {
     private void restart(String... names) throws IOException {
         cluster.stop(names);
         cluster.start(names);
+    }
+
+    private void loseDisk(String name) throws IOException {
+        cluster.stop(name);
+        cluster.wipe(name);
+        cluster.start(name);
     }
 
     /** Repeats the change where it asks for that, as an operator would. */

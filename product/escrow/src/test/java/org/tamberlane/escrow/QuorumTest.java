@@ -547,6 +547,16 @@ class QuorumTest {
         assertThat(permitMillis()).isPositive();
     }
 
+    @Test
+    void aBrokerDoesNotTurnToTheLeaderOfAForeignMinority() {
+        commit(1, 10, List.of("a", "b", "c"), "a", "b", "c");
+        commit(2, 99, List.of("d", "e"), "d", "e");
+        leader = "d";
+        run(500);
+
+        assertThat(poll.wayToLeader(null, nowNanos).orElseThrow().replica()).isIn("a", "b", "c");
+    }
+
     private void commit(long epoch, long index, List<String> members, String... knownTo) {
         for (String replica : knownTo) {
             membersByReplica.put(replica, members);

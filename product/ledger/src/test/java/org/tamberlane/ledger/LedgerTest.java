@@ -20,8 +20,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.tamberlane.books.command.BooksSettings;
+import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.consensus.gate.Origin;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.ledger.folder.DataDir;
+import org.tamberlane.ledger.link.PeerCall;
+import org.tamberlane.ledger.shard.HostedShard;
 
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("cluster")
@@ -185,6 +190,25 @@ class LedgerTest {
         assertThat(fleet.through("a", "members")).contains("  a ").doesNotContain("  b ", "  c ");
         assertWins(100, "a");
         assertThatThrownBy(() -> fleet.through("a", "remove", "a")).hasMessageContaining("the last member");
+    }
+
+    @Test
+    void aMemberThatReportsAnOldListOfMembersIsNoMajority() throws Exception {
+        var lone =
+                new BooksSettings(300_000, 3_600_000, 77, TestFleet.SHARDS, BooksSettings.DEFAULT.winRetentionMillis());
+        var report = new TimeCommand.WallTime("a", System.currentTimeMillis(), List.of("a"), lone);
+
+        for (int round = 0; round < 20; round++) {
+            for (String name : ALL) {
+                HostedShard shard = fleet.shard(name, 0);
+                byte[] body = shard.books().encode(List.of(report));
+                shard.answer(new PeerCall(0, PeerCall.Kind.SUBMIT, 0, body, Origin.BLANK));
+                BooksSettings inForce =
+                        shard.read(books -> books.state().timeline().settings());
+                assertThat(inForce.historyDays()).isNotEqualTo(lone.historyDays());
+            }
+            Thread.sleep(50);
+        }
     }
 
     private String lastCursor() throws Exception {

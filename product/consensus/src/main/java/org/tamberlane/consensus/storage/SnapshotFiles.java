@@ -40,6 +40,7 @@ public final class SnapshotFiles extends SimpleStateMachineStorage {
     private static final long RENEWAL_NANOS = Duration.ofSeconds(5).toNanos();
 
     private final ShardFolder folder;
+    private final LogKeeper logKeeper = new LogKeeper();
     private volatile boolean renewalIsWanted;
     private long nextRenewalNanos = System.nanoTime();
 
@@ -66,6 +67,10 @@ public final class SnapshotFiles extends SimpleStateMachineStorage {
             LOG.error("Taking a new snapshot, since {}", why);
             renewalIsWanted = true;
         }
+    }
+
+    public LogKeeper logKeeper() {
+        return logKeeper;
     }
 
     public boolean isRenewalWanted() {
@@ -120,8 +125,12 @@ public final class SnapshotFiles extends SimpleStateMachineStorage {
 
     public void verify(SingleFileSnapshotInfo snapshot) throws IOException {
         Path file = snapshot.getFile().getPath();
-        if (!MD5FileUtil.computeMd5ForFile(file.toFile())
-                .equals(snapshot.getFile().getFileDigest())) {
+        // Ratis's own function overflows at 2 GiB.
+        MessageDigest digest = MD5FileUtil.newMD5();
+        try (InputStream in = open(snapshot)) {
+            in.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+        }
+        if (!MD5Hash.newInstance(digest.digest()).equals(snapshot.getFile().getFileDigest())) {
             throw new CorruptedFileException(file.toFile(), "it does not match its checksum");
         }
     }

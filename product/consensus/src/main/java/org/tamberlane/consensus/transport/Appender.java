@@ -63,7 +63,7 @@ final class Appender extends LogAppenderBase {
 
     private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
-    private static final long FLUSH_CHECK_NANOS = Duration.ofMillis(1).toNanos();
+    private static final long HOLD_BACK_NANOS = Duration.ofMillis(1).toNanos();
 
     private record Sent(long firstIndex, int bytes, long nanos) {}
 
@@ -77,6 +77,10 @@ final class Appender extends LogAppenderBase {
     private volatile boolean started;
     private volatile boolean stopped;
     private volatile boolean heartbeatIsWanted;
+
+    /** The last entry of the snapshot that the follower is catching up from. */
+    private volatile @Nullable TermIndex sentSnapshot;
+
     private long unansweredBytes;
     private @Nullable Streams streams;
     private Future<?> timer = CompletableFuture.completedFuture(null);
@@ -141,6 +145,13 @@ final class Appender extends LogAppenderBase {
         return CompletableFuture.completedFuture(LifeCycle.State.CLOSED);
     }
 
+    /** The log may lack that snapshot's last entry, and Ratis then knows only the newest snapshot's. */
+    @Override
+    public @Nullable TermIndex getPrevious(long nextIndex) {
+        TermIndex sent = sentSnapshot;
+        return sent != null && sent.getIndex() == nextIndex - 1 ? sent : super.getPrevious(nextIndex);
+    }
+
     @Override
     public long getCallId() {
         return leadership.nextCallId();
@@ -185,8 +196,8 @@ final class Appender extends LogAppenderBase {
             fail(e);
         }
         long waitNanos = Math.max(retryNanos - nowNanos, heartbeatWaitNanos(nowNanos));
-        if (isLeaving() && getRaftLog().getFlushIndex() + 1 < getRaftLog().getNextIndex()) {
-            waitNanos = Math.min(waitNanos, FLUSH_CHECK_NANOS);
+        if (isLeaving() && sendableEnd() < getRaftLog().getNextIndex()) {
+            waitNanos = Math.min(waitNanos, HOLD_BACK_NANOS);
         }
         timer = thread.schedule(this::run, waitNanos, TimeUnit.NANOSECONDS);
     }
@@ -209,7 +220,7 @@ final class Appender extends LogAppenderBase {
 
     /** A member that is leaving can't stand for election. If a crash left it the longest log, nobody could win one. */
     private long sendableEnd() {
-        return isLeaving() ? getRaftLog().getFlushIndex() + 1 : getRaftLog().getNextIndex();
+        return isLeaving() ? leadership.keptIndex() + 1 : getRaftLog().getNextIndex();
     }
 
     /** For a newcomer, Ratis's own answer would also admit it. */
@@ -244,6 +255,7 @@ final class Appender extends LogAppenderBase {
 
     private void sendSnapshot(SnapshotInfo snapshot) {
         LOG.info("Sending {} a snapshot up to entry {}", follower.getId(), snapshot.getIndex());
+        sentSnapshot = snapshot.getTermIndex();
         Callable<Long> sending = () -> {
             try {
                 snapshotFiles().verify((SingleFileSnapshotInfo) snapshot);
@@ -251,7 +263,7 @@ final class Appender extends LogAppenderBase {
                 snapshotFiles().renew("the last one is damaged: " + e);
                 throw e;
             }
-            SnapshotSender.send(snapshot, this, peer);
+            SnapshotSender.send(snapshot, this, peer, () -> keepLogAfter(snapshot.getIndex()));
             return snapshot.getIndex();
         };
         elsewhere(sending, index -> {
@@ -337,6 +349,7 @@ final class Appender extends LogAppenderBase {
 
     private void hear(AppendEntriesReplyProto reply) {
         heartbeats.onHeard();
+        keepLogWhileCatchingUp();
         long firstIndex = reply.getIsHearbeat() ? RaftLog.INVALID_LOG_INDEX : unanswered.getFirst().firstIndex;
         if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
             // Ratis ignores a newcomer's later term, so such a refusal must count as silence for the change to end.
@@ -353,11 +366,32 @@ final class Appender extends LogAppenderBase {
         }
     }
 
+    private void keepLogWhileCatchingUp() {
+        TermIndex sent = sentSnapshot;
+        if (sent == null) {
+            return;
+        }
+        long has = Math.max(sent.getIndex(), follower.getMatchIndex());
+        if (has > sent.getIndex()
+                && has + MOST_APPENDS_UNANSWERED > getRaftLog().getNextIndex()) {
+            sentSnapshot = null;
+            snapshotFiles().logKeeper().release(follower.getId().toString());
+        } else {
+            keepLogAfter(has);
+        }
+    }
+
+    private void keepLogAfter(long index) {
+        snapshotFiles().logKeeper().keepAfter(follower.getId().toString(), index, System.nanoTime());
+    }
+
     private void accept(AppendEntriesReplyProto reply) {
         mostAppends = Math.max(mostAppends, reply.getIsHearbeat() ? 1 : MOST_APPENDS_UNANSWERED);
         if (!reply.getIsHearbeat()) {
             setUnansweredBytes(unansweredBytes - unanswered.remove().bytes);
             follower.updateMatchIndex(reply.getMatchIndex());
+            // Before the joint list commits, as Ratis then stops sending to the member that leaves.
+            leadership.wakeIfChanging();
         } else if (isJoining()
                 && Messages.isFromWholeReplica(reply)
                 && Messages.appliedIndex(reply) >= admissionIndex) {

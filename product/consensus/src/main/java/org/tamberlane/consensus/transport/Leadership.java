@@ -3,6 +3,7 @@ package org.tamberlane.consensus.transport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -96,6 +98,26 @@ public final class Leadership {
     void leave(Appender appender) {
         appenders.remove(appender);
         questions.forEach(question -> count(question, division.getId()));
+    }
+
+    /** The last entry that a majority of the newest list of members has on disk. */
+    long keptIndex() {
+        RaftConfiguration members = division.getRaftConf();
+        Stream<Long> matched = appenders.stream()
+                .filter(appender -> appender.isRunning() && Voters.includes(members, appender.getFollowerId()))
+                .map(appender -> appender.getFollower().getMatchIndex());
+        return Stream.concat(Stream.of(division.getRaftLog().getFlushIndex()), matched)
+                .sorted(Comparator.reverseOrder())
+                .skip(members.getCurrentPeers().size() / 2)
+                .findFirst()
+                .orElse(RaftLog.INVALID_LOG_INDEX);
+    }
+
+    /** During a change of members, has the appenders send what they have held back. */
+    void wakeIfChanging() {
+        if (!division.getRaftConf().getPreviousPeers().isEmpty()) {
+            appenders.forEach(Appender::notifyLogAppender);
+        }
     }
 
     long nextCallId() {

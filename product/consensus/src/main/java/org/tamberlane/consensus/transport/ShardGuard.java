@@ -398,9 +398,15 @@ public final class ShardGuard {
         return server.startLeaderElection(request);
     }
 
-    /** A leader tells a candidate that has left to close the shard, though other shards and permits may still need the node. */
+    /**
+     * Hides two things from Ratis. A leader tells a candidate that has left to close the shard, though permits may still need
+     * the node. And it would not count the vote of an empty log, which the gate makes safe and a ledger of two can't do without.
+     */
     RequestVoteReplyProto askForVote(RequestVoteRequestProto request, Peer peer) throws IOException {
-        return canvass(request, peer).toBuilder().clearShouldShutdown().build();
+        return canvass(request, peer).toBuilder()
+                .clearShouldShutdown()
+                .clearLastEntry()
+                .build();
     }
 
     /** Ratis would close the shard of a candidate that is no member, and asks nobody, so not the gate, for one that is alone. */

@@ -15,7 +15,7 @@ final class SnapshotSender {
     private SnapshotSender() {}
 
     /** Returns once the follower has it, or all that it holds. */
-    static void send(SnapshotInfo snapshot, LogAppender appender, Peer peer)
+    static void send(SnapshotInfo snapshot, LogAppender appender, Peer peer, Runnable onProgress)
             throws IOException, InterruptedException, StatusException {
         var call = RaftServerProtocolServiceGrpc.newBlockingV2Stub(peer.main()).installSnapshot();
         peer.setTransferring(call, true);
@@ -28,6 +28,7 @@ final class SnapshotSender {
                     throw new IOException("the snapshot broke off");
                 }
                 chunks++;
+                onProgress.run();
             }
             for (; chunks > 0; chunks--) {
                 InstallSnapshotReplyProto reply = call.read();

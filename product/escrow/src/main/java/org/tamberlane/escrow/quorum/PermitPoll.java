@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.FeedPosition;
+import org.tamberlane.escrow.message.LoggedMembers;
 import org.tamberlane.escrow.message.QuorumMessage.PermitQuery;
 import org.tamberlane.escrow.message.QuorumMessage.PermitVote;
 import org.tamberlane.escrow.message.Stops;
@@ -153,10 +154,24 @@ public final class PermitPoll {
     public Optional<Ballot> wayToLeader(@Nullable String present, long nowNanos) {
         return ballotByReplica.values().stream()
                 .filter(ballot -> ballot.isFresh(nowNanos) && ballot.vote.route() != PermitVote.Route.NONE)
+                .filter(ballot -> !isOutnumbered(ballot))
                 .max(Comparator.comparingLong((Ballot ballot) -> ballot.vote.term())
                         .thenComparing(ballot -> ballot.vote.route() == PermitVote.Route.LEADS)
                         .thenComparing(ballot -> ballot.replica.equals(present))
                         .thenComparingLong(ballot -> ballot.askedNanos - ballot.heardNanos));
+    }
+
+    /** Whether more voters belong to another ledger than to this one's. Its leader's reply would end the broker. */
+    private boolean isOutnumbered(Ballot ballot) {
+        LoggedMembers own = ballot.vote.logged();
+        int lead = 0;
+        for (Ballot other : ballotByReplica.values()) {
+            LoggedMembers theirs = other.vote.logged();
+            if (own != null && theirs != null) {
+                lead += own.epoch() == theirs.epoch() ? 1 : -1;
+            }
+        }
+        return lead < 0;
     }
 
     private boolean isCalm(long nowNanos) {

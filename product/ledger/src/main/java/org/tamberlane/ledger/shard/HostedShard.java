@@ -39,7 +39,9 @@ import org.tamberlane.ledger.link.Peers;
 
 /** One shard as this node serves it: reads from its own replica, and writes by way of the leader. Methods block. */
 public final class HostedShard implements Shard {
-    private static final Duration MEMBER_CHANGE_TIMEOUT = Duration.ofMinutes(10);
+    /** A new member first fetches the whole win log. */
+    private static final Duration MEMBER_CHANGE_TIMEOUT = Duration.ofHours(1);
+
     private static final Duration RETRY = Duration.ofMillis(50);
     /** Replicas log their wall time each second, so a replica that applies nothing for this long is cut off. */
     private static final Duration STALL = Duration.ofSeconds(3);

@@ -133,7 +133,9 @@ public final class ShardLeader {
 
     /** Logs a wall time with the next entry, which may be this replica's first as leader. */
     void report(TimeCommand.WallTime time) {
-        if (log.members().contains(time.replica())) {
+        // The books count majorities by a report's own list, and a replica that lags or refills has an old one.
+        List<String> members = log.members();
+        if (members.contains(time.replica()) && members.equals(time.members())) {
             wallTimeByReplica.put(time.replica(), time);
         }
     }
