@@ -12,6 +12,6 @@ The log no longer shows that the two steps belong together, yet a repeat must fi
 
 **A relative, found by reading.** A leaving member can't stand. If it alone had the joint entry when the leader died, no candidate's log was long enough. At first we held back only what was not yet on the leader's disk, and `MemberChangeTest.aLeaderThatDiesAsItBeginsARemovalHasASuccessor` then still found three healthy members of four with no leader. It now gets only what a majority of the rest has.
 
-**Test.** `MemberChangeTest.aReplacementChangesOneNameAtATime` fails on 996f03a2 with one, two and three members. `aChangeThatMeetsAFaultLosesNothingAndItsRepeatFinishes` has a case for each size from one to five, each change, each of its entries and each of three faults. The fault follows the entry as fast as a thread can, so it may land a step late. All 114 cases passed in one run on busy processors, and CI runs nine. Both scripts pass.
+**Test.** `MemberChangeTest.aReplacementChangesOneNameAtATime` fails on 996f03a2 with one, two and three members. `aChangeThatMeetsAFaultLosesNothingAndItsRepeatFinishes` has a case for each size from one to five, each change, each of its entries and each of four faults. The fault follows the entry as fast as a thread can, so it may land a step late. The fourth fault found [another bug](bug-two-members-lose-one-disk.md). All 138 cases then passed in one run on busy processors, and CI runs eleven. Both scripts pass.
 
 **Cost.** Two more entries a shard. If OLD is down and NEW dies between the steps, a ledger of three waits for one of them. A leader that still runs 996f03a2 swaps as it did.
