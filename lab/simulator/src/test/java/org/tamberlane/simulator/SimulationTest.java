@@ -46,6 +46,7 @@ class SimulationTest {
                 Figure.WORST_GAP_MILLIS,
                 Figure.GROUP_EDITS,
                 Figure.SHARES_DIVIDED,
+                Figure.DEFERRED_WINS_CHARGED,
                 Figure.BIDS_NEAR_A_GROUPS_BUDGET))) {
             assertThat(total.get(figure)).as(figure.name()).isPositive();
         }
@@ -74,6 +75,7 @@ class SimulationTest {
         "MODELS, 10, FAULTS",
         "MANY_DAYS, 3, WINS",
         "SILENT_EXCHANGE, 4, FAULTS",
+        "LATE_BILLS, 30, DEFERRED_WINS_CHARGED",
         "GROUPS, 300, BIDS_NEAR_A_GROUPS_BUDGET"
     })
     void theyHoldInTheOtherScenarios(Scenario scenario, int seeds, Figure exercised) {

@@ -74,6 +74,41 @@ class FinanceTest extends ApiTest {
     }
 
     @Test
+    void anAdvertisersOwnSpendIsNotFinalWhileTheDateLastsAnywhere() {
+        api.put(campaign("only").put("advertiser", "lone"));
+        api.setWallTime(START.plus(Duration.ofHours(14)));
+        passLedgerSeconds(0, 3_700);
+        String path = "/v1/advertisers/lone/spend?day=2020-01-04";
+
+        assertThat(api.get(path).text("final")).isEqualTo("false");
+        api.setWallTime(START.plus(Duration.ofHours(25)));
+        assertThat(api.get(path).text("final")).isEqualTo("true");
+    }
+
+    @Test
+    void aJoiningChangesNoFinalLine() {
+        api.call("PUT", "/v1/orders/o", "{\"advertiser\": \"acme\"}").expect(201);
+        api.put(campaign("inside").put("order", "o")).expect(201);
+        api.put(campaign("outside")).expect(201);
+        testWins.add("inside", "one", 1_000_000);
+        testWins.add("outside", "one", 2_000_000);
+        api.setWallTime(START.plus(Duration.ofDays(2)));
+        passLedgerSeconds(0, 3_700);
+        String byOrder = "/v1/spend?from=2020-01-04&to=2020-01-04&group_by=order";
+        List<String> paths = List.of(byOrder, byOrder + ",month", byOrder + "&time_zone=UTC");
+        List<String> before =
+                paths.stream().map(path -> api.get(path).expect(200).body()).toList();
+        assertThat(before.getFirst()).contains("true").doesNotContain("false");
+
+        api.patch("outside", "{\"order\": \"o\"}").expect(200);
+        api.shards.forEach(MemoryShard::restart);
+
+        assertThat(paths).map(path -> api.get(path).body()).isEqualTo(before);
+        TestApi.Answer own = api.get("/v1/orders/o/spend?day=2020-01-04");
+        assertThat(List.of(own.text("charged"), own.text("total_charged"))).containsExactly("0.001", "0.003");
+    }
+
+    @Test
     void anAdvertiserIsFoundByTheNameThatItWasTypedWith() {
         api.put(campaign("typed").put("advertiser", "Mu\u0308ller\u00a0AG"));
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
@@ -184,6 +185,45 @@ class GroupsTest {
         patch("{'status': 'paused'}").expect(200);
         patch("{'end_time': '2020-01-04T12:00:00Z'}").expect(200);
         api.call("PUT", ORDER, api.get(ORDER).body()).expect(200);
+    }
+
+    @Test
+    void aJoiningEmbargoesItsOrderInEveryShardBeforeItCommits() {
+        api.api.start();
+        api.put(TestApi.campaign("a")).expect(201);
+        api.get("/v1/campaigns").expect(200);
+        List<String> embargoed = new CopyOnWriteArrayList<>();
+        api.shards.get(Terms.shardOf("a", 2)).beforeSubmit = command -> {
+            if (!(command instanceof GroupCommand)) {
+                api.shards.forEach(shard -> embargoed.addAll(shard.held));
+            }
+        };
+
+        api.patch("a", "{\"order\": \"spring\"}").expect(200);
+
+        assertThat(embargoed).containsExactlyInAnyOrder("a", "order 'spring'", "order 'spring'");
+        assertThat(api.shards).flatMap(shard -> shard.held).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, Idempotency-Key", "true, Idempotency-Key", "true, No-Key"})
+    void theRepeatOfAJoiningWaitsForTheOtherShardsToo(boolean inBulk, String header) {
+        api.put(TestApi.campaign("a")).expect(201);
+        Supplier<TestApi.Answer> join = () -> inBulk
+                ? api.call("PATCH", "/v1/campaigns", "id,order\na,spring", "Content-Type", "text/csv", header, "join")
+                : api.call("PATCH", "/v1/campaigns/a", "{\"order\": \"spring\"}", header, "join");
+        MemoryShard own = api.shards.get(Terms.shardOf("a", 2));
+        MemoryShard other = api.shards.get(1 - Terms.shardOf("a", 2));
+        own.beforeSubmit = _ -> other.hearsLeader = false;
+
+        for (int call = 0; call < 2; call++) {
+            join.get().expect(503);
+            other.hearsLeader = true;
+            assertThat(api.get("/v1/campaigns/a").text("order")).isEqualTo("spring");
+        }
+        own.beforeSubmit = _ -> {};
+        api.api.start();
+        join.get().expect(200);
     }
 
     @Test

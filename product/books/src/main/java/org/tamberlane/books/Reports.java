@@ -4,6 +4,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.history.CampaignHistory;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.LeaseInfo;
+import org.tamberlane.books.report.OrderOfDays;
 import org.tamberlane.books.report.Refusals;
 import org.tamberlane.books.report.Standing;
 import org.tamberlane.books.report.Totals;
@@ -59,8 +61,8 @@ public final class Reports {
         return book(campaign).map(book -> book.terms().advertiser());
     }
 
-    public Optional<String> orderOf(String campaign) {
-        return book(campaign).map(book -> book.terms().order());
+    public OrderOfDays orderOf(String campaign) {
+        return Objects.requireNonNull(state.campaignsById().get(campaign)).orderOfDays();
     }
 
     /** A page of campaign ids in their natural order, deleted ones too. The first page is the one after {@code ""}. */

@@ -9,34 +9,42 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.books.Story.Holder;
 import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.leader.EmbargoPlan;
 import org.tamberlane.books.shares.ShareRound;
 import org.tamberlane.books.shares.ShareSurvey;
 import org.tamberlane.books.state.GroupTable;
+import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.knownissues.KnownIssues;
 
 /** Advertisers and orders in the books. Each bid and each amount is in whole dollars. */
 class GroupTest {
     private static final GroupId ORDER = GroupId.order("spring");
     private static final GroupId ACME = GroupId.advertiser("acme");
+
+    private static final String AUCKLAND = "Pacific/Auckland";
 
     private final Story story = new Story();
 
@@ -107,7 +115,8 @@ class GroupTest {
         story.restart();
 
         assertThat(story.books.state().campaignsById().get("a").recentDays()).hasSize(1);
-        assertThat(balance(story).line(monday)).contains(new GroupBalance.Line(monday, 5 * DOLLAR, 5 * DOLLAR, DOLLAR));
+        assertThat(balance(story).line(monday))
+                .contains(new GroupBalance.Line(monday, 5 * DOLLAR, 5 * DOLLAR, DOLLAR, DOLLAR, 0));
     }
 
     @Test
@@ -178,28 +187,121 @@ class GroupTest {
     }
 
     @Test
-    void aWriteOffInOneShardDoesNotYetStopAnothersGrants() {
+    void aLateWinIsChargedFromAnotherShardsFreeMoneyBeforeThatGrantsMore() {
         List<Story> shards = List.of(story, new Story());
-        shards.forEach(shard -> write(shard, group(ORDER, null, 4L), true));
-        Holder first = member(story, "a", "spring");
-        Holder other = member(shards.getLast(), "b", "spring");
+        Bid late = lateBidOfAFullShard(shards, 100);
+
+        story.win(late, 1);
+        assertThat(story.wins).isEmpty();
+        story.restart();
         runRound(shards);
+
+        assertThat(story.wins).map(WinRow::chargedNanoUsd).containsExactly(DOLLAR);
+        assertThat(shards.getLast().holder("b", 0).want(2).granted).isLessThan(2);
+    }
+
+    @Test
+    void aWriteOffInOneShardStopsAnothersGrants() {
+        List<Story> shards = List.of(story, new Story());
+        Bid late = lateBidOfAFullShard(shards, 2);
+        Holder other = shards.getLast().holder("b", 0);
+
+        story.win(late, 1);
+        assertThat(story.wins).isEmpty();
+        runRound(shards);
+
+        assertThat(story.wins).map(WinRow::chargedNanoUsd).containsExactly(0L);
+        assertThat(other.want(2).granted).isLessThan(2);
+    }
+
+    /** An order has $4. The first shard holds its half, and the money of one of its bids has lapsed. */
+    private Bid lateBidOfAFullShard(List<Story> shards, long ownBudget) {
+        shards.forEach(shard -> write(shard, group(ORDER, null, 4L), true));
+        story.put(Story.campaign("a", ownBudget, null, "UTC", null, null).withOrder("spring"));
+        shards.getLast().put(campaign("b", "spring"));
+        runRound(shards);
+        Holder first = story.holder("a", 0);
         Bid late = first.want(1).bid();
         story.pass(Story.UNTIL_CLOSED, first);
         first.want(3);
-        story.win(late, 1);
+        return late;
+    }
 
-        // Two are held and one is written off, which leaves one.
-        KnownIssues.expectToFail(() -> assertThat(other.want(2).granted).isOne());
-        runRound(shards);
-        assertThat(shards.getLast()
-                        .books
-                        .state()
-                        .campaignsById()
-                        .get("b")
-                        .listing()
-                        .generation())
-                .isEqualTo(2);
+    /** It is noon on Monday in UTC, and one at night on Tuesday in Auckland. */
+    @Test
+    void noWriteLeavesAnActiveMemberOnAnotherDateThanItsDailyBudget() {
+        story.put(campaign("a", null));
+        write(story, group(ORDER, 10L, null).withTimes(AUCKLAND, null, null), false);
+
+        assertThat(story.put(inZone(AUCKLAND).withOrder("spring")).kind()).isEqualTo(WriteOutcome.Kind.AGAINST_GROUP);
+        assertThat(story.put(inZone(AUCKLAND)).stored()).isTrue();
+        assertThat(story.put(inZone(AUCKLAND).withOrder("spring")).stored()).isFalse();
+        write(story, group(ACME, 10L, null).withTimes(AUCKLAND, null, null), false);
+        assertThat(story.books.reports().group(ACME)).isEmpty();
+
+        story.confirm("2027-01-05T00:00:01Z");
+        assertThat(story.put(inZone(AUCKLAND).withOrder("spring")).stored()).isTrue();
+        assertThat(isOpen("a")).isTrue();
+    }
+
+    /** Tokyo's Monday ends at three in the afternoon in UTC. */
+    @Test
+    void aMovedMemberWaitsFromItsGroupsMidnightToItsOwn() {
+        story.put(campaign("a", null));
+        write(story, group(ORDER, 10L, null).withTimes("Asia/Tokyo", null, null), false);
+        story.put(inZone("Asia/Tokyo").withOrder("spring"));
+        assertThat(isOpen("a")).isTrue();
+        int monday = balance(story).today();
+
+        story.restart();
+        story.confirm("2027-01-04T15:00:01Z");
+        story.pass(1_000);
+        assertThat(isOpen("a")).isFalse();
+        write(story, group(ORDER, 99L, null).withTimes("Asia/Tokyo", null, null), false);
+        assertThat(balance(story).line(monday).orElseThrow().budget()).isEqualTo(10 * DOLLAR);
+
+        story.confirm("2027-01-05T00:00:01Z");
+        story.pass(1_000);
+        assertThat(isOpen("a")).isTrue();
+    }
+
+    @Test
+    void theUpgradeStopsAMemberThatHadEscapedItsOrder() {
+        var old = new Story(1, Format.GROUPS);
+        old.put(campaign("a", null));
+        write(old, group(ORDER, 10L, null).withTimes(AUCKLAND, null, null), false);
+        assertThat(old.put(inZone(AUCKLAND).withOrder("spring")).stored()).isTrue();
+
+        old.upgrade();
+
+        assertThat(old.books.state().campaignsById().get("a").listing().open()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 2", "1, 1", "2, 0"})
+    void refusedWinsTakeWhatTheOrdersFinalDayLeftAndThenTodaysBudget(int chargedOnMonday, long leftOnTuesday) {
+        write(story, group(ORDER, 2L, null), false);
+        Holder holder = member(story, "a", "spring").want(2);
+        List<Bid> late = List.of(holder.bid(), holder.bid());
+        story.pass(Story.UNTIL_CLOSED, holder);
+        IntStream.range(0, chargedOnMonday)
+                .forEach(_ -> story.win(story.holder("a", 0).want(1).bid(), 1));
+        story.confirm("2027-01-05T00:00:01Z");
+        story.pass(1_000);
+        story.pass(story.books.state().timeline().settings().horizonMillis() + 120_000);
+
+        assertThat(late).map(bid -> story.win(bid, 1)).containsOnly(Receipt.GONE);
+        story.restart();
+
+        assertThat(story.holder("a", 0).want(9).granted).isEqualTo(leftOnTuesday);
+    }
+
+    private boolean isOpen(String id) {
+        return story.books.state().campaignsById().get(id).listing().open();
+    }
+
+    private static Campaign inZone(String zone) {
+        return Story.campaign("a", 100, null, zone, null, null);
     }
 
     @Test
@@ -213,6 +315,40 @@ class GroupTest {
                 .endsWith(1);
         runRound(shards);
         assertThat(survey.dueRounds()).isEmpty();
+    }
+
+    @Test
+    void aLargeBidTakesTheOtherShardsFreeMoneySoThatTheyCallBackWhatLiesIdle() {
+        assertThat(ShareRound.isDue(List.of(partOf100(45, 5, 97), partOf100(45, 5, 0))))
+                .isTrue();
+        assertThat(ShareRound.isDue(List.of(partOf100(90, 5, 97), partOf100(0, 5, 0))))
+                .isFalse();
+        assertThat(ShareRound.isDue(List.of(partOf100(45, 5, 101), partOf100(45, 5, 0))))
+                .isFalse();
+    }
+
+    @Test
+    void aBidThatNoMoneyPaysForKeepsNoneFromASmallerOne() {
+        assertThat(ShareRound.isDue(List.of(partOf100(90, 5, 97), partOf100(0, 5, 1))))
+                .isTrue();
+    }
+
+    /** One shard's part of $100. */
+    private static GroupBalance partOf100(long free, long leased, long wanted) {
+        return new GroupBalance(
+                ORDER,
+                1,
+                new GroupBalance.Rounds(1, 0, 1, 0, false),
+                1,
+                new GroupBalance.Demand(
+                        1, leased * DOLLAR, wanted * DOLLAR, wanted * DOLLAR, false, false, leased * DOLLAR),
+                List.of(new GroupBalance.Line(
+                        GroupBalance.LIFETIME,
+                        100 * DOLLAR,
+                        (free + leased) * DOLLAR,
+                        leased * DOLLAR,
+                        leased * DOLLAR,
+                        0)));
     }
 
     /** Any number of nodes run rounds, whose commands are delayed, repeated and lost, while every shard takes all that it may. */
@@ -264,14 +400,25 @@ class GroupTest {
     private static void startRound(List<Story> shards, long nonce, List<Runnable> underWay) {
         var round =
                 new ShareRound(List.of(shards.stream().map(GroupTest::balance).toList()), nonce);
-        SortedMap<Integer, Result> opened = new TreeMap<>();
-        IntStream.range(0, shards.size())
+        submit(
+                shards,
+                round.openings(),
+                underWay,
+                opened -> submit(
+                        shards,
+                        round.divisions(opened),
+                        underWay,
+                        divided -> submit(shards, round.conclusions(divided), underWay, _ -> {})));
+    }
+
+    private static void submit(
+            List<Story> shards, List<? extends Command> byShard, List<Runnable> underWay, Consumer<List<Result>> next) {
+        SortedMap<Integer, Result> results = new TreeMap<>();
+        IntStream.range(0, byShard.size())
                 .forEach(shard -> underWay.add(() -> {
-                    Result result = shards.get(shard).apply(round.openings().get(shard));
-                    if (opened.putIfAbsent(shard, result) == null && opened.size() == shards.size()) {
-                        List<GroupCommand.Divide> divisions = round.divisions(List.copyOf(opened.values()));
-                        IntStream.range(0, shards.size())
-                                .forEach(to -> underWay.add(() -> shards.get(to).apply(divisions.get(to))));
+                    Result result = shards.get(shard).apply(byShard.get(shard));
+                    if (results.putIfAbsent(shard, result) == null && results.size() == shards.size()) {
+                        next.accept(List.copyOf(results.values()));
                     }
                 }));
     }

@@ -3,10 +3,12 @@ package org.tamberlane.simulator.check;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -53,11 +55,13 @@ public final class GroupChecks implements Observer {
 
     private record Span(String owner, int span) {}
 
-    private record Sums(long committed, long held, long writtenOff) {
-        static final Sums NONE = new Sums(0, 0, 0);
+    /** @param twice what unpriced wins count for among the write-offs, as far as that may still be held for them too */
+    private record Sums(long committed, long held, long writtenOff, long twice) {
+        static final Sums NONE = new Sums(0, 0, 0, 0);
 
         Sums plus(Sums other) {
-            return new Sums(committed + other.committed, held + other.held, writtenOff + other.writtenOff);
+            return new Sums(
+                    committed + other.committed, held + other.held, writtenOff + other.writtenOff, twice + other.twice);
         }
     }
 
@@ -73,6 +77,8 @@ public final class GroupChecks implements Observer {
     private final Map<Span, Sums> booked = new HashMap<>();
 
     private final List<Call> unanswered = new ArrayList<>();
+    private final Map<String, Long> leasedNanoUsd = new HashMap<>();
+    private final Set<GroupId> neverEdited = new HashSet<>();
     private boolean wasRestored;
 
     public GroupChecks(World world, Tally tally) {
@@ -93,6 +99,11 @@ public final class GroupChecks implements Observer {
         };
     }
 
+    /** For a group that keeps its first settings. If it has a daily budget, each of its bills must count against some day's. */
+    public void expectEveryBillOnADay(GroupId id) {
+        neverEdited.add(id);
+    }
+
     public boolean isBeingEdited(GroupId id) {
         return unanswered.stream().anyMatch(call -> call.edit.group.id().equals(id));
     }
@@ -103,6 +114,7 @@ public final class GroupChecks implements Observer {
         groups.clear();
         chargedNanoUsd.clear();
         booked.clear();
+        leasedNanoUsd.clear();
         for (ShardLog shard : world.shards()) {
             shard.store().winLog().forEach(this::charge);
             booked.putAll(moneyIn(shard.books()));
@@ -170,6 +182,7 @@ public final class GroupChecks implements Observer {
         tally.add(Tally.Figure.WINS, wins.size());
         tally.add(Tally.Figure.SHARES_DIVIDED, entry.getFirst() instanceof GroupCommand.Divide ? 1 : 0);
         Map<Span, Sums> after = moneyIn(books);
+        books.state().campaigns().forEach(this::checkGrant);
         boolean isEdit = entry.getFirst() instanceof GroupCommand
                 || entry.getFirst() instanceof EditCommand
                 || entry.getFirst() instanceof EpochCommand;
@@ -179,6 +192,7 @@ public final class GroupChecks implements Observer {
             for (GroupBook book : books.state().groups().all()) {
                 group(book.group().id()).noteStored(book.group());
                 checkSums(book, after, isEdit);
+                checkDaysHaveAllBills(book);
                 IntStream.of(spans).forEach(span -> checkRise(book, span, after, wins.isEmpty()));
             }
             booked.putAll(after);
@@ -198,8 +212,13 @@ public final class GroupChecks implements Observer {
             Sums sum = sum(members, line.span(), key -> money.getOrDefault(key, Sums.NONE));
             Sums withFinal =
                     sum(members, line.span(), key -> money.getOrDefault(key, booked.getOrDefault(key, Sums.NONE)));
-            if (line.taken() < sum.committed + sum.writtenOff
-                    || line.taken() > withFinal.committed + withFinal.writtenOff) {
+            // What refused wins take from a final day shows only among the lifetime's write-offs.
+            long mostWrittenOff = line.span() < book.today()
+                    ? sum(members, GroupBalance.LIFETIME, key -> money.getOrDefault(key, Sums.NONE)).writtenOff
+                    : 0;
+            long taken = line.taken() - line.deferred();
+            if (taken < sum.committed + sum.writtenOff
+                    || taken > withFinal.committed + Math.max(withFinal.writtenOff, mostWrittenOff)) {
                 throw new Violation(
                         "the %s counts %s, but its members have %s",
                         book.group().id(), line, sum);
@@ -215,6 +234,50 @@ public final class GroupChecks implements Observer {
                 checkShare(book, line, sum);
             }
         }
+    }
+
+    private void checkDaysHaveAllBills(GroupBook book) {
+        if (!neverEdited.contains(book.group().id()) || book.group().dailyBudget() == null) {
+            return;
+        }
+        long ofDays = book.balance().lines().stream()
+                .mapToLong(line -> line.taken() - line.deferred())
+                .sum();
+        long ofMembers = book.members().stream()
+                .map(CampaignBook::budget)
+                .mapToLong(budget -> budget.lifetimeCommittedNanoUsd() + budget.lifetimeLateWriteOffsNanoUsd())
+                .sum();
+        if (ofDays < ofMembers) {
+            throw new Violation(
+                    "the days of the %s count %d, but its members have taken %d",
+                    book.group().id(), ofDays, ofMembers);
+        }
+    }
+
+    /** Only a grant raises the leased money. Held money rises by corrections too. */
+    private void checkGrant(CampaignBook member) {
+        Long before = leasedNanoUsd.put(member.terms().id(), member.leasedNanoUsd());
+        if (before == null || member.leasedNanoUsd() <= before) {
+            return;
+        }
+        for (GroupBook book : member.groups()) {
+            GroupId id = book.group().id();
+            if (wasRestored && book.hasBudget() && countedIn(id).stream().anyMatch(this::awaitsLostBids)) {
+                throw new Violation("the %s was granted money that the bids which a restore lost may have", id);
+            }
+            if (book.group().dailyBudget() != null && member.today().epochDay() != book.today()) {
+                throw new Violation(
+                        "%s was granted money of %s, which is not the date of the %s",
+                        member.terms().id(), member.today().date(), id);
+            }
+        }
+    }
+
+    private List<String> countedIn(GroupId id) {
+        return group(id).countsFromMillis.entrySet().stream()
+                .filter(member -> member.getValue() != GroupModel.NEVER)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** The shares must fit the budget, and no money may stay leased beyond one. */
@@ -237,43 +300,24 @@ public final class GroupChecks implements Observer {
         }
     }
 
-    /** Charged and held money may rise only within the budget, and a grant must leave room for this shard's write-offs. */
+    /** Charged and held money may rise only within the budget, and a grant must leave room for every shard's write-offs. */
     private void checkRise(GroupBook book, int span, Map<Span, Sums> after, boolean onlyGrants) {
-        List<String> counted = group(book.group().id()).countsFromMillis.entrySet().stream()
-                .filter(member -> member.getValue() != GroupModel.NEVER)
-                .map(Map.Entry::getKey)
+        // A first daily budget that comes at midnight is the old day's only in the shards that were still on it.
+        List<String> counted = countedIn(book.group().id()).stream()
+                .filter(member ->
+                        span >= book.today() || isLimited(member, book.group().id(), span))
                 .toList();
         Sums was = sum(counted, span, key -> booked.getOrDefault(key, Sums.NONE));
         Sums is = sum(counted, span, key -> after.getOrDefault(key, booked.getOrDefault(key, Sums.NONE)));
         if (is.equals(was)) {
             return;
         }
-        long writtenOff = onlyGrants ? sum(counted, span, key -> after.getOrDefault(key, Sums.NONE)).writtenOff : 0;
-        // An edit at midnight is the old day's in some shards only.
-        long budget = span >= book.today() || book.group().dailyBudget() == null
-                ? GroupModel.budgetNanoUsd(book.group(), span)
-                : copiesOf(book.group().id()).stream().anyMatch(copy -> copy.budgetNanoUsd(span) == Long.MAX_VALUE)
-                        ? Long.MAX_VALUE
-                        : book.budgetNanoUsd(span);
-        // Backups of different moments may hold the same share twice, and pay for lost bids with it.
-        boolean paysLostBids = book.isShared()
-                && is.held <= was.held
-                && book.rounds().divided() <= book.rounds().outdated()
-                && wasRestored;
-        // A correction, too, can turn charged money into held money.
-        if (wasRestored
-                && onlyGrants
-                && span == GroupBalance.LIFETIME
-                && is.held > was.held
-                && book.hasBudget()
-                && counted.stream().anyMatch(this::awaitsLostBids)) {
-            throw new Violation(
-                    "the %s was granted money that the bids which a restore lost may have",
-                    book.group().id());
-        }
+        long twiceElsewhere = is.twice - sum(counted, span, key -> after.getOrDefault(key, Sums.NONE)).twice;
+        long writtenOff = onlyGrants ? is.writtenOff - twiceElsewhere : 0;
+
+        long budget = span >= book.today() ? GroupModel.budgetNanoUsd(book.group(), span) : book.budgetNanoUsd(span);
         if (is.committed > was.committed
                 && is.committed + writtenOff > budget
-                && !paysLostBids
                 && !group(book.group().id()).wasLiftedAfter(book.group(), span)) {
             throw new Violation(
                     "the %s rose to %s, over a budget of %d", book.group().id(), is, budget);
@@ -310,6 +354,11 @@ public final class GroupChecks implements Observer {
                 .filter(edit ->
                         copies.stream().allMatch(copy -> copy.group().naming().equals(edit.group.naming())))
                 .forEach(edit -> edit.inForceMillis = Math.min(edit.inForceMillis, inForceMillis));
+    }
+
+    private boolean isLimited(String member, GroupId id, int span) {
+        GroupBook copy = world.shardOf(member).books().state().groups().get(id);
+        return copy == null || copy.budgetNanoUsd(span) != Long.MAX_VALUE;
     }
 
     private List<GroupBook> copiesOf(GroupId id) {
@@ -353,14 +402,25 @@ public final class GroupChecks implements Observer {
                     new Sums(
                             committed,
                             committed - budget.lifetimeChargedNanoUsd(),
-                            budget.lifetimeLateWriteOffsNanoUsd()));
+                            budget.lifetimeLateWriteOffsNanoUsd(),
+                            book.recentDays().stream()
+                                    .mapToLong(GroupChecks::countedTwice)
+                                    .sum()));
             for (Day day : book.recentDays()) {
                 money.put(
                         new Span(book.terms().id(), day.epochDay()),
-                        new Sums(day.committedNanoUsd(), day.heldNanoUsd(), budget.lateWriteOffsNanoUsd(day)));
+                        new Sums(
+                                day.committedNanoUsd(),
+                                day.heldNanoUsd(),
+                                budget.lateWriteOffsNanoUsd(day),
+                                countedTwice(day)));
             }
         }
         return money;
+    }
+
+    private static long countedTwice(Day day) {
+        return Math.min(day.doubtedNanoUsd(), day.heldNanoUsd());
     }
 
     private static Sums sum(List<String> campaigns, int span, Function<Span, Sums> money) {

@@ -29,6 +29,7 @@ public final class Tally {
         GROUP_EDITS,
 
         SHARES_DIVIDED,
+        DEFERRED_WINS_CHARGED,
         BIDS_NEAR_A_GROUPS_BUDGET,
         WORST_CUT_MILLIS,
         WORST_GAP_MILLIS,

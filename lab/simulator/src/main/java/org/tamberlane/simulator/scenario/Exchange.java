@@ -36,6 +36,9 @@ final class Exchange implements Observer {
     private boolean sending = true;
     private boolean punctual;
     private boolean unreliable;
+    private double falseLossRate;
+    private double latePriceRate;
+    private boolean billsLate;
     private int unansweredWins;
 
     Exchange(World world, Dice dice, Supplier<String> popularId) {
@@ -63,6 +66,13 @@ final class Exchange implements Observer {
         unreliable = true;
     }
 
+    /** From now on, each win follows a final loss, or gets its price after its window, or comes at about the horizon. */
+    void billLate() {
+        billsLate = true;
+        falseLossRate = dice.rate(1);
+        latePriceRate = dice.rate(1);
+    }
+
     void start() {
         if (sending) {
             request(dice.pick(world.bidders()));
@@ -85,9 +95,12 @@ final class Exchange implements Observer {
 
     @Override
     public void sent(String campaign, Bid bid, long windowMillis) {
+        if (billsLate) {
+            billLate(bid, windowMillis);
+            return;
+        }
         if (unreliable) {
-            dice.pick(world.bidders())
-                    .take(new Notice(Notice.Kind.FINAL_LOSS, bid.forLoss(), 0, world.wallMillis()), _ -> {});
+            lose(bid);
         }
         boolean wins = dice.chance(winRate);
         if (wins) {
@@ -126,6 +139,25 @@ final class Exchange implements Observer {
                                 () -> dice.pick(world.bidders()).take(notice, _ -> {}));
             } while (dice.chance(repeatRate));
         }
+    }
+
+    private void billLate(Bid bid, long windowMillis) {
+        long delayMillis = world.layout().settings().horizonMillis() + dice.between(0, 8_000);
+        if (dice.chance(falseLossRate)) {
+            lose(bid);
+            delayMillis = dice.between(500, 4_000);
+        } else if (dice.chance(latePriceRate)) {
+            new Delivery(Notice.Kind.WIN_WITHOUT_MULTIPLIER, bid, 0).run();
+            delayMillis = windowMillis + dice.between(20_000, 26_000);
+        }
+        if (dice.chance(winRate)) {
+            world.scheduler().after(delayMillis, new Delivery(Notice.Kind.WIN, bid, bid.reservedNanoUsd()));
+        }
+    }
+
+    private void lose(Bid bid) {
+        dice.pick(world.bidders())
+                .take(new Notice(Notice.Kind.FINAL_LOSS, bid.forLoss(), 0, world.wallMillis()), _ -> {});
     }
 
     private void request(BidderNode bidder) {

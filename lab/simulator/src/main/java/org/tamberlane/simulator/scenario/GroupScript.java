@@ -27,6 +27,7 @@ import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Naming;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.simulator.check.GroupChecks;
+import org.tamberlane.simulator.check.LateWinChecks;
 import org.tamberlane.simulator.check.Stall;
 import org.tamberlane.simulator.check.Tally;
 import org.tamberlane.simulator.world.Geography;
@@ -39,11 +40,15 @@ import org.tamberlane.simulator.world.ShardStore;
 
 /**
  * An advertiser and two orders with budgets of a few to some hundreds of bids, on one to four shards. Under faults and
- * across a midnight they are cut, raised, paused and ended, campaigns join them, and a second node moves their shares
+ * across a midnight they are cut, raised, paused and ended, campaigns join them from other time zones, and a second node moves their shares
  * too. Some runs restore a backup. At the end, one campaign must be able to spend what an order has left.
  */
 final class GroupScript extends Script {
     private static final String ZONE = "America/New_York";
+
+    /** Where a campaign may be until it joins an order. */
+    private static final List<String> FIRST_ZONES = List.of(ZONE, "America/Chicago", "Europe/London");
+
     private static final String ADVERTISER = "advertiser";
     private static final List<GroupId> GROUPS =
             List.of(GroupId.order("first"), GroupId.order("second"), GroupId.advertiser(ADVERTISER));
@@ -53,18 +58,22 @@ final class GroupScript extends Script {
     private static final long PATIENCE_MILLIS = 60_000;
 
     private final GroupChecks checks = new GroupChecks(world, tally);
+    private final LateWinChecks lateWins = new LateWinChecks(world, tally);
     private final Exchange exchange = new Exchange(world, new Dice(dice.seed()), this::anyCampaign);
     private final Faults faults;
+    private final boolean onlyBillsLate;
     private int campaigns;
     private int edits;
     private int lastBids;
     private boolean trading = true;
 
-    GroupScript(Setup setup) {
+    GroupScript(Setup setup, boolean onlyBillsLate) {
         super(setup, layout(setup));
+        this.onlyBillsLate = onlyBillsLate;
         faults = new Faults(world, operator, faultKinds(setup), new Dice(dice.seed()), tally, this::trace);
         world.keepFlightsAtBidders();
         world.observe(checks);
+        world.observe(lateWins);
         world.observe(exchange);
     }
 
@@ -92,6 +101,11 @@ final class GroupScript extends Script {
 
     @Override
     void play() {
+        if (onlyBillsLate) {
+            billLate();
+            awaitDeferredWins();
+            return;
+        }
         GROUPS.stream().filter(_ -> dice.chance(0.7)).forEach(this::edit);
         scheduler.runFor(1_000);
         for (int left = dice.count(2, 5); left > 0; left--) {
@@ -125,8 +139,11 @@ final class GroupScript extends Script {
         world.ledgers().forEach(node -> node.rivalShareKeeper(0));
         exchange.stop();
         trading = false;
+        awaitDeferredWins();
         if (dice.chance(0.1)) {
             spendTheRest();
+        } else if (dice.chance(0.1)) {
+            billLate();
         }
         world.shards().forEach(shard -> shard.store().rebuild());
     }
@@ -137,7 +154,11 @@ final class GroupScript extends Script {
             scheduler.runFor(dice.between(0, 2 * meanGapMillis));
             switch (dice.count(0, 9)) {
                 case 0 -> create();
-                case 1, 2 -> change(campaign -> campaign.order() == null ? campaign.withOrder(anyOrder()) : campaign);
+                case 1, 2 ->
+                    change(campaign -> campaign.order() == null
+                            ? campaign.withOffer(campaign.offer().withZone(ZONE))
+                                    .withOrder(anyOrder())
+                            : campaign);
                 case 3 -> change(campaign -> campaign.withStatus(anyStatus()));
                 case 4 -> abandonRound();
                 default -> edit(dice.pick(GROUPS));
@@ -162,11 +183,25 @@ final class GroupScript extends Script {
         world.nodes().forEach(Node::crash);
         world.shards().forEach(shard -> shard.restore(backups.get(shard.number())));
         checks.restored();
+        lateWins.restored();
         world.nodes().forEach(Node::start);
         scheduler.runFor(2_000);
         operator.setStopped(false);
         put(newCampaign("campaign-" + campaigns++).withOrder(anyOrder()));
         misbehave(dice.between(5_000, 40_000));
+    }
+
+    private void awaitDeferredWins() {
+        long untilMillis = scheduler.millis() + PATIENCE_MILLIS;
+        while (world.shards().stream()
+                .anyMatch(shard ->
+                        !shard.books().state().groups().deferred().groups().isEmpty())) {
+            if (scheduler.millis() > untilMillis) {
+                throw new Stall("late wins are still deferred");
+            }
+            world.nodes().forEach(Node::start);
+            scheduler.runFor(50);
+        }
     }
 
     /** Money that lies idle with the other members, in any shard, must come to the one that has requests. */
@@ -196,6 +231,26 @@ final class GroupScript extends Script {
             world.nodes().forEach(Node::start);
             world.bidders().forEach(bidder -> bidder.bid("busy"));
             scheduler.runFor(50);
+        }
+    }
+
+    /** An order's members race for its money, while all their wins come when the bids' own money has gone back. */
+    private void billLate() {
+        var order = GroupId.order("billed-late");
+        Money budget = new Money(dice.spread(10, 200) * BID_NANO_USD);
+        boolean isDaily = dice.chance(0.5);
+        store(unlimited(GroupId.advertiser(ADVERTISER)));
+        store(unlimited(order).withLimits(Campaign.Status.ACTIVE, isDaily ? budget : null, isDaily ? null : budget));
+        List<String> members = List.of("late-1", "late-2", "late-3", "late-4");
+        members.forEach(id -> put(newCampaign(id).withOrder(order.name())));
+        exchange.billLate();
+        checks.expectEveryBillOnADay(order);
+        long untilMillis =
+                scheduler.millis() + world.layout().settings().horizonMillis() + dice.between(15_000, 50_000);
+        while (scheduler.millis() < untilMillis) {
+            world.nodes().forEach(Node::start);
+            dice.pick(world.bidders()).bid(dice.pick(members));
+            scheduler.runFor(dice.between(0, 400));
         }
     }
 
@@ -277,7 +332,16 @@ final class GroupScript extends Script {
 
     private void create() {
         if (campaigns < MOST_CAMPAIGNS) {
-            put(newCampaign("campaign-" + campaigns++).withOrder(dice.chance(0.6) ? anyOrder() : null));
+            Campaign campaign = newCampaign("campaign-" + campaigns++);
+            String zone = FIRST_ZONES.get((int) (scheduler.millis() + edits + campaigns) % FIRST_ZONES.size());
+            // An advertiser's daily budget would refuse another zone.
+            boolean mayDiffer = stored(GroupId.advertiser(ADVERTISER))
+                    .map(Group::dailyBudget)
+                    .isEmpty();
+            put(
+                    dice.chance(0.6)
+                            ? campaign.withOrder(anyOrder())
+                            : campaign.withOffer(campaign.offer().withZone(mayDiffer ? zone : ZONE)));
         }
     }
 

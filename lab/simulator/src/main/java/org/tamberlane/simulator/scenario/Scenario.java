@@ -4,7 +4,9 @@ import java.util.function.Function;
 
 /** The kinds of run, each with its share of the seeds. */
 public enum Scenario {
-    FAULTS(696, FaultScript::new),
+    FAULTS(616, FaultScript::new),
+    GROUPS(75, setup -> new GroupScript(setup, false)),
+    LATE_BILLS(5, setup -> new GroupScript(setup, true)),
     PRICES(2, PricesScript::new),
     MODELS(2, ModelsScript::new),
     BILLING_WINDOWS(107, FaultScript::withMixedWindows),
@@ -25,9 +27,7 @@ public enum Scenario {
     WINDOWS(8, FaultScript::withLongWindow),
     HUGE_TOTALS(2, HugeTotalsScript::new),
     MANY_DAYS(2, ManyDaysScript::new),
-    SILENT_EXCHANGE(1, SilentExchangeScript::new),
-    /** It runs only when asked for, so that every other seed stays the run that it was. */
-    GROUPS(0, GroupScript::new);
+    SILENT_EXCHANGE(1, SilentExchangeScript::new);
 
     private final int perThousand;
 

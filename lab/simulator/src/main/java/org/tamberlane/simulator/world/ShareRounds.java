@@ -64,7 +64,10 @@ final class ShareRounds implements ShareSurvey.Replicas {
         }
         if (dividing == 0) {
             survey.dueRounds()
-                    .forEach(round -> submit(round.openings(), opened -> submit(round.divisions(opened), _ -> {})));
+                    .forEach(round -> submit(
+                            round.openings(),
+                            opened -> submit(
+                                    round.divisions(opened), divided -> submit(round.conclusions(divided), _ -> {}))));
         }
     }
 

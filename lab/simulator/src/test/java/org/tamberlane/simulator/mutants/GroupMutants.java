@@ -87,6 +87,48 @@ final class GroupMutants {
                         DIVISION,
                         "Math.max(0, lines.get(shard).bound() + unshared)",
                         "lines.get(shard).bound()"),
+                without(
+                        "a late win waits until every shard allows for it",
+                        "books/state/Outcomes",
+                        "campaigns.groups.defersWins() &&",
+                        "false &&"),
+                without("a refused win waits too", "books/state/Outcomes", "refusedBills.isNews(notice) ?", "false ?")
+                        .in(Scenario.LATE_BILLS),
+                without(
+                        "a late price waits too",
+                        "books/state/Outcomes",
+                        "corrections.unheldNanoUsd(notice, state, ofBid)",
+                        "0"),
+                without("a deferred win counts as taken", BOOK, "countsWriteOffs ? deferred : 0", "0"),
+                without(
+                                "a round records only the wins that it knew of",
+                                "books/state/DeferredWins",
+                                "win.afterRound < round",
+                                "true")
+                        .in(Scenario.LATE_BILLS),
+                without("shards share the money for deferred wins", DIVISION, "left -= Math.max(0, part);", ""),
+                without(
+                                "a deferred win waits for its turn at the money",
+                                "books/state/DeferredWins",
+                                "!book.membership.isContested(epochDay, unheldNanoUsd)",
+                                "true")
+                        .in(Scenario.LATE_BILLS),
+                without(
+                        "a deferred win is not acknowledged",
+                        "escrow/notice/Senders",
+                        "DEFERRED -> add(senders[i], tickets[i]);",
+                        "DEFERRED -> senders[i].answer(tickets[i], NoticeOutcome.SAVED);"),
+                without(
+                                "a refused win counts against a day of its groups",
+                                "books/state/Budget",
+                                "? book.groups() :",
+                                "? List.of() :")
+                        .in(Scenario.LATE_BILLS),
+                without(
+                        "a moved member waits for its group's date",
+                        BOOK,
+                        "&& member.isBehindOrAheadOf(zone())",
+                        "&& false"),
                 without("a group waits for the bids that a restore lost", BOOK, "&& awaitsLostBids() ?", "&& false ?"));
     }
 

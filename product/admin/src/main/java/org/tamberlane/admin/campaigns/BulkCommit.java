@@ -82,12 +82,7 @@ final class BulkCommit {
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
-        Joinings.await(
-                shards,
-                plan.stream()
-                        .flatMap(row -> Joinings.of(row.before(), row.after()))
-                        .distinct()
-                        .toList());
+        Joinings.await(shards, plan);
         isFirstRound = false;
         // A named fence is judged again with the rows, which names those at fault.
         if (wasFenced && !writer.fence().isNamed()) {

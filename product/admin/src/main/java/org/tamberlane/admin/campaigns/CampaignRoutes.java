@@ -83,12 +83,16 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
         try (var editor = new Editor(shard, call.id(), writer)) {
             ObjectNode json = call.json(editor);
             var plan = planner(call, mode, json);
-            written = editor.write(EditKeys.of(call, json), EditKeys.given(call).isPresent(), plan);
+            try (var joining = new Joining(shards)) {
+                joining.begin(call, json);
+                written = editor.write(
+                        EditKeys.of(call, json), EditKeys.given(call).isPresent(), plan);
+                // The repeat of another token's key has made no change, but would show the campaign.
+                call.advertisers().require(written.campaign().outline().advertiser());
+                call.ticket().whileWaiting(() -> {});
+                joining.finish(written);
+            }
         }
-        // The repeat of another token's key has made no change, but would show the campaign.
-        call.advertisers().require(written.campaign().outline().advertiser());
-        call.ticket().whileWaiting(() -> {});
-        Joinings.await(shards, written.joined());
         if (call.ticket().lane() == Lane.LARGE_EDIT) {
             // Only now, so that no cut waits for the answers to others.
             call.ticket()

@@ -15,7 +15,6 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.report.Usage;
-import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.InvalidFieldException;
 
@@ -31,8 +30,7 @@ final class Editor implements Call.Arrival, AutoCloseable {
     private final Writer writer;
     private volatile Shard.@Nullable EmbargoedEdit embargoed;
 
-    /** The campaign as stored, and the order that it has joined, if any. */
-    record Written(PackedCampaign campaign, boolean created, List<GroupId> joined) {}
+    record Written(PackedCampaign campaign, boolean created) {}
 
     Editor(Shard shard, String id, Writer writer) {
         this.shard = shard;
@@ -84,7 +82,7 @@ final class Editor implements Call.Arrival, AutoCloseable {
                 throw refusal;
             }
             written = new Written(
-                    Objects.requireNonNull(earlier.campaign()), earlier.kind() == WriteOutcome.Kind.CREATED, List.of());
+                    Objects.requireNonNull(earlier.campaign()), earlier.kind() == WriteOutcome.Kind.CREATED);
         }
         embargoed().finish();
         return written;
@@ -155,10 +153,7 @@ final class Editor implements Call.Arrival, AutoCloseable {
         PackedCampaign planned =
                 change.after().withOutline(change.after().outline().withVersion(outcome.version()));
         return new Written(
-                Objects.requireNonNullElse(outcome.campaign(), planned),
-                outcome.kind() == WriteOutcome.Kind.CREATED,
-                Joinings.of(change.before() == null ? null : change.before().outline(), planned.outline())
-                        .toList());
+                Objects.requireNonNullElse(outcome.campaign(), planned), outcome.kind() == WriteOutcome.Kind.CREATED);
     }
 
     /** For a write that changes nothing. */

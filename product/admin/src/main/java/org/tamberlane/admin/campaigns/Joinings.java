@@ -1,8 +1,10 @@
 package org.tamberlane.admin.campaigns;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +19,15 @@ import org.tamberlane.books.state.GroupTable;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.codec.PackedCampaign;
+import org.tamberlane.campaign.file.Row;
 
 /** What a campaign's write must do for the sake of its order and its advertiser. */
 final class Joinings {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final Duration POLL = Duration.ofMillis(20);
+
+    /** It changes nothing. Its embargo keeps any permit from outlasting the recalls that came before it. */
+    static final GroupCommand BARRIER = new GroupCommand.Copy(List.of(), List.of());
 
     private Joinings() {}
 
@@ -43,16 +49,51 @@ final class Joinings {
         return change;
     }
 
-    /** The order that a stored campaign joins by this change, if any. A new campaign brings no spend, and counts as none. */
-    static Stream<GroupId> of(@Nullable Campaign before, Campaign after) {
-        return before != null && before.order() == null
-                ? Stream.ofNullable(after.order()).map(GroupId::order)
-                : Stream.of();
+    /**
+     * The order that a stored campaign joins by this write, or may still be joining by an earlier one. A new campaign
+     * brings no spend, and counts as none.
+     */
+    static Stream<GroupId> of(Shards shards, @Nullable Campaign before, @Nullable String order) {
+        return Stream.ofNullable(order)
+                .map(GroupId::order)
+                .filter(id -> before != null && (before.order() == null || !isSettled(shards, id)));
     }
 
-    /** Returns once the other shards allow for the spend that these orders were brought, so that it acts as a cut would. */
-    static void await(Shards shards, List<GroupId> orders) {
-        if (orders.isEmpty() || shards.all().size() == 1) {
+    /** The same for the rows of a bulk edit. Returns once the other shards allow for their spend, as after a cut. */
+    static void await(Shards shards, List<Planned> rows) {
+        record Move(@Nullable String from, @Nullable String to) {}
+        Set<Move> seen = new HashSet<>();
+        List<GroupId> orders = rows.stream()
+                .filter(row -> row.before() != null
+                        && seen.add(new Move(row.before().order(), row.after().order())))
+                .flatMap(row -> of(shards, row.before(), row.after().order()))
+                .toList();
+        awaitInForce(shards, orders);
+    }
+
+    /** The same for rows that an earlier call has made. */
+    static void awaitMade(Shards shards, List<Row> rows) {
+        awaitInForce(
+                shards,
+                rows.stream()
+                        .flatMap(row ->
+                                Stream.ofNullable(row.json().path("order").textValue()))
+                        .distinct()
+                        .map(GroupId::order)
+                        .filter(order -> !isSettled(shards, order))
+                        .toList());
+    }
+
+    private static void awaitInForce(Shards shards, List<GroupId> orders) {
+        if (!orders.isEmpty() && shards.all().size() > 1) {
+            awaitShares(shards, orders);
+            shards.onEvery(shard -> shard.submit(BARRIER));
+        }
+    }
+
+    /** Returns once every shard allows for the spend that these orders were brought. */
+    static void awaitShares(Shards shards, List<GroupId> orders) {
+        if (shards.all().size() == 1) {
             return;
         }
         shards.all().forEach(Shard::catchUp);
@@ -67,8 +108,6 @@ final class Joinings {
                 shards.all().forEach(Shard::catchUp);
             }
         }
-        // It changes nothing. Its embargo keeps any permit from outlasting the recalls that came before it.
-        shards.onEvery(shard -> shard.submit(new GroupCommand.Copy(List.of(), List.of())));
     }
 
     private static boolean isSettled(Shards shards, GroupId order) {
@@ -80,6 +119,6 @@ final class Joinings {
                                 .map(GroupBook::rounds))
                         .stream())
                 .toList();
-        return rounds.isEmpty() || ShareRound.isSettled(rounds);
+        return rounds.isEmpty() || shards.all().size() == 1 || ShareRound.isSettled(rounds);
     }
 }

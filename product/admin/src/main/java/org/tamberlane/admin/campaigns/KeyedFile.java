@@ -57,6 +57,7 @@ record KeyedFile(Shards shards, Writer writer, Tally tally) {
                 writer.call().actor(),
                 rows.stream().map(row -> CampaignWrite.probe(idOf(row))).toList());
         List<WriteOutcome> outcomes = writer.outcomes(shard, shard.submit(probe.withKey(key)));
+        Joinings.awaitMade(shards, rows);
         List<Row> left = new ArrayList<>();
         for (int i = 0; i < rows.size(); i++) {
             if (outcomes.get(i).stored()) {

@@ -60,6 +60,11 @@ final class Diagnosis {
                     code(group.id(), "other_time_zone"),
                     "Its " + group.id() + " has a daily budget in " + group.zoneName()
                             + ", and it needs that time zone too.");
+            check(
+                    situation.groupsOnOtherDates().contains(group.id()),
+                    code(group.id(), "other_time_zone"),
+                    "It has moved from another time zone, and waits until it is on the same date as the daily budget of its "
+                            + group.id() + ".");
         }
         checkMoney(situation, budgets);
         check(

@@ -17,6 +17,7 @@ import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.GroupBook;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Group;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.message.Stops;
 
@@ -24,6 +25,7 @@ import org.tamberlane.escrow.message.Stops;
 record Situation(
         PackedCampaign packed,
         List<Group> groups,
+        List<GroupId> groupsOnOtherDates,
         Standing standing,
         long ownFreeNanoUsd,
         BigInteger writtenOffNanoUsd,
@@ -52,6 +54,10 @@ record Situation(
         return Optional.of(new Situation(
                 book.packed(),
                 book.groups().stream().map(GroupBook::group).toList(),
+                book.groups().stream()
+                        .filter(group -> group.isOnOtherDateThan(book))
+                        .map(group -> group.group().id())
+                        .toList(),
                 books.reports().standing(id).orElseThrow(),
                 book.budget().ownFreeNanoUsd(),
                 books.reports().today(id).orElseThrow().totals().writtenOffNanoUsd(),

@@ -6,16 +6,15 @@ import java.util.stream.Stream;
 import org.tamberlane.books.Reports;
 import org.tamberlane.books.history.CampaignHistory;
 import org.tamberlane.books.report.DaySpend;
+import org.tamberlane.books.report.OrderOfDays;
 
 /**
  * The days that one campaign brings to a report. A deleted one brings none that are blank.
  *
- * @param order empty if it has none
  */
-record CampaignDays(CampaignHistory history, String order, boolean isDeleted) {
+record CampaignDays(CampaignHistory history, OrderOfDays order, boolean isDeleted) {
     static CampaignDays of(Reports reports, String id) {
-        return new CampaignDays(
-                reports.history(id).orElseThrow(), reports.orderOf(id).orElse(""), reports.isDeleted(id));
+        return new CampaignDays(reports.history(id).orElseThrow(), reports.orderOf(id), reports.isDeleted(id));
     }
 
     boolean isOf(Predicate<String> advertisers) {

@@ -23,6 +23,7 @@ import org.tamberlane.books.Books;
 import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.history.CampaignHistory;
 import org.tamberlane.books.report.DaySpend;
+import org.tamberlane.books.report.OrderOfDays;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.GroupBook;
@@ -39,7 +40,8 @@ public record GroupSpend(GroupId.Kind kind, Shards shards, Function<GroupId, Opt
     /** A group of more is a large read. */
     private static final int FEW_MEMBERS = 200;
 
-    private record Member(CampaignHistory history, BigInteger charged, long held) {}
+    /** @param firstDay the first epoch day that is shown under the group */
+    private record Member(CampaignHistory history, int firstDay, BigInteger charged, long held) {}
 
     /**
      * What one or more members come to.
@@ -58,7 +60,9 @@ public record GroupSpend(GroupId.Kind kind, Shards shards, Function<GroupId, Opt
         /** @param day empty for the member's current one */
         static Members of(Member member, Optional<LocalDate> day) {
             DaySpend current = member.history.today();
-            Optional<DaySpend> spend = day.isPresent() ? member.history.spend(day.get()) : Optional.of(current);
+            Optional<DaySpend> spend = day.isPresent()
+                    ? member.history.spend(day.get()).filter(_ -> day.get().toEpochDay() >= member.firstDay)
+                    : Optional.of(current);
             return new Members(
                     member.charged,
                     BigInteger.valueOf(member.held),
@@ -111,6 +115,7 @@ public record GroupSpend(GroupId.Kind kind, Shards shards, Function<GroupId, Opt
         if (count > FEW_MEMBERS) {
             call.ticket().moveTo(Lane.LARGE_READ, 0);
         }
+        LocalDate earliestDateOnEarth = OrderOfDays.earliestDateOnEarth(SpendRoutes.now(shards));
         Optional<LocalDate> ownToday = group.map(Group::dailyBudget).map(_ -> today(id));
         Optional<LocalDate> summed = asked.or(() -> ownToday);
         Optional<Members> members = shards
@@ -146,6 +151,7 @@ public record GroupSpend(GroupId.Kind kind, Shards shards, Function<GroupId, Opt
                 .write(
                         table,
                         day.isBefore(today)
+                                && day.isBefore(earliestDateOnEarth)
                                 && members.map(all -> all.isFinal && day.isBefore(all.earliest))
                                         .orElse(true));
         table.finish();
@@ -166,19 +172,21 @@ public record GroupSpend(GroupId.Kind kind, Shards shards, Function<GroupId, Opt
                         .toList())
                 .stream()
                 .gather(Gatherers.windowFixed(READ_TOGETHER))
-                .flatMap(some ->
-                        shard
-                                .read(books -> some.stream()
-                                        .flatMap(campaign -> member(books, campaign).stream())
-                                        .toList())
-                                .stream());
+                .flatMap(some -> shard
+                        .read(books -> some.stream()
+                                .flatMap(campaign -> member(books, campaign, id).stream())
+                                .toList())
+                        .stream());
     }
 
-    private static Optional<Member> member(Books books, String campaign) {
+    private static Optional<Member> member(Books books, String campaign, GroupId id) {
         return Optional.ofNullable(books.state().campaignsById().get(campaign))
                 .map(CampaignBook::budget)
                 .map(budget -> new Member(
                         books.reports().history(campaign).orElseThrow(),
+                        id.kind() == GroupId.Kind.ORDER
+                                ? books.reports().orderOf(campaign).firstDay()
+                                : 0,
                         budget.exactLifetimeChargedNanoUsd(),
                         budget.lifetimeCommittedNanoUsd() - budget.lifetimeChargedNanoUsd()));
     }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.YearMonth;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +20,7 @@ import org.tamberlane.admin.http.Table;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.MonthSpend;
+import org.tamberlane.books.report.OrderOfDays;
 import org.tamberlane.campaign.GroupId;
 
 /**
@@ -28,7 +28,6 @@ import org.tamberlane.campaign.GroupId;
  * over the campaigns. Each keeps the earliest periods that fit, or just one, and sends them before the next begins.
  */
 final class SpendGroups {
-    private static final ZoneOffset LAST_ZONE_ON_EARTH = ZoneOffset.ofHours(-12);
 
     private final Grouping grouping;
     private final By by;
@@ -53,20 +52,15 @@ final class SpendGroups {
         this.grouping = grouping;
         this.by = grouping.by();
         this.lastAskedDay = lastAskedDay;
-        this.earliestDateOnEarth = earliestDateOnEarth(now);
+        this.earliestDateOnEarth = OrderOfDays.earliestDateOnEarth(now);
     }
 
-    static LocalDate earliestDateOnEarth(Instant now) {
-        return LocalDate.ofInstant(now, LAST_ZONE_ON_EARTH);
-    }
-
-    /** @param order that of its campaign, or empty */
-    void add(DaySpend spend, String order) {
+    void add(DaySpend spend, OrderOfDays order) {
         LocalDate first = grouping.firstDay(spend.day());
         if (!first.isBefore(leftFrom)) {
             return;
         }
-        String scope = scope(by == By.ORDER ? order : spend.advertiser());
+        String scope = scope(by == By.ORDER ? order.on(spend.day()) : spend.advertiser());
         if (by == By.EXCHANGE) {
             spend.totalsByExchange().forEach((exchange, totals) -> add(first, exchange, Sum.of(totals)));
         } else {

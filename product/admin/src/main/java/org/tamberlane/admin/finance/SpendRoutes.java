@@ -22,6 +22,7 @@ import org.tamberlane.books.Reports;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.history.CampaignHistory;
 import org.tamberlane.books.report.DaySpend;
+import org.tamberlane.books.report.OrderOfDays;
 import org.tamberlane.books.report.Refusals;
 
 /** What campaigns have spent, and the notices that came too late to count. */
@@ -67,10 +68,7 @@ public record SpendRoutes(Shards shards) {
         shards.catchUp(call.seen());
         call.ticket().moveTo(Lane.DOWNLOAD, 0);
         var heap = new ReportHeap(call.ticket());
-        Instant now = Instant.ofEpochMilli(shards.all().stream()
-                .mapToLong(shard -> shard.read(books -> books.reports().wallMillis()))
-                .min()
-                .orElseThrow());
+        Instant now = now(shards);
         if (zone.isPresent()) {
             DayRange range =
                     asked.orElse(DayRange.from(grouping.firstDay(zone.get().dateAt(now.toEpochMilli()))));
@@ -82,15 +80,12 @@ public record SpendRoutes(Shards shards) {
             return;
         }
         Optional<DayRange> range = asked.isEmpty() && grouping.isMonthly()
-                ? Optional.of(DayRange.from(grouping.firstDay(SpendGroups.earliestDateOnEarth(now))))
+                ? Optional.of(DayRange.from(grouping.firstDay(OrderOfDays.earliestDateOnEarth(now))))
                 : asked;
         if (grouping.by() != Grouping.By.CAMPAIGN) {
             var groups = new SpendGroups(grouping, range.orElse(DayRange.ALL).last(), now, heap);
             if (range.isEmpty()) {
-                shards.scan(
-                                "",
-                                (reports, id) -> Map.entry(
-                                        reports.today(id), reports.orderOf(id).orElse("")))
+                shards.scan("", (reports, id) -> Map.entry(reports.today(id), reports.orderOf(id)))
                         .forEach(campaign -> campaign.getKey()
                                 .filter(day -> isAsked.test(day.advertiser()))
                                 .ifPresent(day -> groups.add(day, campaign.getValue())));
@@ -122,6 +117,14 @@ public record SpendRoutes(Shards shards) {
             write(each.next(), table);
         }
         table.finish();
+    }
+
+    /** By the shard that is furthest behind. */
+    static Instant now(Shards shards) {
+        return Instant.ofEpochMilli(shards.all().stream()
+                .mapToLong(shard -> shard.read(books -> books.reports().wallMillis()))
+                .min()
+                .orElseThrow());
     }
 
     private Stream<CampaignDays> campaigns(Predicate<String> isAsked) {

@@ -16,7 +16,8 @@ import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.books.command.Zone;
-import org.tamberlane.books.state.CampaignTerms;
+import org.tamberlane.books.report.OrderOfDays;
+import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.wins.WinRow;
 
 /** Sums the win log by the dates of its bids in one time zone, as an exchange's invoice does. */
@@ -24,13 +25,15 @@ final class ZonedSpend {
     /** They are all in memory until the scan ends. */
     private static final int MOST_LINES = 200_000;
 
+    private record Owners(String advertiser, OrderOfDays order) {}
+
     private final ReportHeap heap;
     private final Grouping grouping;
     private final Zone zone;
     private final long fromMillis;
     private final long untilMillis;
     private final Predicate<String> isAskedAdvertiser;
-    private final Map<String, CampaignTerms> termsByCampaign = new HashMap<>();
+    private final Map<String, Owners> ownersByCampaign = new HashMap<>();
     private final Map<DayAndName, Sum> sums = new TreeMap<>();
 
     ZonedSpend(Grouping grouping, Zone zone, DayRange range, Predicate<String> isAskedAdvertiser, ReportHeap heap) {
@@ -52,7 +55,7 @@ final class ZonedSpend {
             }
             long bidMillis = win.bid().timeMillis();
             if (bidMillis >= fromMillis && bidMillis < untilMillis && win.timing() != WinRow.Timing.UNVERIFIED) {
-                add(win, termsByCampaign.computeIfAbsent(win.campaign(), id -> termsOf(shard, id)));
+                add(win, ownersByCampaign.computeIfAbsent(win.campaign(), id -> ownersOf(shard, id)));
             }
         });
     }
@@ -77,14 +80,14 @@ final class ZonedSpend {
         }
     }
 
-    private void add(WinRow win, CampaignTerms terms) {
-        if (!isAskedAdvertiser.test(terms.advertiser())) {
+    private void add(WinRow win, Owners owners) {
+        if (!isAskedAdvertiser.test(owners.advertiser())) {
             return;
         }
         String name = switch (grouping.by()) {
             case CAMPAIGN -> win.campaign();
-            case ADVERTISER -> terms.advertiser();
-            case ORDER -> Objects.requireNonNullElse(terms.order(), "");
+            case ADVERTISER -> owners.advertiser();
+            case ORDER -> owners.order().on(LocalDate.ofEpochDay(win.recorded().day()));
             case EXCHANGE -> win.bid().exchange();
             case NOTHING -> "";
         };
@@ -98,10 +101,12 @@ final class ZonedSpend {
         heap.cover(sums.size());
     }
 
-    private static CampaignTerms termsOf(Shard shard, String campaign) {
-        return shard.read(
-                books -> Objects.requireNonNull(books.state().campaignsById().get(campaign))
-                        .terms());
+    private static Owners ownersOf(Shard shard, String campaign) {
+        return shard.read(books -> {
+            CampaignBook book =
+                    Objects.requireNonNull(books.state().campaignsById().get(campaign));
+            return new Owners(book.terms().advertiser(), book.orderOfDays());
+        });
     }
 
     void send(Call call) throws IOException {
@@ -115,7 +120,7 @@ final class ZonedSpend {
             }
             if (grouping.by() == Grouping.By.CAMPAIGN) {
                 table.text(
-                        Objects.requireNonNull(termsByCampaign.get(key.name())).advertiser());
+                        Objects.requireNonNull(ownersByCampaign.get(key.name())).advertiser());
             }
             line.getValue().writeInvoice(table.text(grouping.periodName(key.day())));
         }

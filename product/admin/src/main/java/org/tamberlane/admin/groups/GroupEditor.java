@@ -88,7 +88,7 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
                 write = edit.against(stored, shards.all().size() > 1);
                 isRead = write.parts().isEmpty();
                 requireRoom(stored, write.group(), attempt > 0);
-                requireMembersInZone(stored, write.group(), attempt > 0);
+                requireMembersInZone(stored, write, attempt > 0);
             } catch (Problem | InvalidFieldException refusal) {
                 if (attempt > 0) {
                     throw refusal;
@@ -145,7 +145,8 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
     }
 
     /** The first shard's books judge only their own members. */
-    private void requireMembersInZone(@Nullable Group stored, Group wanted, boolean wasRefused) {
+    private void requireMembersInZone(@Nullable Group stored, GroupCommand.Write write, boolean wasRefused) {
+        Group wanted = write.group();
         if (wanted.dailyBudget() == null
                 || (stored != null && stored.dailyBudget() != null && stored.admitsZone(wanted.zoneName()))) {
             return;
@@ -154,9 +155,10 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
             shards.catchUpOrRefuse(call.seen());
         }
         for (Shard shard : shards.all()) {
-            shard.read(books -> books.state().groups().whyRefused(wanted)).ifPresent(refusal -> {
-                throw refusal;
-            });
+            shard.read(books -> books.state().groups().whyRefused(wanted, write.zones()))
+                    .ifPresent(refusal -> {
+                        throw refusal;
+                    });
         }
     }
 

@@ -95,7 +95,8 @@ public final class ShareKeeper {
     }
 
     private List<Result> run(ShareRound round) {
-        return submit(round.divisions(submit(round.openings())));
+        List<GroupCommand.Conclude> conclusions = round.conclusions(submit(round.divisions(submit(round.openings()))));
+        return conclusions.isEmpty() ? List.of() : submit(conclusions);
     }
 
     private List<Result> submit(List<? extends Command> byShard) {

@@ -107,6 +107,31 @@ class NoticeCommitterTest {
     }
 
     @Test
+    void aDeferredWinHoldsUpNoOtherAndIsOfferedUntilItIsOnRecord() throws Exception {
+        CompletableFuture<NoticeOutcome> first = submit(win(1));
+        CompletableFuture<NoticeOutcome> second = submit(win(2));
+        submit(win(3));
+        tick("a", 0, 0);
+        acknowledge(Receipt.DEFERRED, Receipt.SAVED, Receipt.DEFERRED);
+        assertThat(first).isNotDone();
+        assertThat(second).isCompletedWithValue(NoticeOutcome.SAVED);
+
+        tick("a", 0, SECOND);
+        acknowledge(Receipt.DEFERRED, Receipt.DEFERRED);
+        tick("a", 0, 8 * SECOND);
+        assertThat(await(first)).isEqualTo(NoticeOutcome.SPOOLED);
+        assertThat(lastForwarded()).containsExactly(win(1), win(3));
+
+        acknowledge(Receipt.SAVED, Receipt.DEFERRED);
+        tick("a", 0, 9 * SECOND);
+        assertThat(lastForwarded()).containsExactly(win(3));
+        assertThat(committer.awaitsReceipts()).isTrue();
+        acknowledge(Receipt.SAVED);
+        assertThat(committer.awaitsReceipts()).isFalse();
+        assertThat(committer.noticesInMemory()).isZero();
+    }
+
+    @Test
     void repeatsAfterSilenceAndAtOnceToANewBroker() {
         submit(win(1));
         tick("a", 0, 0);

@@ -42,7 +42,8 @@ public enum CommandType {
     SET_AUDIENCE,
     REMOVE_AUDIENCE,
     ERASE,
-    ERASURES_COPIED;
+    ERASURES_COPIED,
+    CONCLUDE_ROUND;
 
     Command read(WireReader in, int format) {
         return switch (this) {
@@ -84,6 +85,7 @@ public enum CommandType {
             case WRITE_GROUP -> GroupCommand.Write.read(in);
             case COPY_GROUPS -> GroupCommand.Copy.read(in);
             case YIELD_SHARES -> GroupCommand.Yield.read(in);
+            case CONCLUDE_ROUND -> GroupCommand.Conclude.read(in);
             case DIVIDE_SHARES -> GroupCommand.Divide.read(in);
         };
     }

@@ -21,9 +21,10 @@ public record GroupBalance(GroupId group, long version, Rounds rounds, int today
      *
      * @param budget of the whole group
      * @param share within which this shard's members may be granted money
-     * @param taken what they have been charged, hold, or had written off for lateness
+     * @param taken what they have been charged, hold, or had written off for lateness, and their deferred wins
+     * @param committed the part of that which is charged or held
      */
-    public record Line(int span, long budget, long share, long taken) {
+    public record Line(int span, long budget, long share, long taken, long committed, long deferred) {
         public long free() {
             return Math.max(0, share - taken);
         }
@@ -68,8 +69,16 @@ public record GroupBalance(GroupId group, long version, Rounds rounds, int today
      *
      * @param leastUseful the least that would pay for a bid of one that wants money, or zero if none does
      * @param awaitsLostBids whether any member, open or not, waits for the bids that a restore lost
+     * @param leased the part of the held money that no bid is known to have
      */
-    public record Demand(int openMembers, long held, long unmet, long leastUseful, boolean awaitsLostBids) {}
+    public record Demand(
+            int openMembers,
+            long held,
+            long unmet,
+            long leastUseful,
+            boolean awaitsLostBids,
+            boolean defersWins,
+            long leased) {}
 
     public Optional<Line> line(int span) {
         return lines.stream().filter(line -> line.span == span).findAny();
@@ -89,16 +98,37 @@ public record GroupBalance(GroupId group, long version, Rounds rounds, int today
                 (item, line) -> item.number(line.span)
                         .number(line.budget)
                         .number(line.share)
-                        .number(line.taken));
+                        .number(line.taken)
+                        .number(line.committed)
+                        .number(line.deferred));
+        out.flag(demand.defersWins).number(demand.leased);
     }
 
     static GroupBalance read(WireReader in) {
-        return new GroupBalance(
-                GroupCommand.readId(in),
-                in.amount(),
-                in.record(Rounds::read),
-                in.index(),
-                new Demand(in.index(), in.amount(), in.amount(), in.amount(), in.flag()),
-                in.records(item -> new Line(item.index(), item.amount(), item.amount(), item.amount())));
+        GroupId group = GroupCommand.readId(in);
+        long version = in.amount();
+        Rounds rounds = in.record(Rounds::read);
+        int today = in.index();
+        int openMembers = in.index();
+        long held = in.amount();
+        long unmet = in.amount();
+        long leastUseful = in.amount();
+        boolean awaitsLostBids = in.flag();
+        List<Line> lines = in.records(item -> new Line(
+                item.index(),
+                item.amount(),
+                item.amount(),
+                item.amount(),
+                item.more() ? item.amount() : 0,
+                item.more() ? item.amount() : 0));
+        var demand = new Demand(
+                openMembers,
+                held,
+                unmet,
+                leastUseful,
+                awaitsLostBids,
+                in.more() && in.flag(),
+                in.more() ? in.amount() : 0);
+        return new GroupBalance(group, version, rounds, today, demand, lines);
     }
 }

@@ -15,7 +15,7 @@ import org.tamberlane.escrow.wire.WireWriter;
 
 /**
  * Changes advertisers and orders. Every shard has a copy of each, and a share of its budgets. The first shard takes the
- * writes, and the shares move in rounds of {@link Yield} and {@link Divide}.
+ * writes, and the shares move in rounds of {@link Yield}  and {@link Divide}. One for deferred wins ends with {@link Conclude}.
  */
 public sealed interface GroupCommand extends Command {
     /**
@@ -147,7 +147,7 @@ public sealed interface GroupCommand extends Command {
         }
     }
 
-    /** Sets the shares of each group for which the round of this nonce is still open, and ends that. Those that are waiting grant none of theirs yet. */
+    /** Sets the shares of each group for which the round of this nonce is still open, and ends that. Those that are waiting grant none of theirs yet. The result is their {@link Result.Balances}. */
     record Divide(long nonce, List<Amounts> shares, List<GroupId> waiting) implements GroupCommand {
         @Override
         public CommandType type() {
@@ -161,6 +161,40 @@ public sealed interface GroupCommand extends Command {
 
         static Divide read(WireReader in) {
             return new Divide(in.number(), in.records(Amounts::read), in.list(GroupCommand::readId));
+        }
+    }
+
+    /** Records the deferred wins of these groups, once every shard has had its share from a round that allowed for them. */
+    record Conclude(long round, List<Ceilings> groups) implements GroupCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.CONCLUDE_ROUND;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.number(round).records(groups, Ceilings::write);
+        }
+
+        static Conclude read(WireReader in) {
+            return new Conclude(in.amount(), in.records(Ceilings::read));
+        }
+    }
+
+    /**
+     * How high deferred wins may take one shard's charged and held money, by span.
+     *
+     * @param own if the shards before it in turn charge all of theirs
+     * @param utmost if they charge none
+     */
+    record Ceilings(GroupId group, SortedMap<Integer, Long> own, SortedMap<Integer, Long> utmost) {
+        static void write(WireWriter out, Ceilings ceilings) {
+            Amounts.writeBySpan(writeId(out, ceilings.group), ceilings.own);
+            Amounts.writeBySpan(out, ceilings.utmost);
+        }
+
+        static Ceilings read(WireReader in) {
+            return new Ceilings(readId(in), Amounts.readBySpan(in), Amounts.readBySpan(in));
         }
     }
 

@@ -68,6 +68,8 @@ public final class EmbargoPlan {
             }
             CampaignBook book = state.campaignsById().get(write.campaign().id());
             return book == null
+                    || (book.terms().order() == null
+                            && write.campaign().outline().order() != null)
                     || book.terms().version() < write.basedOnVersion()
                     || Limits.of(write.campaign()).recalls(Limits.of(book.packed()));
         });

@@ -39,7 +39,7 @@ final class Division {
             List<GroupBalance.Line> lines = byShard.stream()
                     .flatMap(balance -> balance.line(first.span()).stream())
                     .toList();
-            if (lines.size() == byShard.size()) {
+            if (lines.size() == byShard.size() && lines.stream().anyMatch(line -> line.budget() < Long.MAX_VALUE)) {
                 divisions.add(new Division(byShard, lines));
             }
         }
@@ -50,7 +50,7 @@ final class Division {
         return lines.getFirst().span();
     }
 
-    /** Whether the shards could pass the budget, as after a late write-off, or one has far less than it should. */
+    /** Whether the shards could pass the budget, as after a joining, or one has far less than it should. */
     boolean isDue() {
         long unshared = unshared();
         long[] parts = parts();
@@ -58,13 +58,14 @@ final class Division {
             GroupBalance.Line line = lines.get(shard);
             long useful = Math.max(1, Math.max(demand(shard).leastUseful(), carried(shard)));
             return line.share() > Math.max(0, line.bound() + unshared)
+                    || (line.free() < parts[shard] && awaitsIdleMoney(shard))
                     || (parts[shard] >= useful && line.free() < Math.max(useful, parts[shard] / SHORT_FACTOR));
         });
     }
 
     /** The free money that each shard should have. Any amounts would be safe. */
     long[] parts() {
-        long free = Math.max(0, budget - sum(shard -> lines.get(shard).taken()));
+        long free = free();
         long[] parts = split(Math.min(free, sum(this::carried)), this::carried, 1);
         long lump = Math.max(1, demand(neediest()).leastUseful());
         long[] rest = split(free - sum(shard -> parts[shard]), this::weight, lump);
@@ -90,8 +91,47 @@ final class Division {
                 .toArray();
     }
 
+    /**
+     * How high each shard's deferred wins may take its charged and held money, from balances that follow one division. No
+     * grant can come between, as a share is left only if the budget covers all those wins. The shards are served in turn.
+     */
+    long[] ceilings(int firstShard) {
+        long[] ceilings = new long[lines.size()];
+        long left = uncommitted();
+        for (int turn = 0; turn < lines.size(); turn++) {
+            int shard = (firstShard + turn) % lines.size();
+            long part = Math.min(left, lines.get(shard).deferred());
+            ceilings[shard] = Math.max(0, lines.get(shard).committed() + part);
+            left -= Math.max(0, part);
+        }
+        return ceilings;
+    }
+
+    /** The same, were each shard the first. */
+    long[] utmostCeilings() {
+        long left = uncommitted();
+        return lines.stream()
+                .mapToLong(line -> Math.max(0, line.committed() + left))
+                .toArray();
+    }
+
+    /** Negative after a cut, and money that then comes back pays for no win. */
+    private long uncommitted() {
+        return budget - sum(shard -> lines.get(shard).committed());
+    }
+
     private long unshared() {
         return budget - sum(shard -> lines.get(shard).bound());
+    }
+
+    private long free() {
+        return Math.max(0, budget - sum(shard -> lines.get(shard).taken()));
+    }
+
+    /** Whether its bid needs money that lies idle with holders. The other shards call theirs back once they have none free. */
+    private boolean awaitsIdleMoney(int shard) {
+        long lacking = demand(shard).leastUseful() - free();
+        return lacking > 0 && lacking <= sum(each -> demand(each).leased());
     }
 
     /** In proportion, and in whole lumps. What that leaves goes to the neediest shard. */
@@ -109,10 +149,11 @@ final class Division {
         return parts;
     }
 
-    /** Of equals the one that has most, so that the last bid's money comes to rest. */
+    /** Of equals one whose bid the free money pays for, and then the one that has most, so that the last bid's money comes to rest. */
     private int neediest() {
         return shards().boxed()
                 .max(Comparator.comparingLong(this::weight)
+                        .thenComparing(shard -> demand(shard).leastUseful() <= free())
                         .thenComparingLong(shard -> lines.get(shard).free()))
                 .orElseThrow();
     }

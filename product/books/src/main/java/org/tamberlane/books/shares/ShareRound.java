@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.command.GroupCommand;
@@ -13,7 +14,7 @@ import org.tamberlane.campaign.GroupId;
 
 /**
  * Moves some groups' free money between shards. First every shard gives up what it should not keep, and says what it
- * still has. Then each gets a new share out of what the budget leaves beside that.
+ * still has. Then each gets a new share out of what the budget leaves beside that. Last, the deferred wins go on record.
  *
  * <p>Any node may run a round, and may stop at any point, which only leaves money unshared until the next. A shard opens
  * each number once and in rising order, and takes a share only from the round that it opened last. So a round that all
@@ -78,7 +79,7 @@ public final class ShareRound {
     /** The second command for each shard, given every shard's result of the first. */
     public List<GroupCommand.Divide> divisions(List<Result> results) {
         List<List<GroupBalance>> opened = results.stream()
-                .map(result -> result instanceof Result.Balances all ? all.balances() : List.<GroupBalance>of())
+                .map(ShareRound::balancesIn)
                 .map(balances -> balances.stream()
                         .filter(balance -> balance.rounds().nonce() == nonce)
                         .toList())
@@ -91,6 +92,39 @@ public final class ShareRound {
         return amounts(groups, Division::shares).stream()
                 .map(shares -> new GroupCommand.Divide(nonce, shares, waiting))
                 .toList();
+    }
+
+    /** The third command for each shard, given every shard's result of the second. There is none unless wins are deferred. */
+    public List<GroupCommand.Conclude> conclusions(List<Result> results) {
+        List<List<GroupBalance>> groups = byGroup(
+                        results.stream().map(ShareRound::balancesIn).toList())
+                .stream()
+                .filter(group ->
+                        group.stream().anyMatch(balance -> balance.demand().defersWins()))
+                .toList();
+        if (groups.isEmpty()) {
+            return List.of();
+        }
+        long round = groups.getFirst().getFirst().rounds().divided();
+        var own = amounts(groups, division -> division.ceilings(Math.floorMod(nonce, results.size())));
+        var utmost = amounts(groups, Division::utmostCeilings);
+        return IntStream.range(0, results.size())
+                .mapToObj(shard -> new GroupCommand.Conclude(round, ceilings(own.get(shard), utmost.get(shard))))
+                .toList();
+    }
+
+    private static List<GroupCommand.Ceilings> ceilings(
+            List<GroupCommand.Amounts> own, List<GroupCommand.Amounts> utmost) {
+        return IntStream.range(0, own.size())
+                .mapToObj(place -> new GroupCommand.Ceilings(
+                        own.get(place).group(),
+                        own.get(place).nanoUsdBySpan(),
+                        utmost.get(place).nanoUsdBySpan()))
+                .toList();
+    }
+
+    private static List<GroupBalance> balancesIn(Result result) {
+        return result instanceof Result.Balances all ? all.balances() : List.of();
     }
 
     private static boolean awaitsLostBids(List<GroupBalance> group) {

@@ -1,9 +1,11 @@
 package org.tamberlane.books.shares;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -121,21 +123,68 @@ public final class ShareSurvey {
                             ? Stream.of(book.group().id())
                             : Stream.of()));
         }
-        return ids.stream()
+        List<ShareRound> rounds = new ArrayList<>();
+        for (Map<GroupId, Set<Integer>> spansByGroup : deferring()) {
+            ids.removeAll(spansByGroup.keySet());
+            List<List<GroupBalance>> groups = balances(spansByGroup.keySet(), spansByGroup);
+            // Each group's wait must be noted.
+            if (!groups.stream()
+                    .filter(group -> onDuty || isOverdue(group, earlier))
+                    .toList()
+                    .isEmpty()) {
+                rounds.add(newRound(groups));
+            }
+        }
+        ids.stream()
                 .gather(Gatherers.windowFixed(PAGE))
-                .flatMap(page -> ShareRound.byGroup(ofEach(groups -> page.stream()
-                                .map(groups::get)
-                                .filter(Objects::nonNull)
-                                .map(GroupBook::balance)
-                                .toList()))
-                        .stream())
+                .flatMap(page -> balances(page, Map.of()).stream())
                 .filter(ShareRound::isDue)
                 .filter(group -> onDuty
                         ? isSwept.test(group.getFirst().group()) || !hasOpenRound(group)
                         : isOverdue(group, earlier))
                 .gather(Gatherers.windowFixed(ShareRound.MOST_GROUPS))
-                .map(groups -> new ShareRound(groups, random.nextLong(1, Long.MAX_VALUE)))
-                .toList();
+                .forEach(groups -> rounds.add(newRound(groups)));
+        return rounds;
+    }
+
+    /** For each round, some groups that have deferred wins, and their spans. An order is in the same as its advertiser. */
+    private List<Map<GroupId, Set<Integer>>> deferring() {
+        record Deferring(Group group, Set<Integer> spans) {}
+        Map<String, Map<GroupId, Set<Integer>>> byAdvertiser = new TreeMap<>();
+        for (int turn = 0; turn < shards; turn++) {
+            List<Deferring> found = replicas.read(
+                    Math.floorMod(surveys + turn, shards),
+                    groups -> groups.deferred().groups().stream()
+                            .map(book -> new Deferring(book.group(), book.deferredSpans()))
+                            .toList());
+            for (Deferring each : found) {
+                var together = byAdvertiser.computeIfAbsent(each.group.advertiser(), _ -> new TreeMap<>());
+                if (together.size() < ShareRound.MOST_GROUPS || together.containsKey(each.group.id())) {
+                    together.computeIfAbsent(each.group.id(), _ -> new TreeSet<>())
+                            .addAll(each.spans);
+                }
+            }
+        }
+        List<Map<GroupId, Set<Integer>>> rounds = new ArrayList<>();
+        for (Map<GroupId, Set<Integer>> together : byAdvertiser.values()) {
+            if (rounds.isEmpty() || rounds.getLast().size() + together.size() > ShareRound.MOST_GROUPS) {
+                rounds.add(new TreeMap<>());
+            }
+            rounds.getLast().putAll(together);
+        }
+        return rounds;
+    }
+
+    private List<List<GroupBalance>> balances(Collection<GroupId> ids, Map<GroupId, Set<Integer>> moreSpans) {
+        return ShareRound.byGroup(ofEach(groups -> ids.stream()
+                .map(groups::get)
+                .filter(Objects::nonNull)
+                .map(book -> book.balance(moreSpans.getOrDefault(book.group().id(), Set.of())))
+                .toList()));
+    }
+
+    private ShareRound newRound(List<List<GroupBalance>> groups) {
+        return new ShareRound(groups, random.nextLong(1, Long.MAX_VALUE));
     }
 
     private boolean isOverdue(List<GroupBalance> group, Map<GroupId, Awaited> earlier) {

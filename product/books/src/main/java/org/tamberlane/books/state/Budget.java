@@ -1,6 +1,7 @@
 package org.tamberlane.books.state;
 
 import java.math.BigInteger;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.wire.Format;
 
@@ -108,15 +109,25 @@ public final class Budget {
         book.membership.recount();
     }
 
-    /** Takes from what a final day left of its budget. Returns false if that is too little, or not known. */
+    /** Takes from what a final day left of its budget and its groups'. Returns false if that is too little, or not known. */
     boolean takeUnspent(int epochDay, long nanoUsd) {
         noteUnspent(book.day(epochDay));
-        return unspent.take(epochDay, nanoUsd);
+        if (!groupsOfRefusals().stream().allMatch(group -> group.hasUnspent(epochDay, nanoUsd))
+                || !unspent.take(epochDay, nanoUsd)) {
+            return false;
+        }
+        groupsOfRefusals().forEach(group -> group.addFinalBill(epochDay, nanoUsd));
+        return true;
     }
 
     void giveBackUnspent(int epochDay, long nanoUsd) {
         noteUnspent(book.day(epochDay));
         unspent.giveBack(epochDay, nanoUsd);
+        groupsOfRefusals().forEach(group -> group.addFinalBill(epochDay, -nanoUsd));
+    }
+
+    private List<GroupBook> groupsOfRefusals() {
+        return timeline.format() >= Format.HARD_GROUPS ? book.groups() : List.of();
     }
 
     /** Takes back some of what final days were charged. Returns false if they were not charged that much. */

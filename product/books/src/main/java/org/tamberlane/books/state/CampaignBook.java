@@ -13,6 +13,7 @@ import org.tamberlane.books.history.CampaignRecords;
 import org.tamberlane.books.history.FinalDay;
 import org.tamberlane.books.history.History;
 import org.tamberlane.books.history.MonthlyTotals;
+import org.tamberlane.books.report.OrderOfDays;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.codec.CampaignCodec;
@@ -57,6 +58,9 @@ public final class CampaignBook extends Page {
     /** The zone in which today began, if the campaign has left it since. */
     @Nullable
     String leftZoneName;
+
+    /** As in {@link OrderOfDays}. Zero if it has always had its order. */
+    int firstDayInOrder;
 
     CampaignBook(
             Timeline timeline,
@@ -133,14 +137,26 @@ public final class CampaignBook extends Page {
     }
 
     /** Whether it and its groups are active, and within their flights. */
+    public OrderOfDays orderOfDays() {
+        return new OrderOfDays(Objects.requireNonNullElse(terms.order(), ""), firstDayInOrder);
+    }
+
     boolean isOpenAt(long wallMillis) {
-        return terms.isOpenAt(wallMillis, groups());
+        return terms.isOpenAt(wallMillis, groups())
+                && groups().stream().noneMatch(group -> group.isOnOtherDateThan(this));
+    }
+
+    /** Whether it is on another date than this zone, and its own day's end would not mend that at once. */
+    boolean isBehindOrAheadOf(Zone other) {
+        long date = other.dateAt(timeline.wallMillis()).toEpochDay();
+        return today().epochDay() > date || (today().epochDay() < date && timeline.wallMillis() < today().endMillis);
     }
 
     long nextFlightChangeAfter(long wallMillis) {
         long next = terms.nextFlightChangeAfter(wallMillis);
         for (GroupBook group : groups()) {
             next = Math.min(next, group.nextFlightChangeAfter(wallMillis));
+            next = Math.min(next, group.nextDateChangeAfter(this, wallMillis));
         }
         return next;
     }
@@ -262,7 +278,7 @@ public final class CampaignBook extends Page {
                             day.date(), day.budgetNanoUsd(), day.totalsByExchange(), day.refused(), skipped);
                     records.add(history, timeline.format(), number(), ended);
                     if (timeline.format() >= Format.MONTHLY_TOTALS) {
-                        months.add(terms.advertiser(), Objects.requireNonNullElse(terms.order(), ""), ended);
+                        months.add(terms.advertiser(), orderOfDays().on(day.date()), ended);
                     }
                 });
     }

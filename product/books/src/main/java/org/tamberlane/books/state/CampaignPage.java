@@ -27,21 +27,23 @@ final class CampaignPage {
         out.record(book.days, (item, all) -> all.writeOrder(item))
                 .number(book.listedWallMillis)
                 .number(budget.lifetimeCarries);
-        boolean hasMore = book.leftZoneName != null
-                || book.sharedDays.recalledDay != 0
-                || !budget.unspent.isEmpty()
-                || book.deleted;
+        boolean hasEnd = book.deleted || book.firstDayInOrder != 0;
+        boolean hasMore =
+                book.leftZoneName != null || book.sharedDays.recalledDay != 0 || !budget.unspent.isEmpty() || hasEnd;
         if (budget.finalLateWriteOffsNanoUsd > 0 || hasMore) {
             out.number(budget.finalLateWriteOffsNanoUsd);
         }
         if (hasMore) {
             out.number(book.sharedDays.recalledDay).text(Objects.requireNonNullElse(book.leftZoneName, ""));
         }
-        if (!budget.unspent.isEmpty() || book.deleted) {
+        if (!budget.unspent.isEmpty() || hasEnd) {
             out.record(budget.unspent, (item, each) -> each.write(item));
         }
-        if (book.deleted) {
-            out.flag(true);
+        if (hasEnd) {
+            out.flag(book.deleted);
+        }
+        if (book.firstDayInOrder != 0) {
+            out.number(book.firstDayInOrder);
         }
     }
 
@@ -76,6 +78,7 @@ final class CampaignPage {
             in.recordInto(book.budget.unspent::read);
         }
         book.deleted = in.more() && in.flag();
+        book.firstDayInOrder = in.more() ? in.index() : 0;
         return book;
     }
 }

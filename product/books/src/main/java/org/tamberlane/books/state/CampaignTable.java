@@ -72,7 +72,7 @@ final class CampaignTable {
     CampaignTable(Timeline timeline, History history, Claimants claimants) {
         this.accounts = new Accounts(new Sums(timeline, byNumber));
         this.history = history;
-        this.groups = new GroupTable(timeline, zones);
+        this.groups = new GroupTable(timeline, zones, byNumber, byId);
         this.timeline = timeline;
         this.silentLeases = claimants.silent;
         this.calendar = new Calendar(timeline, history, months, claimants, byNumber, this::relist, this::moveHours);

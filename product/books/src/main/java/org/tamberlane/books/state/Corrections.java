@@ -1,6 +1,7 @@
 package org.tamberlane.books.state;
 
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.books.wins.WinSink;
 import org.tamberlane.escrow.message.NoticeFields;
@@ -19,6 +20,25 @@ final class Corrections {
         this.lost = lost;
         this.charges = charges;
         this.totals = totals;
+    }
+
+    /**
+     * What a further notice adds to a win's price that its bid's kept money does not pay for.
+     *
+     * @param ofBid null if that day is final
+     */
+    long unheldNanoUsd(NoticeFields notice, WinState state, @Nullable Day ofBid) {
+        RecordedWin before = state.win();
+        if (before == null || !before.isRepricedBy(notice, timeline.format())) {
+            return 0;
+        }
+        if (ofBid != null && before.day() == notice.day() && !state.doubtful()) {
+            boolean isKept = state.keeps() && charges.isInTime(notice) && !timeline.restoreWait.hasReleased(notice);
+            if (isKept || !totals.shows(ofBid, before, notice)) {
+                return 0;
+            }
+        }
+        return Math.max(0, RecordedWin.priceNanoUsd(notice) - before.chargedNanoUsd());
     }
 
     void apply(NoticeFields notice, WinState state, CampaignBook book, WinSink winLog) {

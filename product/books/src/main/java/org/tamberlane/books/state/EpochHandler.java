@@ -92,9 +92,15 @@ final class EpochHandler {
                     && !campaigns.all().isEmpty()) {
                 campaigns.months.startAfter(timeline.wallMillis());
             }
+            boolean hardensGroups = timeline.format() < Format.HARD_GROUPS && format >= Format.HARD_GROUPS;
             timeline.setFormat(format);
             userEdits.followWallTime();
             campaigns.all().forEach(book -> book.budget.copyToSums());
+            if (hardensGroups) {
+                campaigns.all().stream()
+                        .filter(book -> book.leftZoneName != null)
+                        .forEach(book -> campaigns.followGroups(book, false));
+            }
             if (leavesFirstFormats) {
                 campaigns.migrateHistory();
                 campaigns.startSharingDays();

@@ -1,17 +1,22 @@
 package org.tamberlane.books.state;
 
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.command.GroupBalance.Demand;
@@ -26,6 +31,7 @@ import org.tamberlane.books.history.History;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Group;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -56,6 +62,12 @@ public final class GroupBook extends Page {
 
     /** What the members' days were billed that have moved to the history, while others' of that date may be open. */
     private final SortedMap<Integer, Long> finalBillByDay = new TreeMap<>();
+
+    /** The prices of the {@link DeferredWins}. */
+    private final Int2LongMap deferredBySpan = new Int2LongArrayMap();
+
+    /** Set only while a round's deferred wins go on record. */
+    private GroupCommand.@Nullable Ceilings ceilings;
 
     private Group group;
     private Rounds rounds = Rounds.NONE;
@@ -138,7 +150,55 @@ public final class GroupBook extends Page {
      */
     public long leftNanoUsd(int span, boolean countsWriteOffs) {
         GroupSum sum = sumBySpan.get(span);
-        return Sums.left(sum == null ? shareNanoUsd(span) : sum.shareNanoUsd, takenNanoUsd(span, countsWriteOffs));
+        long share = sum == null ? shareNanoUsd(span) : sum.shareNanoUsd;
+        long ceiling = ceilings == null || countsWriteOffs ? 0 : ceilings.own().getOrDefault(span, 0L);
+        return Sums.left(Math.max(share, ceiling), takenNanoUsd(span, countsWriteOffs));
+    }
+
+    /** Whether the other shards allow for this much more. After a restore, their backups may hold the same share. */
+    boolean isAllowedFor(int epochDay, long nanoUsd) {
+        long left = Math.min(leftNanoUsd(GroupBalance.LIFETIME, true), leftNanoUsd(epochDay, true));
+        boolean isRestored = rounds.awaitsLostBids() && rounds.divided() <= rounds.outdated();
+        return !shared || left == UNLIMITED || (nanoUsd <= left && !isRestored);
+    }
+
+    /** Whether a budget has this much for a deferred win, unless another shard's take it. */
+    boolean mayCover(int span, long nanoUsd) {
+        long utmost = ceilings == null ? 0 : ceilings.utmost().getOrDefault(span, 0L);
+        return nanoUsd <= Math.max(leftNanoUsd(span, false), utmost - committedNanoUsd(span));
+    }
+
+    /** The budgets in which deferred wins count. */
+    public Set<Integer> deferredSpans() {
+        return Set.copyOf(deferredBySpan.keySet());
+    }
+
+    void defer(int epochDay, long nanoUsd) {
+        add(deferredBySpan, epochDay, nanoUsd);
+        add(deferredBySpan, GroupBalance.LIFETIME, nanoUsd);
+        sumBySpan.forEach(this::copyTo);
+    }
+
+    /** Keeps no amount of zero. */
+    static void add(Int2LongMap amounts, int span, long nanoUsd) {
+        if (amounts.mergeLong(span, nanoUsd, Math::addExact) == 0) {
+            amounts.remove(span);
+        }
+    }
+
+    /** Whether its shares are this round's, and no other round or edit has come since. */
+    boolean wasLastDividedBy(long round) {
+        return rounds.divided() == round && rounds.newest() == round && rounds.outdated() < round;
+    }
+
+    void setCeilings(GroupCommand.@Nullable Ceilings ofRound) {
+        ceilings = ofRound;
+    }
+
+    /** Whether a past day is known to have left this much of the share. */
+    boolean hasUnspent(int epochDay, long nanoUsd) {
+        return budgetNanoUsd(epochDay) == UNLIMITED
+                || (epochDay >= today() - KEPT_DAYS && nanoUsd <= leftNanoUsd(epochDay, true));
     }
 
     /** Whether a round could be due, which is far cheaper to tell than the {@link #balance}. */
@@ -148,10 +208,24 @@ public final class GroupBook extends Page {
     }
 
     public GroupBalance balance() {
+        return balance(List.of());
+    }
+
+    /** With lines for these spans too, as far as every shard still knows their bills. Another may limit one that this does not. */
+    public GroupBalance balance(Collection<Integer> moreSpans) {
         int today = today();
-        List<Line> lines = IntStream.of(today - 1, today, today + 1, GroupBalance.LIFETIME)
-                .filter(span -> budgetNanoUsd(span) != UNLIMITED)
-                .mapToObj(span -> new Line(span, budgetNanoUsd(span), shareNanoUsd(span), takenNanoUsd(span, true)))
+        List<Line> lines = Stream.concat(
+                        Stream.of(today - 1, today, today + 1, GroupBalance.LIFETIME), moreSpans.stream())
+                .distinct()
+                .filter(span -> span > today - KEPT_DAYS)
+                .filter(span -> budgetNanoUsd(span) != UNLIMITED || moreSpans.contains(span))
+                .map(span -> new Line(
+                        span,
+                        budgetNanoUsd(span),
+                        budgetNanoUsd(span) == UNLIMITED ? 0 : shareNanoUsd(span),
+                        takenNanoUsd(span, true),
+                        committedNanoUsd(span),
+                        deferredBySpan.get((int) span)))
                 .toList();
         return new GroupBalance(group.id(), group.version(), rounds, today, demand(), lines);
     }
@@ -162,6 +236,25 @@ public final class GroupBook extends Page {
                 && wallMillis >= startMillis()
                 && wallMillis < endMillis()
                 && group.admitsZone(member.zoneName());
+    }
+
+    /**
+     * Whether its daily budget is another date's than the one that a member spends on. A campaign that has moved from
+     * another zone keeps its date until its old day ends.
+     */
+    public boolean isOnOtherDateThan(CampaignBook member) {
+        return watchesDateOf(member) && member.isBehindOrAheadOf(zone());
+    }
+
+    /** When the two may come to be on different dates, or on the same again. */
+    long nextDateChangeAfter(CampaignBook member, long wallMillis) {
+        return watchesDateOf(member)
+                ? zone().startMillis(zone().dateAt(wallMillis).plusDays(1))
+                : Long.MAX_VALUE;
+    }
+
+    private boolean watchesDateOf(CampaignBook member) {
+        return member.leftZoneName != null && group.dailyBudget() != null && timeline.format() >= Format.HARD_GROUPS;
     }
 
     long nextFlightChangeAfter(long wallMillis) {
@@ -258,10 +351,12 @@ public final class GroupBook extends Page {
         sumBySpan.computeIfPresent(span, (_, sum) -> --sum.members == 0 ? null : sum);
     }
 
+    /** A negative amount takes a bill back. */
     void addFinalBill(int epochDay, long nanoUsd) {
-        if (nanoUsd > 0 && budgetNanoUsd(epochDay) != UNLIMITED) {
+        if (nanoUsd != 0 && budgetNanoUsd(epochDay) != UNLIMITED) {
             beforeChange();
-            finalBillByDay.merge(epochDay, nanoUsd, (one, other) -> Math.min(MOST_NANO_USD, one + other));
+            finalBillByDay.put(
+                    epochDay, Math.clamp(finalBillByDay.getOrDefault(epochDay, 0L) + nanoUsd, 0, MOST_NANO_USD));
             afterChange();
         }
     }
@@ -296,7 +391,8 @@ public final class GroupBook extends Page {
         if (sum != null) {
             taken += sum.committed.upTo(MOST_NANO_USD) + (countsWriteOffs ? sum.lateWriteOffs.upTo(MOST_NANO_USD) : 0);
         }
-        return Math.min(taken, MOST_NANO_USD);
+        long deferred = sum == null ? deferredBySpan.get(span) : sum.deferredNanoUsd;
+        return Math.min(Math.min(taken, MOST_NANO_USD) + (countsWriteOffs ? deferred : 0), MOST_NANO_USD);
     }
 
     private IntStream spansInUse() {
@@ -322,6 +418,7 @@ public final class GroupBook extends Page {
         int open = 0;
         long held = 0;
         long unmet = 0;
+        long leased = 0;
         long leastUseful = Long.MAX_VALUE;
         for (CampaignBook member : members) {
             if (!member.listing.open()) {
@@ -329,6 +426,7 @@ public final class GroupBook extends Page {
             }
             open++;
             held = Math.min(MOST_NANO_USD, held + member.today().heldNanoUsd());
+            leased = Math.min(MOST_NANO_USD, leased + member.leasedNanoUsd());
             long own = member.budget.ownFreeNanoUsd();
             for (LedgerAccount account : member.isWanted() ? member.accounts() : List.<LedgerAccount>of()) {
                 long ordinary = account.isCurrent() ? account.unmetNanoUsd() : 0;
@@ -341,12 +439,14 @@ public final class GroupBook extends Page {
                 }
             }
         }
-        return new Demand(open, held, unmet, unmet == 0 ? 0 : leastUseful, hasWaitingMember());
+        return new Demand(
+                open, held, unmet, unmet == 0 ? 0 : leastUseful, hasWaitingMember(), !deferredBySpan.isEmpty(), leased);
     }
 
     private void copyTo(int span, GroupSum sum) {
         sum.shareNanoUsd = shareNanoUsd(span);
         sum.finalBillNanoUsd = finalBillByDay.getOrDefault(span, 0L);
+        sum.deferredNanoUsd = deferredBySpan.get(span);
     }
 
     /** Forgets old days, and brings the sums' copies up to date. */

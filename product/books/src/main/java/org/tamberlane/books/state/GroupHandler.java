@@ -2,8 +2,10 @@ package org.tamberlane.books.state;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.command.GroupCommand;
@@ -12,6 +14,7 @@ import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.history.History;
 import org.tamberlane.books.report.Usage;
+import org.tamberlane.books.wins.WinSink;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.escrow.wire.Format;
 
@@ -24,6 +27,7 @@ final class GroupHandler {
     private final RecentEdits recentEdits;
     private final EditOrder order;
     private final Marks marks;
+    private final Outcomes outcomes;
 
     GroupHandler(ShardState state) {
         timeline = state.timeline;
@@ -33,9 +37,10 @@ final class GroupHandler {
         recentEdits = state.recentEdits;
         order = state.editOrder;
         marks = state.groupMarks;
+        outcomes = state.outcomes;
     }
 
-    Result apply(GroupCommand command) {
+    Result apply(GroupCommand command, WinSink winLog) {
         return switch (command) {
             case GroupCommand.Write write ->
                 recentEdits.once(
@@ -47,6 +52,7 @@ final class GroupHandler {
             case GroupCommand.Copy copy -> copy(copy);
             case GroupCommand.Yield round -> open(round);
             case GroupCommand.Divide division -> divide(division);
+            case GroupCommand.Conclude end -> conclude(end, winLog);
         };
     }
 
@@ -67,7 +73,7 @@ final class GroupHandler {
         }
         if (kind != WriteOutcome.Kind.UNCHANGED) {
             Group wanted = book == null ? write.group() : write.onto(book.group());
-            if (groups.whyRefused(wanted).isPresent()) {
+            if (groups.whyRefused(wanted, write.zones()).isPresent()) {
                 return WriteOutcome.Kind.AGAINST_GROUP;
             }
             Group before = book == null ? null : book.group();
@@ -150,17 +156,45 @@ final class GroupHandler {
     }
 
     private Result divide(GroupCommand.Divide division) {
+        List<GroupBalance> balances = new ArrayList<>();
         for (GroupCommand.Amounts shares : division.shares()) {
             GroupBook book = groups.get(shares.group());
             if (book != null
                     && book.divide(
                             division.nonce(),
                             shares.nanoUsdBySpan(),
-                            division.waiting().contains(shares.group()))
-                    && (book.countOverdrawn() > 0 || book.awaitsLostBids())) {
-                book.members.forEach(member -> campaigns.followGroups(member, false));
+                            division.waiting().contains(shares.group()))) {
+                recallIfShort(book);
+                balances.add(book.balance(shares.nanoUsdBySpan().keySet()));
             }
         }
+        return new Result.Balances(balances);
+    }
+
+    private Result conclude(GroupCommand.Conclude end, WinSink winLog) {
+        Set<GroupBook> concluded = new HashSet<>();
+        for (GroupCommand.Ceilings ceilings : end.groups()) {
+            GroupBook book = groups.get(ceilings.group());
+            if (book != null && book.wasLastDividedBy(end.round())) {
+                book.setCeilings(ceilings);
+                concluded.add(book);
+            }
+        }
+        try {
+            groups.deferred().conclude(end.round(), concluded, notice -> outcomes.record(notice, null, winLog));
+        } finally {
+            concluded.forEach(book -> book.setCeilings(null));
+        }
+        end.groups().stream()
+                .map(ceilings -> groups.get(ceilings.group()))
+                .filter(Objects::nonNull)
+                .forEach(this::recallIfShort);
         return Result.DONE;
+    }
+
+    private void recallIfShort(GroupBook book) {
+        if (book.countOverdrawn() > 0 || book.awaitsLostBids()) {
+            book.members.forEach(member -> campaigns.followGroups(member, false));
+        }
     }
 }

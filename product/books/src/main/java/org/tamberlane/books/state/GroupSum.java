@@ -8,6 +8,7 @@ final class GroupSum {
     // Copies of what its group stores, so that a grant looks nothing up.
     long shareNanoUsd;
     long finalBillNanoUsd;
+    long deferredNanoUsd;
 
     /** How many count in it. */
     int members;

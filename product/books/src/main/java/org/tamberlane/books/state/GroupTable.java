@@ -2,6 +2,7 @@ package org.tamberlane.books.state;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,12 +15,15 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.command.Zone;
+import org.tamberlane.books.report.OrderOfDays;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.SnapshotReader;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.json.InvalidFieldException;
+import org.tamberlane.escrow.wire.Format;
 
 /** A shard's advertisers and orders, and which of its campaigns are in each. */
 public final class GroupTable {
@@ -36,10 +40,15 @@ public final class GroupTable {
 
     private final Timeline timeline;
     private final Zones zones;
+    private final Map<String, CampaignBook> campaignsById;
+    private final DeferredWins deferred;
     private long digest;
     private long namingBytes;
+    private boolean isShared;
 
-    GroupTable(Timeline timeline, Zones zones) {
+    GroupTable(Timeline timeline, Zones zones, List<CampaignBook> campaigns, Map<String, CampaignBook> campaignsById) {
+        this.deferred = new DeferredWins(campaigns::get);
+        this.campaignsById = campaignsById;
         this.timeline = timeline;
         this.zones = zones;
     }
@@ -66,6 +75,15 @@ public final class GroupTable {
         return id.kind() == GroupId.Kind.ORDER
                 ? List.of()
                 : Collections.unmodifiableList(campaignsByAdvertiser.getOrDefault(id.name(), List.of()));
+    }
+
+    public DeferredWins deferred() {
+        return deferred;
+    }
+
+    /** Whether any win may have to wait for other shards. */
+    boolean defersWins() {
+        return isShared && timeline.format() >= Format.HARD_GROUPS;
     }
 
     /** The same in two shards that have the same groups at the same versions, and seldom otherwise. */
@@ -100,18 +118,57 @@ public final class GroupTable {
         }
         String zone = wanted.offer().zoneName();
 
-        return of(wanted.advertiser(), order).stream()
-                .map(GroupBook::group)
-                .filter(group -> !group.admitsZone(zone))
-                .findFirst()
-                .flatMap(group -> invalid(
+        CampaignBook stored = campaignsById.get(wanted.id());
+        for (GroupBook book : of(wanted.advertiser(), order)) {
+            Group group = book.group();
+            if (!group.admitsZone(zone)) {
+                return invalid(
                         "time_zone",
-                        "must be " + group.zoneName() + ", in which the " + group.id() + " has a daily budget"));
+                        "must be " + group.zoneName() + ", in which the " + group.id() + " has a daily budget");
+            }
+            if (stored != null
+                    && wanted.status() == Campaign.Status.ACTIVE
+                    && wouldBeOnOtherDate(stored, group, book.zone())) {
+                return otherDate(stored, group);
+            }
+        }
+        return Optional.empty();
     }
 
     /** Why this shard's members don't let a group be written like this. */
-    public Optional<InvalidFieldException> whyRefused(Group wanted) {
+    public Optional<InvalidFieldException> whyRefused(Group wanted, List<Zone> rules) {
         GroupBook book = byId.get(wanted.id());
+        boolean hadThatDay = book != null
+                && book.group().dailyBudget() != null
+                && book.group().admitsZone(wanted.zoneName());
+        return whyInOtherZone(wanted, book)
+                .or(() -> rules.stream()
+                        .filter(zone -> !hadThatDay && zone.name().equals(wanted.zoneName()))
+                        .flatMap(zone -> membersOf(wanted.id()).stream()
+                                .filter(member -> member.terms.status() == Campaign.Status.ACTIVE
+                                        && wouldBeOnOtherDate(member, wanted, zone)))
+                        .findFirst()
+                        .flatMap(member -> otherDate(member, wanted)));
+    }
+
+    private boolean wouldBeOnOtherDate(CampaignBook member, Group group, Zone zone) {
+        return timeline.format() >= Format.HARD_GROUPS
+                && group.dailyBudget() != null
+                && !member.hoursZone().name().equals(zone.name())
+                && member.isBehindOrAheadOf(zone);
+    }
+
+    private static Optional<InvalidFieldException> otherDate(CampaignBook member, Group group) {
+        return invalid(
+                "time_zone",
+                "does not apply yet: the campaign '" + member.id + "' stays on "
+                        + member.today().date()
+                        + " until " + Instant.ofEpochMilli(member.today().endMillis) + ", and the daily budget of the "
+                        + group.id()
+                        + " is on another date; try again then, or pause the campaign first");
+    }
+
+    private Optional<InvalidFieldException> whyInOtherZone(Group wanted, @Nullable GroupBook book) {
         return membersOf(wanted.id()).stream()
                 .filter(member -> !member.isDeleted())
                 .map(CampaignBook::terms)
@@ -153,6 +210,12 @@ public final class GroupTable {
     List<CampaignBook> joinOrder(CampaignBook campaign) {
         GroupBook order =
                 of(campaign.terms.advertiser(), campaign.terms.order()).getFirst();
+        if (timeline.format() >= Format.HARD_GROUPS) {
+            campaign.firstDayInOrder = (int) Math.max(
+                    0,
+                    OrderOfDays.earliestDateOnEarth(Instant.ofEpochMilli(timeline.wallMillis()))
+                            .toEpochDay());
+        }
         long overdrawn = order.countOverdrawn();
         boolean waited = order.awaitsLostBids();
         enrol(campaign);
@@ -181,8 +244,12 @@ public final class GroupTable {
         byNumber.forEach(book -> set(book, book.group()));
     }
 
+    /** Returns the number of groups, whose pages the deferred wins follow. */
     int addPagesTo(List<Page> pages) {
         pages.addAll(byNumber);
+        if (timeline.format() >= Format.HARD_GROUPS) {
+            pages.add(deferred);
+        }
         return byNumber.size();
     }
 
@@ -196,15 +263,20 @@ public final class GroupTable {
             }
         }
         campaigns.forEach(this::enrol);
+        if (timeline.format() >= Format.HARD_GROUPS) {
+            deferred.read(snapshot.next(), keepPages);
+        }
     }
 
-    /** A member that has moved from another zone may still be on an earlier date than the group. */
+    /** A member that can bid on an earlier date than the group's must be bound too. */
     private void set(GroupBook book, Group group) {
         long today = zones.get(group.zoneName()).dateAt(timeline.wallMillis()).toEpochDay();
         book.set(
                 group,
                 book.members.stream()
                         .filter(member -> !member.isDeleted())
+                        .filter(member -> timeline.format() < Format.HARD_GROUPS
+                                || member.hoursZone().name().equals(group.zoneName()))
                         .mapToInt(member -> member.today().epochDay())
                         .reduce((int) Math.max(0, today), Math::min));
     }
@@ -214,6 +286,7 @@ public final class GroupTable {
         List<CampaignBook> members = membersOf(id);
         byNumber.add(book);
         byId.put(id, book);
+        isShared |= book.isShared();
         digest += digestOf(book.group());
         namingBytes += book.group().naming().bytes();
         members.forEach(this::enrol);

@@ -1,5 +1,7 @@
 package org.tamberlane.books.state;
 
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
@@ -12,6 +14,8 @@ import org.tamberlane.books.command.GroupBalance;
 final class Membership {
     private final CampaignBook book;
     private final Int2ObjectMap<Counted> countedBySpan = new Int2ObjectArrayMap<>();
+
+    private final Int2LongMap deferredByDay = new Int2LongArrayMap();
 
     /** Its order and its advertiser, as far as they have records. */
     List<GroupBook> groups = List.of();
@@ -45,8 +49,33 @@ final class Membership {
         for (int span : countedBySpan.keySet().toIntArray()) {
             withdraw(span);
         }
+        all.stream().filter(group -> !groups.contains(group)).forEach(group -> deferredByDay.forEach(group::defer));
         groups = all;
         recount();
+    }
+
+    /** Counts the price of one of the {@link DeferredWins}, or takes it back. */
+    void defer(int epochDay, long nanoUsd) {
+        GroupBook.add(deferredByDay, epochDay, nanoUsd);
+        groups.forEach(group -> group.defer(epochDay, nanoUsd));
+    }
+
+    /** Whether the other shards already allow for this much more, be it charged or written off. */
+    boolean sharesCover(int epochDay, long nanoUsd) {
+        for (GroupBook group : groups) {
+            if (!group.isAllowedFor(epochDay, nanoUsd)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Whether its groups have the money for a deferred win, but the round has offered it to another shard's first. */
+    boolean isContested(int epochDay, long nanoUsd) {
+        return nanoUsd > Math.min(uncommittedNanoUsd(epochDay), uncommittedNanoUsd(GroupBalance.LIFETIME))
+                && groups.stream()
+                        .allMatch(group ->
+                                group.mayCover(epochDay, nanoUsd) && group.mayCover(GroupBalance.LIFETIME, nanoUsd));
     }
 
     /** Must follow each change of what the campaign has charged, held or written off. */

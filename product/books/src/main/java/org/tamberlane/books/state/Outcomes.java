@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Finding;
 import org.tamberlane.books.history.History;
 import org.tamberlane.books.report.Totals;
+import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.books.wins.WinSink;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.Windows;
@@ -94,7 +95,11 @@ final class Outcomes {
         boolean dayIsOver =
                 day == null && !(Windows.isLong(notice.generation()) && timeline.restoreWait.hasReleased(notice));
         boolean tooOld = pastHorizon || dayIsOver || timeline.restoreWait.isPastHorizon(notice);
-        if (book == null || (tooOld && !isOwedRecord(notice))) {
+        boolean isRefused = tooOld && !isOwedRecord(notice);
+        if (book != null && campaigns.groups.defersWins() && defers(notice, book, day, isRefused)) {
+            return Receipt.DEFERRED;
+        }
+        if (book == null || isRefused) {
             refused.add(notice, book, book != null && wasTakenInTime(notice) && known.get(notice) != null);
             if (book != null) {
                 refusedBills.add(notice, book, day);
@@ -112,6 +117,33 @@ final class Outcomes {
             recordFurther(notice, finding, book, day, winLog);
         }
         return Receipt.SAVED;
+    }
+
+    /** Whether the notice has joined the {@link DeferredWins}, as it would add to a bill that the other shards don't allow for. */
+    private boolean defers(NoticeFields notice, CampaignBook book, @Nullable Day ofBid, boolean isRefused) {
+        int epochDay = (ofBid == null ? book.today() : ofBid).epochDay();
+        if (book.membership.sharesCover(epochDay, DeferredWins.countedNanoUsd(notice))) {
+            return false;
+        }
+        long unheld = unheldNanoUsd(notice, ofBid, isRefused);
+        return unheld > 0
+                && campaigns
+                        .groups
+                        .deferred()
+                        .defer(notice, book, epochDay, Math.min(unheld, RecordedWin.priceNanoUsd(notice)));
+    }
+
+    /** What a notice adds to the bill that no held money pays for. */
+    private long unheldNanoUsd(NoticeFields notice, @Nullable Day ofBid, boolean isRefused) {
+        if (isRefused) {
+            return refusedBills.isNews(notice) ? DeferredWins.countedNanoUsd(notice) : 0;
+        }
+        WinState state = known.get(notice);
+        if (state != null) {
+            return corrections.unheldNanoUsd(notice, state, ofBid);
+        }
+        boolean isHeld = ofBid != null && !lost.contains(notice) && charges.accountHolding(notice) != Arena.NONE;
+        return isHeld ? 0 : DeferredWins.countedNanoUsd(notice);
     }
 
     /** Takes a notice that is a repeat, or past the horizon. */

@@ -26,13 +26,10 @@ final class RefusedBills {
      * @param ofBid null if that day is final
      */
     void add(NoticeFields notice, CampaignBook book, @Nullable Day ofBid) {
-        if (!concerns(notice) || !known.isCompleteFor(notice) || known.get(notice) != null) {
+        if (!isNews(notice)) {
             return;
         }
         RecordedWin before = known.refused(notice);
-        if (before != null && !before.isRepricedBy(notice)) {
-            return;
-        }
         book.beforeChange();
         if (before != null) {
             takeBack(before, book);
@@ -59,6 +56,15 @@ final class RefusedBills {
                         stated.timing(),
                         stated.basis()));
         book.budget.copyToSums();
+    }
+
+    /** Whether a refused notice would count. */
+    boolean isNews(NoticeFields notice) {
+        if (!concerns(notice) || !known.isCompleteFor(notice) || known.get(notice) != null) {
+            return false;
+        }
+        RecordedWin before = known.refused(notice);
+        return before == null || before.isRepricedBy(notice, timeline.format());
     }
 
     /** Must come before a win goes on record, since its record then counts. Returns whether it had been refused. */

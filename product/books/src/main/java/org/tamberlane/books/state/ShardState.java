@@ -100,7 +100,7 @@ public final class ShardState {
             case PacerCommand command -> apply(command);
             case NoticeCommand command -> notices.apply(command, winLog);
             case EditCommand command -> edits.apply(command, winLog);
-            case GroupCommand command -> groupChanges.apply(command);
+            case GroupCommand command -> groupChanges.apply(command, winLog);
             case EpochCommand command -> epochChanges.apply(command, winLog);
         };
     }

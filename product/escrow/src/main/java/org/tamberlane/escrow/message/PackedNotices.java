@@ -4,6 +4,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.TextRange;
@@ -181,6 +182,15 @@ public final class PackedNotices extends AbstractList<Notice> {
     @Override
     public int size() {
         return summary.size;
+    }
+
+    /** Those whose receipts, one for each, are {@link Receipt#DEFERRED}. */
+    public PackedNotices deferredBy(List<Receipt> receipts) {
+        List<Notice> all = unpack();
+        return of(IntStream.range(0, all.size())
+                .filter(place -> receipts.get(place) == Receipt.DEFERRED)
+                .mapToObj(all::get)
+                .toList());
     }
 
     public int losses() {

@@ -14,13 +14,19 @@ final class AwaitedNotices {
     private static final long LONGEST_QUEUE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     static final class Batch {
-        final PackedNotices notices;
+        /** Those that have no answer yet. */
+        PackedNotices notices;
+
         final Senders senders;
         final long takenNanos;
         /** How many notices were awaited once it had been taken. */
         final int awaitedThen;
 
         long claimFromMillis = WaitingWins.UNCOUNTED;
+
+        /** It waits for other shards, and not for want of capacity. */
+        boolean isDeferred;
+
         private boolean ended;
 
         private Batch(Intake.Batch taken, int awaitedThen, long takenNanos) {
@@ -68,8 +74,16 @@ final class AwaitedNotices {
         if (batch == null || batch.ended) {
             return null;
         }
-        end(batch, sent);
         batch.senders.answer(receipts.receipts());
+        awaited -= batch.notices.size() - batch.senders.size();
+        if (batch.senders.size() == 0) {
+            end(batch, sent);
+        } else {
+            batch.isDeferred = true;
+            batch.notices = batch.notices.deferredBy(receipts.receipts());
+            sender.sendLater(batch.notices, batch, nowNanos);
+        }
+
         return batch;
     }
 

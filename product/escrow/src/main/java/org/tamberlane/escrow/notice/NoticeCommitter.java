@@ -12,6 +12,7 @@ import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.message.PackedNotices;
+import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.message.TakenBy;
 
 /**
@@ -87,7 +88,7 @@ public final class NoticeCommitter {
         newLosses = new Intake(LOSS_GAP_NANOS, TakenBy.NONE);
         wins = new AwaitedNotices(
                 new NoticeSender<>(shard, outbox, firstId, nowNanos),
-                batch -> keep(batch.notices, batch.senders, batch.claimFromMillis));
+                batch -> keep(batch.notices, batch.senders, batch.claimFromMillis, batch.isDeferred));
         losses = new AwaitedNotices(
                 new NoticeSender<>(shard, outbox, firstId + (2L << 40), nowNanos),
                 batch -> batch.senders.answerAll(NoticeOutcome.UNSAVED));
@@ -162,14 +163,24 @@ public final class NoticeCommitter {
         throttle.heardLedger(nowNanos);
         AwaitedNotices.Batch won = wins.receive(receipts, nowNanos);
         if (won != null) {
-            double growth = (double) (wins.size() + won.senders.size()) / won.awaitedThen;
+            double growth = (double) (wins.size() + receipts.receipts().size()) / won.awaitedThen;
             throttle.answered(receipts, wins.sender.isBehind(), won.takenNanos, growth);
         }
         var _ = losses.receive(receipts, nowNanos);
         List<PendingWins.Batch> forwarded = forwarder.receive(receipts, nowNanos);
         if (forwarded != null) {
             throttle.forwarded(receipts);
-            forwarded.forEach(pending::committed);
+            int from = 0;
+            for (PendingWins.Batch batch : forwarded) {
+                List<Receipt> own = receipts.receipts().subList(from, from + batch.wins.size());
+                from += own.size();
+                if (own.contains(Receipt.DEFERRED)) {
+                    pending.keepOnly(batch, batch.wins.deferredBy(own));
+                    forwarder.sendLater(batch.wins, List.of(batch), nowNanos);
+                } else {
+                    pending.committed(batch);
+                }
+            }
         }
         recount();
     }
@@ -217,7 +228,7 @@ public final class NoticeCommitter {
         for (Intake.Batch batch : batches) {
             taken += batch.senders().size();
             if (overloaded) {
-                keep(batch.notices(), batch.senders(), WaitingWins.UNCOUNTED);
+                keep(batch.notices(), batch.senders(), WaitingWins.UNCOUNTED, false);
             } else {
                 wins.add(batch, tickNanos);
             }
@@ -228,8 +239,8 @@ public final class NoticeCommitter {
         }
     }
 
-    private void keep(PackedNotices unanswered, Senders senders, long claimFromMillis) {
-        if (2 * pending.add(unanswered, senders, claimFromMillis, tickNanos) > unanswered.size()) {
+    private void keep(PackedNotices unanswered, Senders senders, long claimFromMillis, boolean areDeferred) {
+        if (2 * pending.add(unanswered, senders, claimFromMillis, tickNanos) > unanswered.size() && !areDeferred) {
             throttle.refusedNew();
         }
     }

@@ -1,5 +1,6 @@
 package org.tamberlane.escrow.notice;
 
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -48,6 +49,11 @@ public final class NoticeSender<T> {
     /** With the window full or the ledger behind there is a queue ahead, in which older wins go first. */
     private static final long BUSY_REPEAT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** A round among the shards takes a few of these. */
+    private static final long DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private record Deferred<T>(List<Notice> notices, T item, long sinceNanos) {}
+
     private static final class Sent<T> {
         final Notices message;
         final T item;
@@ -80,6 +86,7 @@ public final class NoticeSender<T> {
     private final Outbox outbox;
     private final SendWindow window = new SendWindow();
     private final SequencedMap<Long, Sent<T>> sentById = new LinkedHashMap<>();
+    private final ArrayDeque<Deferred<T>> deferred = new ArrayDeque<>();
     private int underWay;
     private long nextId;
     private long sendings;
@@ -118,6 +125,11 @@ public final class NoticeSender<T> {
         sent.filledWindow = 2 * underWay >= window.size();
         sentById.put(nextId++, sent);
         transmit(sent, peer, nowNanos);
+    }
+
+    /** Has a later {@link #repeat} send the notices that the ledger has deferred. They leave half the window to others. */
+    void sendLater(List<Notice> notices, T item, long nowNanos) {
+        deferred.add(new Deferred<>(notices, item, nowNanos));
     }
 
     /** The batch that these receipts are for, or null if it is not under way here. */
@@ -163,6 +175,13 @@ public final class NoticeSender<T> {
 
     /** Repeats what seems lost or was sent to another node, as far as the window goes. */
     public void repeat(String peer, long nowNanos) {
+        while (!deferred.isEmpty()
+                && nowNanos - deferred.element().sinceNanos >= DEFERRAL_NANOS
+                && 2 * underWay < window.size()) {
+            Deferred<T> next = deferred.remove();
+            send(next.notices, next.item, peer, nowNanos);
+        }
+
         if (sentById.isEmpty()) {
             return;
         }

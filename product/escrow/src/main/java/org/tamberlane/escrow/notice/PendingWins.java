@@ -211,6 +211,14 @@ final class PendingWins {
         }
     }
 
+    /** The batch's other wins are committed. */
+    void keepOnly(Batch batch, PackedNotices deferred) {
+        forget(batch);
+        batch.wins = deferred;
+        deferred.unpack().forEach(win -> contents.add(Content.of(win)));
+        count(batch, deferred.size());
+    }
+
     void addTo(WaitingWins waiting) {
         waiting.add(sums);
         segments.forEach(segment -> segment.batches.forEach(batch -> addTo(waiting, batch)));
@@ -277,10 +285,14 @@ final class PendingWins {
 
     private void forget(Batch batch) {
         batch.wins.unpack().forEach(win -> contents.remove(Content.of(win)));
+        count(batch, -batch.wins.size());
+    }
+
+    private void count(Batch batch, int wins) {
         if (batch.segment == null) {
-            unsavedWins -= batch.wins.size();
+            unsavedWins += wins;
         } else {
-            rememberedWins -= batch.wins.size();
+            rememberedWins += wins;
         }
     }
 

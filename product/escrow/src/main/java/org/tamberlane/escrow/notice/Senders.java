@@ -19,9 +19,15 @@ final class Senders {
         return size;
     }
 
+    /** Keeps only those whose notices are deferred. */
     void answer(List<Receipt> receipts) {
-        for (int i = 0; i < size; i++) {
-            senders[i].answer(tickets[i], receipts.get(i) == Receipt.SAVED ? NoticeOutcome.SAVED : NoticeOutcome.GONE);
+        size = 0;
+        for (int i = 0; i < receipts.size(); i++) {
+            switch (receipts.get(i)) {
+                case SAVED -> senders[i].answer(tickets[i], NoticeOutcome.SAVED);
+                case GONE -> senders[i].answer(tickets[i], NoticeOutcome.GONE);
+                case DEFERRED -> add(senders[i], tickets[i]);
+            }
         }
     }
 
