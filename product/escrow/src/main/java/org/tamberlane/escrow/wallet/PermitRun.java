@@ -8,9 +8,19 @@ final class PermitRun {
     private volatile long fromNanos;
     private volatile long untilNanos;
 
+    /** The end of what the leader's replies alone have permitted. Votes extend a permit, but bring no rates. */
+    private volatile long heardUntilNanos;
+
     PermitRun(long nowNanos) {
         fromNanos = nowNanos;
         untilNanos = nowNanos;
+        heardUntilNanos = nowNanos;
+    }
+
+    void hearLeader(long loggedUntilNanos) {
+        if (loggedUntilNanos - heardUntilNanos > 0) {
+            heardUntilNanos = loggedUntilNanos;
+        }
     }
 
     /** Call it before the permit is used. */
@@ -23,7 +33,7 @@ final class PermitRun {
         }
     }
 
-    /** Whether some shard's run reaches from the first shard's last permit to the start of every other run. */
+    /** Whether some shard's run reaches from the last word of the first shard's leader to the start of every other run. */
     static <T> boolean reachesFromFirst(List<T> shards, Function<T, PermitRun> runOf) {
         PermitRun first = runOf.apply(shards.getFirst());
         long latestFromNanos = first.fromNanos;
@@ -32,7 +42,7 @@ final class PermitRun {
         }
         for (int shard = 0; shard < shards.size(); shard++) {
             PermitRun run = runOf.apply(shards.get(shard));
-            if (run.untilNanos - latestFromNanos >= 0 && first.untilNanos - run.fromNanos >= 0) {
+            if (run.untilNanos - latestFromNanos >= 0 && first.heardUntilNanos - run.fromNanos >= 0) {
                 return true;
             }
         }

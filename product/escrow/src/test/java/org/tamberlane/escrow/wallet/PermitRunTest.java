@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 class PermitRunTest {
     private final List<PermitRun> runs = List.of(new PermitRun(0), new PermitRun(0), new PermitRun(0));
     private long now;
+    private boolean hasLeader = true;
 
     @Test
     void aBidderThatWasCutOffWaitsForTheFirstShard() {
@@ -28,10 +29,21 @@ class PermitRunTest {
         assertThat(permit(1, 2)).isTrue();
     }
 
+    @Test
+    void votesAloneKeepTheRatesButDoNotBringThemBack() {
+        permit(0, 1, 2);
+        hasLeader = false;
+        assertThat(permit(0, 1, 2)).isTrue();
+
+        permit();
+        assertThat(permit(0, 1, 2)).isFalse();
+    }
+
     private boolean permit(int... shards) {
         for (long end = now + 10; now < end; ) {
             now++;
             for (int shard : shards) {
+                runs.get(shard).hearLeader(hasLeader ? now + 2 : 0);
                 runs.get(shard).extend(now + 2, now);
             }
         }
