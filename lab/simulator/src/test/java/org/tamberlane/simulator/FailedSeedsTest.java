@@ -65,6 +65,13 @@ class FailedSeedsTest {
                 .allSatisfy(failure -> assertThat(failure).containsPattern("ledger committed (8[5-9]|90)%"));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {30405131155489L, 103476542955190L})
+    void winsThatAnElectionTimedOutAreNoOverload(long seed) {
+        var plan = new Simulation.Plan(Scenario.ELECTION, List.of(), 0);
+        assertThat(Simulation.run(plan, seed, _ -> {}).failure()).isNull();
+    }
+
     @Test
     void aStarvedLedgerKeepsItsPermits() {
         var plan = new Simulation.Plan(Scenario.STARVED, List.of(), 0);

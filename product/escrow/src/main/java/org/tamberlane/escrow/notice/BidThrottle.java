@@ -51,6 +51,10 @@ final class BidThrottle {
     /** A ledger that answers nothing for this long is in an election or out of reach, and not short of capacity. */
     private static final long SILENCE_NANOS = 1_200 * Terms.NANOS_PER_MILLI;
 
+    /** Receipts follow the first new stamp by a round trip, so a silence of this length is enough to get wins refused. */
+    private static final long OUTAGE_NANOS =
+            NoticeSender.STALL_NANOS - NoticeSender.ALLOWANCE_MILLIS * Terms.NANOS_PER_MILLI;
+
     private static final double MOST_GROWTH = 3;
     private static final double SMOOTHING_SECONDS = 0.5;
 
@@ -104,7 +108,7 @@ final class BidThrottle {
 
     /** So does any receipt, however late and for whatever lane. */
     void heardLedger(long nowNanos) {
-        if (nowNanos - heardNanos >= NoticeSender.STALL_NANOS) {
+        if (nowNanos - heardNanos >= (behind ? NoticeSender.STALL_NANOS : OUTAGE_NANOS)) {
             workingSinceNanos = nowNanos;
         }
         heardNanos = nowNanos;

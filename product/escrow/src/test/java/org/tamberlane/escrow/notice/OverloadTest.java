@@ -63,6 +63,18 @@ class OverloadTest {
         assertThat(Math.min(lowest, run(20))).isEqualTo(1);
     }
 
+    /** Stamps resume just before wins run out of patience, and receipts just after. */
+    @Test
+    void norDoesAnElectionThatIsJustShorterThanAWinsPatience() {
+        run(10);
+        ledgerWorks = false;
+        delayMillis = 2_800;
+        run(2);
+        ledgerWorks = true;
+        delayMillis = 0;
+        assertThat(run(20)).isEqualTo(1);
+    }
+
     /** Returns the lowest share. */
     private double run(int seconds) {
         double lowest = 1;
