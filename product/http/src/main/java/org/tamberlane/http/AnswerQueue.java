@@ -167,6 +167,10 @@ final class AnswerQueue implements Responder {
         return waiting == 0 && !withholds;
     }
 
+    boolean isLong() {
+        return waiting >= MOST_WAITING / 4;
+    }
+
     boolean hasRoom() {
         return waiting < MOST_WAITING && postponedBytes < MOST_POSTPONED_BYTES;
     }

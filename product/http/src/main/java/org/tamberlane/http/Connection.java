@@ -260,6 +260,11 @@ final class Connection {
         return traffic.bringsNotices() && (lastRead == LastRead.PUT_OFF || socket.hasMoreThanItsEnd());
     }
 
+    /** Whether it brings surplus requests faster than they are read or answered. */
+    boolean floods() {
+        return traffic.broughtSurplus() && (socket.wasReadFull() || answers.isLong());
+    }
+
     /** Whether to look at its next request before it is set aside, as a pool sends any kind on any idle connection. */
     boolean mayPeek() {
         return lastRead == LastRead.ALL && reader == null && answers.isEmpty() && !answers.hasEnded();

@@ -24,40 +24,69 @@ final class Rations {
     /** So many in two turns are a queue, and not only a pause. */
     private static final int QUEUE_REQUESTS = 64;
 
+    /** Light senders could keep floods waiting for ever, so one that has had all its answers is read this often. */
+    private static final long FLOOD_WAIT_NANOS = 20_000_000;
+
     private final ArrayDeque<Connection> patient = new ArrayDeque<>();
     private final ArrayDeque<Connection> awaitingRoom = new ArrayDeque<>();
+    /** One at a time joins the patient, so that those wait behind no more. */
+    private final ArrayDeque<Connection> flooding = new ArrayDeque<>();
 
+    /** The one that has joined them, until the end of the turn that reads it. */
+    private @Nullable Connection admitted;
+
+    private boolean admittedHasLeft;
+    private long admittedNanos = System.nanoTime();
     private boolean room;
+    private boolean roomForFloods;
     private int patientLeft;
     private int urgentLastTurn;
     private int urgent;
     private int requests;
 
     /** Without {@code room}, the handler wants no patient requests. */
-    void startTurn(boolean room) {
+    void startTurn(boolean room, boolean roomForFloods, long nowNanos) {
         this.room = room;
+        this.roomForFloods = room && roomForFloods;
         urgentLastTurn = urgent;
         urgent = requests = 0;
         patientLeft = patientRation();
         while (room && !awaitingRoom.isEmpty()) {
             patient.add(awaitingRoom.remove());
         }
+        admitted = admittedHasLeft ? null : admitted;
+        admittedHasLeft = false;
+        Connection first = flooding.peek();
+        boolean isOverdue =
+                room && first != null && first.answers.isEmpty() && nowNanos - admittedNanos >= FLOOD_WAIT_NANOS;
+        if (first != null && (this.roomForFloods || isOverdue) && admitted == null) {
+            patient.add(flooding.remove());
+            admitted = first;
+            admittedNanos = nowNanos;
+        }
     }
 
     /** Whether a connection's requests must not be handled now. */
     boolean holdsBack(Connection connection) {
-        return connection.traffic.isPatient() && (patientLeft <= 0 || (!room && connection.needsRoom()));
+        boolean hasRoom = connection.floods() && !connection.equals(admitted) ? roomForFloods : room;
+        return connection.traffic.isPatient() && (patientLeft <= 0 || (!hasRoom && connection.needsRoom()));
     }
 
     void setAside(Connection connection) {
         connection.setAside(true);
-        (patientLeft > 0 && !room ? awaitingRoom : patient).add(connection);
+        if (connection.floods() && connection.needsRoom()) {
+            flooding.add(connection);
+        } else {
+            (patientLeft > 0 && !room ? awaitingRoom : patient).add(connection);
+        }
     }
 
     /** The connection that has been set aside longest, while the ration lasts. */
     @Nullable
     Connection next() {
-        return patientLeft > 0 ? patient.poll() : null;
+        Connection next = patientLeft > 0 ? patient.poll() : null;
+        admittedHasLeft |= next != null && next.equals(admitted);
+        return next;
     }
 
     void count(Kind kind) {
@@ -84,7 +113,7 @@ final class Rations {
 
     /** Whether a connection waits only for the next turn. */
     boolean hasWaiting() {
-        return !patient.isEmpty();
+        return !patient.isEmpty() || (roomForFloods && !flooding.isEmpty());
     }
 
     int urgent() {

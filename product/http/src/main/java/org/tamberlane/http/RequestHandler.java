@@ -13,6 +13,8 @@ public interface RequestHandler {
         URGENT,
         /** It showed a key or a token. Such requests get only a share of each turn. */
         PATIENT,
+        /** The same, and most of its sort are needless just now, as in a flood of repeats. */
+        SURPLUS,
         /** It showed neither. These share with the patient ones, and their connections are the first to be dropped. */
         KEYLESS
     }
@@ -31,6 +33,11 @@ public interface RequestHandler {
 
     /** False to leave patient requests in their sockets for now. A few may still come. */
     boolean hasRoom();
+
+    /** False to do so only for the connections that bring {@link Kind#SURPLUS} in bulk. */
+    default boolean hasRoomForFloods() {
+        return true;
+    }
 
     /** Hears what became of a response with a deadline. {@code maybeSent} is false only if the client will never get it. */
     void settle(int tag, boolean maybeSent);

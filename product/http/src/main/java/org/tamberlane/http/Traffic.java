@@ -19,6 +19,7 @@ final class Traffic {
 
     private boolean pipelines;
     private boolean sentNotice;
+    private boolean surplusInRead;
 
     /** Read since it last showed a key. */
     private long keylessBytes;
@@ -29,6 +30,7 @@ final class Traffic {
     void startRead(int bytes) {
         keylessBytes += Math.max(bytes, Rations.BYTES_PER_REQUEST);
         others = 0;
+        surplusInRead = false;
     }
 
     void sawRequest(Kind kind) {
@@ -38,7 +40,8 @@ final class Traffic {
             others++;
         }
         patient = others > (best == Kind.URGENT ? 1 : 0);
-        sentNotice |= kind == Kind.PATIENT;
+        surplusInRead |= kind == Kind.SURPLUS;
+        sentNotice |= kind == Kind.PATIENT || surplusInRead;
         headKind = null;
         if (kind != Kind.KEYLESS) {
             sawKey();
@@ -99,6 +102,11 @@ final class Traffic {
 
     boolean isUrgent() {
         return best == Kind.URGENT && !isPatient();
+    }
+
+    /** In its last read. */
+    boolean broughtSurplus() {
+        return surplusInRead;
     }
 
     boolean bringsNotices() {

@@ -137,7 +137,7 @@ final class Worker implements Postponed {
         pulse.beat();
         nextReady = 0;
         long startNanos = System.nanoTime();
-        rations.startTurn(handler.hasRoom() || stopping);
+        rations.startTurn(handler.hasRoom() || stopping, handler.hasRoomForFloods() || stopping, startNanos);
         shedding.startTurn(startNanos);
         unread = false;
 

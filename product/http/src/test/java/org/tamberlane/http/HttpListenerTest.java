@@ -119,6 +119,30 @@ class HttpListenerTest extends ListenerRig {
     }
 
     @Test
+    void aFloodWaitsInItsSocketAndALightSenderOfTheSameRequestsDoesNot() throws Exception {
+        floodsMustWait = true;
+        RawClient flood = connect().send(post("/surplus", "", ""));
+        RawClient light = connect().send(post("/surplus", "", ""));
+        await(() -> wins.get() == 2);
+        freeze();
+        flood.send(post("/surplus", "", "x".repeat(100)).repeat(300));
+        thaw.release();
+
+        for (int i = 0; i < 10; i++) {
+            int before = wins.get();
+            light.send(post("/surplus", "", ""));
+            await(() -> wins.get() > before);
+        }
+        assertThat(patientHandled).hasValueLessThan(250);
+
+        // However long the lack of room lasts, it goes on whenever it has had its answers.
+        for (int i = 0; i < 312; i++) {
+            deferred.take().accept(Answer.NO_CONTENT);
+        }
+        assertThat(patientHandled).hasValue(300);
+    }
+
+    @Test
     void anUrgentRequestDoesNotWaitForWhatItsConnectionCarriedBefore() throws Exception {
         RawClient client = connect();
         for (String body : List.of("a", "x".repeat(40_000))) {

@@ -68,6 +68,7 @@ abstract class ListenerRig {
     final AtomicInteger patientHandled = new AtomicInteger();
     final BlockingQueue<Integer> patientCounts = new LinkedBlockingQueue<>();
     volatile boolean patientMustWait;
+    volatile boolean floodsMustWait;
     volatile int waitMillis = 1;
     int threads = 1;
     Duration maxAge = Duration.ofDays(1);
@@ -115,6 +116,12 @@ abstract class ListenerRig {
                     bodyLengths.add(request.body().remaining());
                     deferred.add(answer -> answers.give(ticket, answer));
                     return Kind.PATIENT;
+                }
+                case "/surplus" -> {
+                    int ticket = responder.defer();
+                    (request.body().hasRemaining() ? patientHandled : wins).incrementAndGet();
+                    deferred.add(answer -> answers.give(ticket, answer));
+                    return Kind.SURPLUS;
                 }
                 case "/patient" -> {
                     patientHandled.incrementAndGet();
@@ -205,7 +212,7 @@ abstract class ListenerRig {
         public Kind kindOf(Request head) {
             return switch (head.target().split("\\?")[0]) {
                 case "/gone" -> Kind.KEYLESS;
-                case "/win", "/defer", "/patient" -> Kind.PATIENT;
+                case "/win", "/defer", "/patient", "/surplus" -> Kind.PATIENT;
                 default -> Kind.URGENT;
             };
         }
@@ -213,6 +220,11 @@ abstract class ListenerRig {
         @Override
         public boolean hasRoom() {
             return !patientMustWait;
+        }
+
+        @Override
+        public boolean hasRoomForFloods() {
+            return !floodsMustWait;
         }
 
         @Override

@@ -18,6 +18,7 @@ import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.http.Answers;
+import org.tamberlane.http.RequestHandler.Kind;
 import org.tamberlane.http.Responder;
 import org.tamberlane.http.framing.Answer;
 
@@ -58,14 +59,13 @@ public final class NoticeEndpoint {
         return (ticket, outcome) -> answers.give(ticket, count(kind, outcome));
     }
 
-    /** Returns whether the token is ours. */
-    public boolean handle(Target target, NoticeUrls urls, Responder responder) {
+    public Kind handle(Target target, NoticeUrls urls, Responder responder) {
         NoticeOutcome atOnce = urls.read(target, System.currentTimeMillis(), formatOfShard);
         NoticeFields notice = urls.notice();
         if (atOnce != null || notice.shard() >= committersByShard.size()) {
             // A bidder with too few shards in its fleet file stops as soon as the ledger says so.
             responder.send(count(target.kind(), atOnce == null ? NoticeOutcome.UNSAVED : atOnce));
-            return atOnce != NoticeOutcome.NOT_OURS;
+            return atOnce == NoticeOutcome.NOT_OURS ? Kind.KEYLESS : Kind.PATIENT;
         }
 
         if (!notice.isLoss()) {
@@ -79,7 +79,7 @@ public final class NoticeEndpoint {
         if (log != null) {
             log.notice(notice, target);
         }
-        return true;
+        return committersByShard.get(notice.shard()).seesMostlyRepeats() ? Kind.SURPLUS : Kind.PATIENT;
     }
 
     public boolean isOurs(Target target, NoticeUrls urls) {
@@ -88,8 +88,16 @@ public final class NoticeEndpoint {
 
     /** False while further notices should wait in their sockets. */
     public boolean hasRoom() {
+        return noShard(NoticeCommitter::isFull);
+    }
+
+    public boolean hasRoomForFloods() {
+        return noShard(NoticeCommitter::isFlooded);
+    }
+
+    private boolean noShard(Predicate<NoticeCommitter> condition) {
         for (int shard = 0; shard < committersByShard.size(); shard++) {
-            if (committersByShard.get(shard).isFull()) {
+            if (condition.test(committersByShard.get(shard))) {
                 return false;
             }
         }

@@ -142,6 +142,11 @@ public final class Router implements RequestHandler {
     }
 
     @Override
+    public boolean hasRoomForFloods() {
+        return notices.hasRoomForFloods();
+    }
+
+    @Override
     public long tend(Postponed postponed) {
         return bids.tend(postponed);
     }
@@ -195,7 +200,7 @@ public final class Router implements RequestHandler {
             meters.countMalformedNotice(target.kind());
             return refuse(refusal, responder);
         }
-        return notices.handle(target, urls, responder) ? Kind.PATIENT : Kind.KEYLESS;
+        return notices.handle(target, urls, responder);
     }
 
     private ExchangeMeters metersFor(String exchange) {

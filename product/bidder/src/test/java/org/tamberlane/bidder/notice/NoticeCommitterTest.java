@@ -253,7 +253,8 @@ class NoticeCommitterTest {
         }
         assertThat(committer.bidShare() < 0.5).isEqualTo(!repeats);
         assertThat(committer.bidShare() == 1).isEqualTo(repeats);
-        assertThat(committer.isFull()).isEqualTo(repeats);
+        assertThat(committer.isFlooded()).isEqualTo(repeats);
+        assertThat(committer.isFull()).isFalse();
     }
 
     @Test

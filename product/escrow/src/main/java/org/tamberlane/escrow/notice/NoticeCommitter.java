@@ -44,7 +44,12 @@ public final class NoticeCommitter {
     /** With so many, a wake-up costs little beside them, and waiting for one would fill memory. */
     private static final int BUSY_AT = 10_000;
 
-    private static final int FULL_OF_REPEATS_AT = 5_000;
+    /** While most wins are repeats, the senders that bring them in bulk are held back from here on. */
+    private static final int FLOODED_AT = 5_000;
+
+    /** And all senders from here on, which only very many light ones can reach. */
+    private static final int FULL_OF_REPEATS_AT = 80_000;
+
     private static final int MOST_REMEMBERED = 200_000;
 
     /** Even a ledger that is far behind is told of this many accounts one by one. */
@@ -75,7 +80,7 @@ public final class NoticeCommitter {
     /** Those of them that had left the intakes at the last count. */
     private int taken;
 
-    private volatile int fullAt = FULL_AT;
+    private volatile boolean mostlyRepeats;
     private double bidShare = 1;
     private int mostListed = Claims.MOST_LISTED;
     private boolean hurried;
@@ -140,7 +145,7 @@ public final class NoticeCommitter {
         if (moving && isOverloaded()) {
             throttle.overflowed();
         }
-        fullAt = moving && throttle.seesMostlyRepeats() ? FULL_OF_REPEATS_AT : FULL_AT;
+        mostlyRepeats = moving && throttle.seesMostlyRepeats();
         if (claiming) {
             claim(takenBy.takenStampMillis(), overdue, terms);
         }
@@ -197,7 +202,17 @@ public final class NoticeCommitter {
 
     /** Whether further wins should be left in their sockets. Any thread may ask. */
     public boolean isFull() {
-        return inMemory.get() >= fullAt;
+        return inMemory.get() >= (mostlyRepeats ? FULL_OF_REPEATS_AT : FULL_AT);
+    }
+
+    /** Any thread may ask. */
+    public boolean seesMostlyRepeats() {
+        return mostlyRepeats;
+    }
+
+    /** Whether the senders of a flood of repeats should be held back. Any thread may ask. */
+    public boolean isFlooded() {
+        return mostlyRepeats && inMemory.get() >= FLOODED_AT;
     }
 
     /** Whether the notices are few, each has left with the first tick after it came, and none is pending. */
