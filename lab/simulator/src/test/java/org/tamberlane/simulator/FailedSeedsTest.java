@@ -3,7 +3,6 @@ package org.tamberlane.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,15 +53,12 @@ class FailedSeedsTest {
                 .isNull();
     }
 
-    /**
-     * Expected to fail: the shortest claims of 37 bidders take over a tenth of a log of 835 notices a second. Any change to the
-     * messages may make it pass by chance, so only a failure of another kind fails the test.
-     */
-    @Test
-    void aFullLogGivesClaimsNoMoreThanASeventh() {
-        Simulation.Outcome outcome = Simulation.run(Simulation.Plan.ANY, 186327310378804L, _ -> {});
-        assertThat(Optional.ofNullable(outcome.failure()).stream().map(Object::toString))
-                .allSatisfy(failure -> assertThat(failure).containsPattern("ledger committed (8[5-9]|90)%"));
+    /** The shortest claims of 37 bidders once took over a tenth of a log of 835 notices a second. */
+    @ParameterizedTest
+    @ValueSource(longs = {186327310378804L, 137006135145881L})
+    void claimsLeaveAStarvedLogToTheWins(long seed) {
+        var plan = new Simulation.Plan(Scenario.STARVED, List.of(), 0);
+        assertThat(Simulation.run(plan, seed, _ -> {}).failure()).isNull();
     }
 
     @ParameterizedTest

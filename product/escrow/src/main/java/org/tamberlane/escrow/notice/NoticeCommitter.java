@@ -53,7 +53,7 @@ public final class NoticeCommitter {
     private static final int MOST_REMEMBERED = 200_000;
 
     /** Even a ledger that is far behind is told of this many accounts one by one. */
-    private static final int LEAST_LISTED = 8;
+    private static final int LEAST_LISTED = 4;
 
     private static final int WINS_A_SECOND_PER_LISTED = 8;
 
