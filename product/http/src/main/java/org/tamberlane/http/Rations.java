@@ -68,7 +68,7 @@ final class Rations {
 
     /** Whether a connection's requests must not be handled now. */
     boolean holdsBack(Connection connection) {
-        boolean hasRoom = connection.floods() && !connection.equals(admitted) ? roomForFloods : room;
+        boolean hasRoom = (connection.floods() && !connection.equals(admitted)) ? roomForFloods : room;
         return connection.traffic.isPatient() && (patientLeft <= 0 || (!hasRoom && connection.needsRoom()));
     }
 
