@@ -11,6 +11,7 @@
 | A failed script showed 300 characters, and its log was in a temporary folder | It shows 30 lines, and the log is in `target/test-logs/scripts` |
 | `--repinned` in `expected.txt` was taken for a pattern of failure, so that case never ran | Options are passed on |
 | With a package missing, `.ci/run` left out the scripts and the promise check, and passed | It fails |
+| A mutant's class loader could close a cached jar that another was reading, which once failed `RemovedRulesTest` | Jars are not cached there |
 | Seven or more system tests count on one day's budget, in UTC. This is from reading | No test cluster starts from 23:54 until just after midnight |
 
 **Cost.** A run that meets midnight waits up to six minutes.

@@ -3,6 +3,7 @@ package org.tamberlane.simulator.mutants;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URLClassLoader;
+import java.net.URLConnection;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -40,6 +42,12 @@ class RemovedRulesTest {
             Scenario.MANY_DAYS,
             Scenario.SILENT_EXCHANGE);
     private static final int BIDDERS = 3;
+
+    /** Closing a mutant's loader would otherwise close a cached jar while another loader reads time zones from it. */
+    @BeforeAll
+    static void shareNoJars() {
+        URLConnection.setDefaultUseCaches("jar", false);
+    }
 
     static Stream<Mutant> mutants() {
         return Stream.of(
