@@ -10,6 +10,8 @@
 
 **Relatives.** `bug-new-store-password-unnoticed.md`. From reading, a reload takes such a file too, and closes a working connection for one that can't be opened.
 
-**Suggested fix.** List the password among the secrets of that region's bidders and profiles node, and load the authority in the check.
+**Fix.** The check loads both files. A node's machine needs only its own region's, so there a fault is an error if no region's store can be used, and otherwise a warning. On the authority's machine it is always an error.
 
-**State.** Open.
+**Test.** The script.
+
+**Cost.** None.

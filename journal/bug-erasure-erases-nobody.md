@@ -15,6 +15,6 @@ It answers only once that moment has passed, as Spanner's commit wait does. Stam
 
 From format 8 each replica's report of its clocks has its user key's fingerprint. The books keep the last that a majority had, and a node with another refuses uploads, erasures and feeds.
 
-**Tests.** In `UsersTest`: `anErasureIsDatedByTheBooks`, `whatAFastClockHasDatedKeepsItsPlaceInTheOrder` and `aNodeWithAnotherKeyThanTheMajoritysWritesNothing`. `UserBookTest.theUserKeyIsTheLastThatAMajorityHad`. They need the new field, so only the scripts ran against the old code.
+**Tests.** In `UsersTest`: `anErasureIsDatedByTheBooks`, `whatAFastClockHasDatedKeepsItsPlaceInTheOrder` and `aNodeWithAnotherKeyThanTheMajoritysWritesNothing`. `UserBookTest.theUserKeyIsTheLastThatAMajorityHad`. They need the new field, so only the scripts ran against the old code. With the new rules taken out of a copy, the tests of those rules failed.
 
 **Cost.** Up to ten bytes in each report. An erasure takes at least 0.25 s, and over 3 s at a node whose clock is wrong.

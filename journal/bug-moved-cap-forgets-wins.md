@@ -10,6 +10,10 @@
 
 **Relatives.** From reading: a capped campaign that joins a capped order, and a win that is fed while its cap is briefly removed.
 
-**Suggested fix.** File every win that names a user under its campaign, order and advertiser, whether or not each has a cap yet. For a joining, feed the shard's wins again from `firstRow`, which changes nothing else.
+**Fix.** `Counters` files every win that names a user under its campaign, order and advertiser, whether or not each has a cap yet. An owner with no cap keeps 100 wins of a user at most. Feeding the log again at each new cap would be exact, but would stop all capped bids meanwhile.
 
-**State.** Open.
+**Tests.** `CountersTest`, and the script.
+
+**Cost.** A win takes up to three entries of 16 bytes in a profile and in the feed, where it took one. We did not measure the feed.
+
+**Left open.** Wins from before a campaign joined an order count there only after a rebuild.

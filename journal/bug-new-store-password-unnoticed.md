@@ -10,6 +10,8 @@
 
 **Relatives.** `bug-check-passes-missing-store-files.md`.
 
-**Suggested fix.** List the password among the secrets of that region's bidders and profiles node, and add `profile_store` to the page's table.
+**Fix.** `ConfigWatch` watches every store's password file. It does not require them, as it does a role's secrets, since a machine has only its own region's.
 
-**State.** Open.
+**Test.** The script.
+
+**Cost.** None.

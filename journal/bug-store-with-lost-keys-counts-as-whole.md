@@ -14,7 +14,7 @@ A feeder falls back only to lists that this process last had in force. Its first
 
 Keeping users in a fixed set of hashes, each with a generation, would be exact. It needs a new prefix, so every store would be rebuilt at the upgrade, which takes hours for a large one, and bidders of two releases could not share a store. We did not build it.
 
-**Tests.** `LostKeysTest` on a real server, and `FeederTest`. They need the new code to compile, so only the scripts ran against the old.
+**Tests.** `LostKeysTest` on a real server, and `FeederTest`. They need the new code to compile, so only the scripts ran against the old. With the new rules taken out of a copy, the tests of those rules failed.
 
 **Cost.** One script over 516 keys for each seal. A profiles node that restarts while a replacement is loading leaves that audience out until it is loaded.
 

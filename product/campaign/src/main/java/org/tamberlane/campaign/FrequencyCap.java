@@ -18,6 +18,14 @@ public record FrequencyCap(int impressions, String per, String group) {
 
     /** Under which a {@link Profile} lists the wins that it counts. */
     public long key(String campaign) {
+        return key(group, campaign);
+    }
+
+    public static String nameOf(GroupId group) {
+        return group.kind().name() + " " + group.name();
+    }
+
+    public static long key(String group, String campaign) {
         return Profile.keyOf(group.isEmpty() ? "campaign " + campaign : group);
     }
 }

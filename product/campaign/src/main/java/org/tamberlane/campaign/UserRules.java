@@ -28,7 +28,7 @@ public record UserRules(
 
     /** With the caps of an order or advertiser after its own. */
     public UserRules within(Group group) {
-        String name = group.id().kind().name() + " " + group.id().name();
+        String name = FrequencyCap.nameOf(group.id());
         return withCaps(
                 Stream.concat(
                                 caps.stream(),

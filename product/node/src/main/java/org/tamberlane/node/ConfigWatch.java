@@ -15,6 +15,7 @@ import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.node.config.Secret;
 import org.tamberlane.node.config.SigningKey;
+import org.tamberlane.node.config.StoreConfig;
 
 /** Reads the fleet file again when it or one of its secrets changes. A bad edit leaves the last good one in force. */
 final class ConfigWatch {
@@ -92,9 +93,13 @@ final class ConfigWatch {
 
     /** Dates and lengths would miss a file that is shipped with a fixed date. */
     private List<ByteBuffer> contents() {
-        return Stream.concat(
+        return Stream.of(
                         Stream.of(file, current.signing().fingerprintsFile()),
-                        current.secretsOf(role).stream().map(Secret::file))
+                        current.secretsOf(role).stream().map(Secret::file),
+                        current.regions().stream()
+                                .flatMap(region -> Stream.ofNullable(region.profileStore()))
+                                .flatMap(StoreConfig::passwordFiles))
+                .flatMap(files -> files)
                 .map(ConfigWatch::contentOf)
                 .toList();
     }

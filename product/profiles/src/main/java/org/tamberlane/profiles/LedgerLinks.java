@@ -12,9 +12,11 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.tamberlane.escrow.flow.Lane;
 import org.tamberlane.node.Node;
+import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.LedgerConfig;
 import org.tamberlane.node.config.ProfilesConfig;
+import org.tamberlane.node.link.Dialer;
 import org.tamberlane.node.link.Link;
 import org.tamberlane.node.link.LinkListener;
 import org.tamberlane.profiles.feed.Ask;
@@ -33,6 +35,7 @@ final class LedgerLinks implements Feeder.Source {
     /** Those of this region come first. */
     private final List<String> names = new CopyOnWriteArrayList<>();
 
+    private final Map<String, Dialer> dialersByName = new ConcurrentHashMap<>();
     private final Map<String, Link> linksByName = new ConcurrentHashMap<>();
     private final BlockingQueue<Heard> heard = new LinkedBlockingQueue<>();
     private int chosen;
@@ -46,10 +49,8 @@ final class LedgerLinks implements Feeder.Source {
                 .sorted(Comparator.comparing(
                         ledger -> !ledger.region().equals(node.self().region())))
                 .toList();
-        ledgers.forEach(ledger -> dial(node, node.fleet(), ledger));
-        node.onReload(fleet -> fleet.ledgers().stream()
-                .filter(ledger -> !names.contains(ledger.name()))
-                .forEach(ledger -> dial(node, fleet, ledger)));
+        ledgers.forEach(ledger -> follow(node, node.fleet(), ledger));
+        node.onReload(fleet -> fleet.ledgers().forEach(ledger -> follow(node, fleet, ledger)));
     }
 
     @Override
@@ -96,9 +97,16 @@ final class LedgerLinks implements Feeder.Source {
         return link.send(frame, Lane.CONTROL.orIfLarge(Lane.OTHER, frame.length), null);
     }
 
-    private void dial(Node<ProfilesConfig> node, FleetConfig fleet, LedgerConfig ledger) {
+    private void follow(Node<ProfilesConfig> node, FleetConfig fleet, LedgerConfig ledger) {
+        Address address = fleet.route(node.self(), ledger.linkAddress());
+        dialersByName
+                .computeIfAbsent(ledger.name(), _ -> dial(node, address, ledger))
+                .expectAt(address);
+    }
+
+    private Dialer dial(Node<ProfilesConfig> node, Address address, LedgerConfig ledger) {
         names.add(ledger.name());
-        node.links().dial(fleet.route(node.self(), ledger.linkAddress()), ledger.name(), new LinkListener() {
+        return node.links().dial(address, ledger.name(), new LinkListener() {
             @Override
             public void opened(Link link) {
                 linksByName.put(ledger.name(), link);

@@ -231,7 +231,9 @@ public final class UserRoutes {
 
     private ObjectNode describe(Audience audience) {
         return shard.read(books -> {
-            long epoch = UserBook.storeEpoch(books.state().epochs().getLast().tag(), audience.fingerprint());
+            long epoch = books.state()
+                    .users()
+                    .storeEpoch(books.state().epochs().getLast().tag(), audience.fingerprint());
             List<String> waiting = fleet.get().profiles().stream()
                     .map(ProfilesConfig::region)
                     .filter(region -> !stores.has(region, epoch, audience.serial()))

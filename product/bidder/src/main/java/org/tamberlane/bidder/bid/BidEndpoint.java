@@ -223,6 +223,10 @@ public final class BidEndpoint {
         return permit.stampMillis() - bid.stampMillis() > permit.winWindowMillis();
     }
 
+    public long clockCorrectionMillis() {
+        return parts.store().clockCorrectionMillis();
+    }
+
     /** The tag of a shard's books, as far as this bidder has heard. */
     public long epochOf(int shard) {
         return shard < parts.wallets().size() ? parts.wallets().get(shard).epoch() : 0;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.bidder.log.AuctionLines;
@@ -13,6 +14,7 @@ import org.tamberlane.bidder.metrics.ExchangeMeters;
 import org.tamberlane.bidder.metrics.Meters;
 import org.tamberlane.bidder.url.NoticeUrls;
 import org.tamberlane.bidder.url.Target;
+import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.notice.NoticeCommitter;
@@ -34,6 +36,7 @@ public final class NoticeEndpoint {
     private final NoticeCommitter.Sender lossSender;
     private final Predicate<NoticeFields> isPastWindow;
     private final IntUnaryOperator formatOfShard;
+    private final LongSupplier clockCorrectionMillis;
     private final Meters meters;
     private final Function<String, ExchangeMeters> newMeters;
     private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
@@ -44,6 +47,7 @@ public final class NoticeEndpoint {
             Answers answers,
             Predicate<NoticeFields> isPastWindow,
             IntUnaryOperator formatOfShard,
+            LongSupplier clockCorrectionMillis,
             Meters meters) {
         // One kind of list, whoever calls, keeps the code that the rehearsal compiled.
         this.committersByShard = new ArrayList<>(committersByShard);
@@ -51,6 +55,7 @@ public final class NoticeEndpoint {
         lossSender = senderOf(NoticeUrls.LOSS, answers);
         this.isPastWindow = isPastWindow;
         this.formatOfShard = formatOfShard;
+        this.clockCorrectionMillis = clockCorrectionMillis;
         this.meters = meters;
         newMeters = meters::forExchange;
     }
@@ -68,6 +73,9 @@ public final class NoticeEndpoint {
             return atOnce == NoticeOutcome.NOT_OURS ? Kind.KEYLESS : Kind.PATIENT;
         }
 
+        if (notice.get(BidField.USER) != 0) {
+            notice.correctTime(clockCorrectionMillis.getAsLong());
+        }
         if (!notice.isLoss()) {
             metersByExchange
                     .computeIfAbsent(notice.exchange(), newMeters)

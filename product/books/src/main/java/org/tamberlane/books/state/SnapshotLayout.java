@@ -91,8 +91,7 @@ public final class SnapshotLayout {
             header.record(state.users, (out, users) -> {
                 state.rateEdits.write(out);
                 state.userEdits.write(out);
-                users.copies().write(out);
-                users.keyVotes().write(out);
+                users.writeAdded(out);
             });
         }
         state.campaigns.accounts.sums.noteSnapshot();
@@ -198,8 +197,7 @@ public final class SnapshotLayout {
             header.recordInto(in -> {
                 state.rateEdits.read(in);
                 state.userEdits.read(in);
-                state.users.copies().read(in);
-                state.users.keyVotes().read(in);
+                state.users.readAdded(in);
             });
         }
         return state;

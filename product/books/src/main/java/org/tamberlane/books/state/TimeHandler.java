@@ -45,6 +45,9 @@ final class TimeHandler {
             case TimeCommand.ConfirmTime confirmed -> {
                 if (timeline.wallClock.confirm(confirmed.wallMillis())) {
                     campaigns.goBack();
+                    if (timeline.format() >= Format.STAMPED_USERS) {
+                        users.afterTimeWentBack();
+                    }
                 }
                 campaigns.calendar.advance(CAMPAIGNS_PER_WALL_TIME);
             }

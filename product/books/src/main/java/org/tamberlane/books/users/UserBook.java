@@ -39,6 +39,7 @@ public final class UserBook {
     private final Erasures erasures = new Erasures();
     private final ErasureCopies copies = new ErasureCopies();
     private final UserKeyVotes keyVotes = new UserKeyVotes();
+    private long timesTakenBack;
     private long serial;
     private long members;
 
@@ -121,8 +122,26 @@ public final class UserBook {
     }
 
     /** A store's progress holds only within one epoch of the books and under one key, since lists of another key leave it. */
-    public static long storeEpoch(long booksEpoch, long fingerprint) {
-        return booksEpoch ^ fingerprint;
+    public long storeEpoch(long booksEpoch, long fingerprint) {
+        return (booksEpoch ^ fingerprint) + timesTakenBack;
+    }
+
+    /** Stores may have swept live counts on the false date, so each must be fed from the start. */
+    public void afterTimeWentBack() {
+        timesTakenBack++;
+    }
+
+    /** What format 8 adds. */
+    public void writeAdded(WireWriter out) {
+        copies.write(out);
+        keyVotes.write(out);
+        out.number(timesTakenBack);
+    }
+
+    public void readAdded(WireReader in) {
+        copies.read(in);
+        keyVotes.read(in);
+        timesTakenBack = in.amount();
     }
 
     /** By id. */

@@ -99,10 +99,14 @@ class UserBookTest {
         assertThat(members()).isEmpty();
 
         long version = users().versionOf("a");
+        long epoch = users().storeEpoch(1, 2);
         var corrected = new TimeCommand.WallTime("a", startMillis + 50_000, List.of("a"));
         apply(corrected, new TimeCommand.ConfirmTime(startMillis + 50_000), corrected);
         assertThat(members()).containsExactly(10);
         assertThat(users().versionOf("a")).as("so that stores load it again").isGreaterThan(version);
+        assertThat(users().storeEpoch(1, 2))
+                .as("so that they get their wins again")
+                .isNotEqualTo(epoch);
     }
 
     @Test

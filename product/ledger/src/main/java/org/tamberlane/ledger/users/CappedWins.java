@@ -2,7 +2,6 @@ package org.tamberlane.ledger.users;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,12 +9,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tamberlane.admin.shard.Shard;
-import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.wins.WinRow;
-import org.tamberlane.campaign.FrequencyCap;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.Profile;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.escrow.message.Bid;
@@ -29,30 +28,10 @@ final class CappedWins {
     /** About a tenth of a second's work. */
     private static final int MOST_ROWS = 200_000;
 
-    /** So that a cap which is made a little wider still finds what it needs. */
-    private static final int LEAST_KEPT_HOURS = 24;
-
-    private static final int LEAST_KEPT_WINS = 16;
-
     private final HostedShard shard;
-    private final Map<Integer, Counters> countersByCampaign = new ConcurrentHashMap<>();
+    private final Map<Integer, Known> countersByCampaign = new ConcurrentHashMap<>();
 
-    /** What a profile keeps for the caps of one campaign, order or advertiser. */
-    private record Counter(long key, int hours, int most) {
-        static Counter of(FrequencyCap cap, String campaign) {
-            int hours = (int) Math.ceilDiv(cap.duration().toSeconds(), 3_600);
-            return new Counter(
-                    cap.key(campaign),
-                    Math.max(hours, LEAST_KEPT_HOURS),
-                    Math.max(2 * cap.impressions(), LEAST_KEPT_WINS));
-        }
-
-        Counter widest(Counter other) {
-            return new Counter(key, Math.max(hours, other.hours), Math.max(most, other.most));
-        }
-    }
-
-    private record Counters(long revision, Collection<Counter> all) {}
+    private record Known(long revision, Counters counters) {}
 
     record Win(long bidMillis, Batch.Impression impression) {}
 
@@ -73,19 +52,18 @@ final class CappedWins {
     long firstRow() throws IOException {
         int hours = IntStream.range(
                         0, shard.read(books -> books.state().campaigns().size()))
-                .boxed()
-                .flatMap(campaign -> countersOf(campaign).stream())
-                .mapToInt(Counter::hours)
+                .map(campaign -> countersOf(campaign).cappedHours())
                 .max()
                 .orElse(0);
-        long wallMillis = shard.read(books -> books.state().timeline().wallMillis());
-        return shard.books().winLog().segments().boundaryBefore(wallMillis - TimeUnit.HOURS.toMillis(hours + 1L));
+        // Blocks are dated by this time. It stands still in an outage, which only makes a rebuild read more.
+        long reachedMillis = shard.read(books -> books.state().timeline().reachedWallMillis());
+        return shard.books().winLog().segments().boundaryBefore(reachedMillis - TimeUnit.HOURS.toMillis(hours + 1L));
     }
 
     Read read(long fromRow, int mostWins) throws IOException {
         long epoch = shard.read(books -> books.state().epochs().getLast().tag());
         var scan = new Shard.WinVisitor() {
-            final Map<Integer, Collection<Counter>> counters = new HashMap<>();
+            final Map<Integer, Counters> counters = new HashMap<>();
             final List<Win> wins = new ArrayList<>();
             long nextRow = fromRow;
             int rows;
@@ -103,14 +81,16 @@ final class CappedWins {
                     int serial = Objects.hash(bid.shard(), bid.lease(), bid.thread()) * 1_021 + (int) bid.number();
                     long tail =
                             Profile.tail(Math.max(bid.timeMillis(), win.notice().timeMillis()), serial);
-                    for (Counter counter : counters.computeIfAbsent(bid.campaign(), CappedWins.this::countersOf)) {
+                    for (Counters.Counter counter : counters.computeIfAbsent(
+                                    bid.campaign(), CappedWins.this::countersOf)
+                            .all()) {
                         wins.add(new Win(
                                 bid.timeMillis(),
                                 new Batch.Impression(
                                         bid.user(),
-                                        Profile.head(counter.key, counter.hours),
+                                        Profile.head(counter.key(), counter.hours()),
                                         tail,
-                                        counter.most,
+                                        counter.most(),
                                         bid.epoch() == epoch ? 0 : bid.timeMillis())));
                     }
                 }
@@ -125,24 +105,27 @@ final class CappedWins {
     }
 
     /** Publishing may copy a large offer while the books wait, so that is done once for each revision. */
-    private Collection<Counter> countersOf(int campaign) {
-        Counters known = countersByCampaign.getOrDefault(campaign, new Counters(-1, List.of()));
-        Counters latest = shard.read(books -> Optional.ofNullable(books.state().campaign(campaign))
+    private Counters countersOf(int campaign) {
+        Known known = countersByCampaign.getOrDefault(campaign, new Known(-1, new Counters(List.of(), 0)));
+        Known latest = shard.read(books -> Optional.ofNullable(books.state().campaign(campaign))
                         .filter(book -> book.listing().revision() != known.revision)
-                        .map(CampaignBook::published))
-                .map(CappedWins::decode)
+                        .map(book -> Map.entry(book.published(), book.packed().outline())))
+                .map(found -> decode(found.getKey(), found.getValue()))
                 .orElse(known);
         countersByCampaign.put(campaign, latest);
-        return latest.all;
+        return latest.counters;
     }
 
-    private static Counters decode(Definition definition) {
-        String id = CampaignCodec.decodeOutline(definition.offer()).id();
-        return new Counters(
+    private static Known decode(Definition definition, Campaign outline) {
+        List<GroupId> groups = Stream.concat(
+                        Stream.ofNullable(outline.order()).map(GroupId::order),
+                        Stream.of(GroupId.advertiser(outline.advertiser())))
+                .toList();
+        return new Known(
                 definition.sequence(),
-                CampaignCodec.decodeUserRules(definition.offer()).caps().stream()
-                        .map(cap -> Counter.of(cap, id))
-                        .collect(Collectors.toMap(Counter::key, counter -> counter, Counter::widest))
-                        .values());
+                Counters.of(
+                        outline.id(),
+                        groups,
+                        CampaignCodec.decodeUserRules(definition.offer()).caps()));
     }
 }

@@ -168,8 +168,9 @@ public final class UserFeed {
         if (first.read(books -> books.state().users().keyVotes().agreed()).orElse(fingerprint) != fingerprint) {
             throw new IOException("its user key is not the one that most ledger nodes have");
         }
-        return UserBook.storeEpoch(
-                first.read(books -> books.state().epochs().getLast().tag()), fingerprint);
+        return first.read(books -> books.state()
+                .users()
+                .storeEpoch(books.state().epochs().getLast().tag(), fingerprint));
     }
 
     /** A node that asks within this epoch has handed in what it remembered, and has all before its question on its disk. */

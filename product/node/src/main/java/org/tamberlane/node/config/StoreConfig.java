@@ -2,6 +2,7 @@ package org.tamberlane.node.config;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,20 @@ public record StoreConfig(
         @Nullable Secret password,
         boolean tls,
         @Nullable Path caFile) {
+    /** Throws unless this machine can use the files that it names. */
+    public void checkFiles() {
+        if (password != null) {
+            var _ = password.text();
+        }
+        if (caFile != null) {
+            var _ = Pem.certificates("profile_store.ca_file", caFile);
+        }
+    }
+
+    public Stream<Path> passwordFiles() {
+        return Stream.ofNullable(password).map(Secret::file);
+    }
+
     static StoreConfig read(Setting store) {
         if (store.value().isObject()) {
             store.allowing("address", "user", "password_file", "tls", "ca_file");

@@ -20,7 +20,9 @@ import org.tamberlane.node.StartCheck;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.HttpsFiles;
 import org.tamberlane.node.config.LedgerConfig;
+import org.tamberlane.node.config.RegionConfig;
 import org.tamberlane.node.config.Role;
+import org.tamberlane.node.config.StoreConfig;
 import org.tamberlane.node.link.Links;
 import org.tamberlane.node.tls.NodeCertificate;
 import org.tamberlane.node.tls.RaftHosts;
@@ -48,6 +50,9 @@ final class FleetCheck {
             fleet.secretsOf(role).forEach(secret -> attempt(secret::text));
         }
         credentialsAreSound = errors.isEmpty();
+        if (roles.contains(Role.BIDDER) || roles.contains(Role.PROFILES)) {
+            checkStores();
+        }
         for (StartCheck start : ServiceLoader.load(StartCheck.class)) {
             if (roles.contains(start.role())) {
                 attempt(() -> checkStart(start));
@@ -86,6 +91,20 @@ final class FleetCheck {
         } catch (UserError e) {
             errors.add(e.getMessage());
         }
+    }
+
+    /** A node's machine needs only its own region's files, and the authority's machine has those of all. */
+    private void checkStores() {
+        List<String> faults = new ArrayList<>();
+        for (RegionConfig region : fleet.regions()) {
+            try {
+                Optional.ofNullable(region.profileStore()).ifPresent(StoreConfig::checkFiles);
+            } catch (UserError e) {
+                faults.add(String.valueOf(e.getMessage()));
+            }
+        }
+        boolean isNeededHere = faults.size() == fleet.regions().size() || Credentials.canIssue(fleet.tls());
+        (isNeededHere ? errors : warnings).addAll(faults);
     }
 
     private void checkStart(StartCheck start) {

@@ -1,0 +1,35 @@
+package org.tamberlane.ledger.users;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.tamberlane.campaign.FrequencyCap;
+import org.tamberlane.campaign.GroupId;
+
+class CountersTest {
+    private static final List<GroupId> GROUPS = List.of(GroupId.order("spring"), GroupId.advertiser("acme"));
+
+    @Test
+    void aWinIsFiledAlikeWhicheverOwnerHasTheCap() {
+        List<FrequencyCap> caps = Stream.of("", "ORDER spring", "ADVERTISER acme")
+                .map(owner -> new FrequencyCap(20, "7d", owner))
+                .toList();
+        List<Counters.Counter> expected = caps.stream()
+                .map(cap -> new Counters.Counter(cap.key("sale"), 7 * 24, 40))
+                .toList();
+
+        for (FrequencyCap cap : caps) {
+            assertThat(Counters.of("sale", GROUPS, List.of(cap)).all()).containsExactlyInAnyOrderElementsOf(expected);
+        }
+    }
+
+    @Test
+    void aCampaignWithNoCapFilesItsOpenBidsButLengthensNoRebuild() {
+        Counters counters = Counters.of("sale", GROUPS, List.of());
+
+        assertThat(counters.all()).hasSize(3);
+        assertThat(counters.cappedHours()).isZero();
+    }
+}
