@@ -12,4 +12,4 @@ The tester proposed a new mark on disk. The block needs none, and is right too f
 **Tests.** `InvoiceTest.aLongerRetentionBringsNoExpiredWinBack` and `BlockLogTest.theLogKnowsHowFarItHasExpiredAfterARestart`. They were written with the fix, and not run without it. The script passes.
 The minute first sat in `ZonedSpend`, where an existing test with exact clocks refused it. It belongs to the real log, and moved there.
 
-**Cost.** A range that starts within a minute after the oldest kept block gets 410. `/v1/wins?from=` still gives just the wins that are kept.
+**Cost.** A range that starts within a minute after the oldest kept block gets 410. [Downloads of wins](bug-reconcile-denies-expired-wins.md) use the same bound.

@@ -10,6 +10,8 @@
 
 **Relatives.** From reading, any download of `/v1/wins` by `from` or `day` is short in the same way.
 
-**Suggested fix.** Give `WinRoutes` the same 410 for a stated range, or have the command refuse one that starts before the oldest kept win.
+**Fix.** `/v1/wins` gives 410 for a `from` or `day` that begins before [the log's real expiry](bug-raised-retention-shortens-invoice.md), so the command fails with that message. A download with a cursor is judged by the cursor alone, so a program that polls with an old `from` goes on.
 
-**State.** Open.
+**Tests.** `InvoiceTest.aRangeOfWinsThatHasBegunToExpireIsRefused` failed first.
+
+**Cost.** A program that gave an early `from` to mean all kept wins must leave it out.

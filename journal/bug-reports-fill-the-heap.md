@@ -16,5 +16,3 @@
 **Tests.** Three cases of `ReportHeapTest` failed first: a stalled report held 251 MB, and an order's changes 75 MB. The fourth compares a report of several passes with shorter ones. All three scripts pass, and the first gets its 2,700,001 lines from nodes with 512 MB.
 
 **Cost.** A long report reads the campaigns once for each pass. Four large reports run at once, and others wait up to 10 s for a 503. Of 256 simultaneous reads of 40,000 members, 60 were answered and 196 got 503.
-
-**Not changed.** `GET /v1/audiences` still builds its list among the small reads.

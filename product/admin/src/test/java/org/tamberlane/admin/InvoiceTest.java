@@ -84,6 +84,21 @@ class InvoiceTest extends ApiTest {
     }
 
     @Test
+    void aRangeOfWinsThatHasBegunToExpireIsRefused() {
+        api.get("/v1/wins?from=2019-12-01").expect(200);
+        api.shardOf("a").expireWinsBefore(1);
+
+        for (String range : List.of("from=2019-12-01", "from=2019-12-31T23:00:00Z", "day=2019-12-31")) {
+            assertThat(api.get("/v1/wins?" + range).expect(410).text("detail")).contains("win_retention");
+        }
+        api.get("/v1/wins?from=2020-01-01T00:00:01Z").expect(200);
+        api.get("/v1/wins?from=2019-12-01&day=2020-01-04").expect(200);
+        String cursor =
+                api.get("/v1/wins").expect(200).lines().getLast().get("cursor").asText();
+        api.get("/v1/wins?from=2019-12-01&after=" + cursor).expect(200);
+    }
+
+    @Test
     void aLongerRetentionBringsNoExpiredWinBack() {
         api.shardOf("a").expireWinsBefore(1);
         api.commit(new TimeCommand.Configure(

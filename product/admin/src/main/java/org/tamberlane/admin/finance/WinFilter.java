@@ -1,12 +1,17 @@
 package org.tamberlane.admin.finance;
 
+import java.io.IOException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Query;
+import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.books.wins.WinRow;
 
 /** Picks the wins that a query asks for. A date bounds the budget day, as in the spend report; a time bounds the bid. */
@@ -31,6 +36,11 @@ final class WinFilter {
             return isDay == other.isDay && value < other.value;
         }
 
+        /** A date begins first at UTC+14. */
+        long earliestMillis() {
+            return isDay ? TimeUnit.HOURS.toMillis(24 * value - 14) : value;
+        }
+
         Predicate<WinRow> before(int daysLater) {
             return isDay
                     ? win -> win.recorded().day() < value + daysLater
@@ -39,6 +49,23 @@ final class WinFilter {
     }
 
     private WinFilter() {}
+
+    /** Throws a {@link Problem} if the query names a start, and wins from then on may have expired. */
+    static void requireKept(Query query, Shard shard) throws IOException {
+        OptionalLong startMillis = Stream.concat(
+                        query.parsed("from", BOUND, Bound::parse).stream(),
+                        query.day("day").map(day -> new Bound(true, day.toEpochDay())).stream())
+                .mapToLong(Bound::earliestMillis)
+                .max();
+        OptionalLong expiredUntil = startMillis.isEmpty() ? OptionalLong.empty() : shard.winsExpiredUntilMillis();
+        if (expiredUntil.isPresent() && startMillis.getAsLong() <= expiredUntil.getAsLong()) {
+            throw new Problem(
+                            Problem.Status.GONE,
+                            "wins until " + Instant.ofEpochMilli(expiredUntil.getAsLong())
+                                    + " may have passed win_retention; start later, or name no start for all that are kept")
+                    .about(query.text("from").isPresent() ? "from" : "day");
+        }
+    }
 
     static Predicate<WinRow> of(Query query) {
         Optional<Bound> from = query.parsed("from", BOUND, Bound::parse);

@@ -46,6 +46,11 @@ public record WinRoutes(Shards shards) {
                     .ifPresent(id -> call.readCampaign(
                             shards, id, books -> books.reports().advertiserOf(id)));
         }
+        if (after.isEmpty()) {
+            for (Shard shard : asked) {
+                WinFilter.requireKept(call.query(), shard);
+            }
+        }
         WinCursor cursor = after.isPresent()
                 ? WinCursor.resuming(after.get(), shards.all(), asked)
                 : WinCursor.first(shards.all());
@@ -61,8 +66,11 @@ public record WinRoutes(Shards shards) {
             LongFunction<String> cursorAt = cursor.textFor(index);
             long fromRow = cursor.nextRow(index);
             shard.scanWins(fromRow, (row, win) -> {
-                if (after.isPresent() && fromRow > 0 && cursor.nextRow(index) == fromRow) {
-                    // Its wins may have expired while the earlier shards were sent.
+                // Its wins may have expired while the earlier shards were sent.
+                boolean isFirst = cursor.nextRow(index) == fromRow;
+                if (isFirst && after.isEmpty()) {
+                    WinFilter.requireKept(call.query(), shard);
+                } else if (isFirst && fromRow > 0) {
                     cursor.requireKept(index, fromRow);
                 }
                 cursor.moveTo(index, row + 1);
