@@ -2,8 +2,6 @@
 
 **Found by** an independent tester, a model.
 
-**State.** Open.
-
 **The promise.** A day's wins are charged within the budget that the operator states, what is left is accepted as written off, and the command is safe to repeat. A charge can't be taken back (`docs/ledger.md`).
 
 **How it showed.** `ops_settle_charges_accepted_write_off.py` repeats it. After a restore, $10 of $20 was written off under an order's total budget. The order was raised to $100 for new bids. The operator stated $13, so $13 was charged and the day was listed as `settled`. `ledger settle` with no file, which is also the only way to list the days, then charged $20. With the same budget on the campaign it stayed at $13.
@@ -12,4 +10,8 @@
 
 **Relatives.** From the code, a run with a file about other campaigns does the same, until the day is final.
 
-**Suggested fix.** Charge nothing on a `CLOSED` day. A new statement already opens it again.
+**Fix.** `SettleRoute` offers no win of a settled day, unless the file changes its budget, or states a total or a budget of one of its groups. The tester proposed that the books charge nothing on a closed day. But the command's own listing has settled days too, and given back as a file it would have opened them again.
+
+**Tests.** `GroupSettlementTest.anAcceptedWriteOffStaysUntilMoreIsStated` failed first.
+
+**Cost.** A raise alone no longer charges a settled day. No format changes.

@@ -1,5 +1,6 @@
 package org.tamberlane.ledger;
 
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Limits;
@@ -20,6 +22,8 @@ import org.tamberlane.campaign.GroupId;
 
 /** Keeps the settling of a restore within the budgets of advertisers and orders, summed over all shards. */
 final class GroupSettlement {
+    private static final long BEYOND_ANY_BUDGET = Long.MAX_VALUE / 4;
+
     /** One budget of one group. */
     record Budget(GroupId group, int span) {}
 
@@ -40,24 +44,48 @@ final class GroupSettlement {
         return statedNanoUsd;
     }
 
-    /** The most that one shard's charged and held money may come to, beside what the others have now. */
+    /** Takes the other shards' shares of old days, which a late win could otherwise spend beside what this one is given. */
+    void gatherFor(Shard shard, List<UnsettledDay> itsDays) {
+        List<GroupCommand.Amounts> nothing = amounts(itsDays, _ -> 0);
+        for (Shard other : shards.all()) {
+            if (!other.equals(shard) && !nothing.isEmpty()) {
+                var _ = other.submit(new EpochCommand.ChargeWriteOffs(List.of(), nothing));
+            }
+        }
+    }
+
+    /** The most that one shard's charged and held money may come to by its own books, beside all that the group has now. */
     List<GroupCommand.Amounts> ceilings(Shard shard, List<UnsettledDay> itsDays) {
-        Map<GroupId, GroupCommand.Amounts> ceilings = new HashMap<>();
-        itsDays.stream()
+        return amounts(itsDays, budget -> {
+            // First, so that whatever is charged meanwhile only lowers the ceiling.
+            long own = read(budget, shard::equals, book -> book.committedNanoUsd(budget.span))
+                    .sum();
+            long left = left(budget);
+            return left == Limits.UNLIMITED ? left : Math.max(0, own + left);
+        });
+    }
+
+    private List<GroupCommand.Amounts> amounts(List<UnsettledDay> days, ToLongFunction<Budget> amount) {
+        Map<GroupId, GroupCommand.Amounts> amounts = new HashMap<>();
+        days.stream()
                 .flatMap(day -> budgetsOver(day).stream())
                 .distinct()
-                .forEach(budget -> ceilings.computeIfAbsent(
+                .forEach(budget -> amounts.computeIfAbsent(
                                 budget.group, group -> new GroupCommand.Amounts(group, new TreeMap<>()))
                         .nanoUsdBySpan()
-                        .put(budget.span, leftBeside(budget, other -> !other.equals(shard))));
-        return List.copyOf(ceilings.values());
+                        .put(budget.span, amount.applyAsLong(budget)));
+        return List.copyOf(amounts.values());
+    }
+
+    boolean hasStatementOver(UnsettledDay day) {
+        return budgetsOver(day).stream().anyMatch(statedNanoUsd::containsKey);
     }
 
     /** Once all is charged, the budgets that leave a day less than its campaign's own do. */
     List<Budget> limiting(UnsettledDay day) {
         return budgetsOver(day).stream()
                 .filter(budget ->
-                        roomAfterwards.computeIfAbsent(budget, _ -> leftBeside(budget, _ -> true)) < day.roomNanoUsd())
+                        roomAfterwards.computeIfAbsent(budget, _ -> Math.max(0, left(budget))) < day.roomNanoUsd())
                 .toList();
     }
 
@@ -69,7 +97,8 @@ final class GroupSettlement {
                 .toList();
     }
 
-    private long leftBeside(Budget budget, Predicate<Shard> counts) {
+    /** Negative after a cut. */
+    private long left(Budget budget) {
         long left = statedNanoUsd.getOrDefault(
                 budget,
                 read(budget, _ -> true, book -> book.budgetNanoUsd(budget.span))
@@ -77,8 +106,42 @@ final class GroupSettlement {
                         .orElseThrow());
         return left == Limits.UNLIMITED
                 ? left
-                : read(budget, counts, book -> book.committedNanoUsd(budget.span))
-                        .reduce(left, (rest, committed) -> Math.max(0, rest - committed));
+                : shards.all().stream()
+                        .mapToLong(shard -> committedIn(shard, budget))
+                        .reduce(left, (rest, committed) -> Math.max(-BEYOND_ANY_BUDGET, rest - committed));
+    }
+
+    /** A group's book forgets its members' final days, so their own lines are summed too. */
+    private long committedIn(Shard shard, Budget budget) {
+        long known = read(budget, shard::equals, book -> book.committedNanoUsd(budget.span))
+                .sum();
+        if (budget.span == GroupBalance.LIFETIME) {
+            return known;
+        }
+        int keptDays = shard.read(books -> books.state().timeline().settings().historyDays());
+        if (read(budget, shard::equals, GroupBook::today).anyMatch(today -> budget.span <= today - keptDays)) {
+            // Those lines may have expired too, so nobody can tell that any money is left.
+            return BEYOND_ANY_BUDGET;
+        }
+        long ofMembers = shard
+                .read(books -> books.state().groups().membersOf(budget.group).stream()
+                        .map(member -> member.terms().id())
+                        .toList())
+                .stream()
+                .mapToLong(member -> committedBy(shard, member, budget))
+                .reduce(0, (sum, next) -> Math.min(BEYOND_ANY_BUDGET, sum + next));
+        return Math.max(known, ofMembers);
+    }
+
+    private static long committedBy(Shard shard, String member, Budget budget) {
+        return shard.read(books -> books.reports()
+                        .history(member)
+                        .filter(_ -> budget.group.kind() == GroupId.Kind.ADVERTISER
+                                || budget.span
+                                        >= books.reports().orderOf(member).firstDay()))
+                .flatMap(history -> history.spend(LocalDate.ofEpochDay(budget.span)))
+                .map(day -> day.totals().chargedNanoUsd() + day.heldNanoUsd())
+                .orElse(0L);
     }
 
     private LongStream read(Budget budget, Predicate<Shard> among, ToLongFunction<GroupBook> amount) {

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.http.Call;
@@ -57,7 +58,10 @@ record SettleRoute(Shards shards) {
     }
 
     void handle(Call call) throws IOException {
-        ObjectNode body = call.json();
+        call.reply().json(200, settle(call.actor(), call.json()));
+    }
+
+    ObjectNode settle(String actor, ObjectNode body) throws IOException {
         shards.all().forEach(Shard::catchUp);
         var groups = new GroupSettlement(shards);
         Map<CampaignDay, Statement> statements = statementsIn(body, groups);
@@ -65,6 +69,7 @@ record SettleRoute(Shards shards) {
         Map<Shard, List<Statement>> statedByShard = new HashMap<>();
         // In one order, so that two calls at once count each other's charges against a group.
         for (var ofShard : before.stream()
+                .filter(day -> !staysAccepted(day, statements.get(CampaignDay.of(day)), groups))
                 .collect(groupingBy(
                         day -> shards.of(day.spend().campaign()),
                         () -> new TreeMap<>(Comparator.comparingInt(shards.all()::indexOf)),
@@ -75,7 +80,8 @@ record SettleRoute(Shards shards) {
                     .filter(Objects::nonNull)
                     .toList();
             statedByShard.put(ofShard.getKey(), stated);
-            state(ofShard.getKey(), call.actor(), stated, false);
+            state(ofShard.getKey(), actor, stated, false);
+            groups.gatherFor(ofShard.getKey(), ofShard.getValue());
             shards.all().forEach(Shard::catchUp);
             charge(ofShard.getKey(), ofShard.getValue(), groups.ceilings(ofShard.getKey(), ofShard.getValue()));
         }
@@ -89,20 +95,22 @@ record SettleRoute(Shards shards) {
                 .collect(toSet());
         statedByShard.forEach((shard, ofShard) -> state(
                 shard,
-                call.actor(),
+                actor,
                 ofShard.stream()
                         .filter(each -> !awaitGroups.contains(new CampaignDay(each.campaign(), each.epochDay())))
                         .toList(),
                 true));
         groups.stated()
-                .forEach((budget, nanoUsd) ->
-                        LOG.info("{} stated ${} for {}", call.actor(), Money.format(nanoUsd), budget));
+                .forEach((budget, nanoUsd) -> LOG.info("{} stated ${} for {}", actor, Money.format(nanoUsd), budget));
         Set<CampaignDay> open = unsettledDays().stream()
                 .filter(day -> !day.isClosed())
                 .map(CampaignDay::of)
                 .collect(toSet());
-        int stated = statedByShard.values().stream().mapToInt(List::size).sum();
-        LOG.info("{} settled the write-offs of a restore, and stated the budgets of {} days", call.actor(), stated);
+        long stated = before.stream()
+                .map(CampaignDay::of)
+                .filter(statements::containsKey)
+                .count();
+        LOG.info("{} settled the write-offs of a restore, and stated the budgets of {} days", actor, stated);
 
         ObjectNode answer = JsonNodeFactory.instance
                 .objectNode()
@@ -129,7 +137,14 @@ record SettleRoute(Shards shards) {
                                     .orElse(day.isLimitedByTotal() ? "total_budget" : "budget"))
                     .put("settled", !open.contains(CampaignDay.of(day)));
         }
-        call.reply().json(200, answer);
+        return answer;
+    }
+
+    /** The books keep no group's statement, so a settled day is charged again only if the file says more than its listing. */
+    private static boolean staysAccepted(UnsettledDay day, @Nullable Statement statement, GroupSettlement groups) {
+        return day.isClosed()
+                && !groups.hasStatementOver(day)
+                && (statement == null || statement.budgets().equals(new Budgets(day.budgetNanoUsd(), null)));
     }
 
     private List<UnsettledDay> unsettledDays() {
@@ -153,9 +168,12 @@ record SettleRoute(Shards shards) {
 
     private static void charge(Shard shard, List<UnsettledDay> days, List<GroupCommand.Amounts> ceilings)
             throws IOException {
+        Set<CampaignDay> asked = days.stream().map(CampaignDay::of).collect(toSet());
         List<Notice> wins = new ArrayList<>();
         shard.scanWins(days.stream().mapToLong(UnsettledDay::fromRow).min().orElseThrow(), (_, row) -> {
-            if (row.recorded().isWrittenOffByRestore()) {
+            if (row.recorded().isWrittenOffByRestore()
+                    && asked.contains(
+                            new CampaignDay(row.campaign(), row.recorded().day()))) {
                 wins.add(row.notice());
             }
             if (wins.size() == MOST_IN_A_COMMAND) {

@@ -351,9 +351,18 @@ public final class GroupBook extends Page {
         sumBySpan.computeIfPresent(span, (_, sum) -> --sum.members == 0 ? null : sum);
     }
 
-    /** A negative amount takes a bill back. */
+    /** Lowers the share of a day that the usual rounds no longer divide, though not below what is charged and held. */
+    void capOldShare(int span, long mostNanoUsd) {
+        if (span < today() - 1 && shareBySpan.containsKey(span) && timeline.format() >= Format.HARD_GROUPS) {
+            beforeChange();
+            shareBySpan.merge(span, Math.max(mostNanoUsd, committedNanoUsd(span)), Math::min);
+            afterChange();
+        }
+    }
+
+    /** A negative amount takes a bill back. A day with no budget keeps it too, as one may be stated after a restore. */
     void addFinalBill(int epochDay, long nanoUsd) {
-        if (nanoUsd != 0 && budgetNanoUsd(epochDay) != UNLIMITED) {
+        if (nanoUsd != 0 && (budgetNanoUsd(epochDay) != UNLIMITED || timeline.format() >= Format.HARD_GROUPS)) {
             beforeChange();
             finalBillByDay.put(
                     epochDay, Math.clamp(finalBillByDay.getOrDefault(epochDay, 0L) + nanoUsd, 0, MOST_NANO_USD));

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.GroupBalance;
+import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.books.history.CampaignChange.Statement;
@@ -58,6 +59,12 @@ final class RestoreWriteOffs {
         Map<GroupId, Map<Integer, Long>> ceilings = new HashMap<>();
         command.ceilings().forEach(each -> ceilings.put(each.group(), each.nanoUsdBySpan()));
         command.wins().forEach(win -> charge(notice.set(win), ceilings, winLog));
+        for (GroupCommand.Amounts ceiling : command.ceilings()) {
+            GroupBook group = campaigns.groups.get(ceiling.group());
+            if (group != null) {
+                ceiling.nanoUsdBySpan().forEach(group::capOldShare);
+            }
+        }
     }
 
     private void charge(NoticeFields notice, Map<GroupId, Map<Integer, Long>> ceilings, WinSink winLog) {
