@@ -191,7 +191,7 @@ public final class Format {
 
     // Format 8
 
-    /** A replica counts only once it is whole and a current member. */
+    /** A shard's list of members has a checksummed copy. */
     public static final int WHOLE_MEMBERS = 8;
 
     /** A group's budget holds through joinings, time zones and refused wins. */
@@ -206,7 +206,7 @@ public final class Format {
     /** The books give uploads and erasures their times. */
     public static final int STAMPED_USERS = 8;
 
-    /** A claim keeps only the money that its waiting wins could take. */
+    /** Claims end in the packed names of their wins. */
     public static final int EXACT_CLAIMS = 8;
 
     /** A win with no believable price counts against its budgets for its whole bid, and costs the least that its notices say. */
