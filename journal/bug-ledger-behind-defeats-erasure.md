@@ -8,8 +8,9 @@
 
 **How it showed.** `users_ledger_behind_defeats_erasure.py` repeats it. The ledger's time was set under a clock ten minutes behind, and that clock was then put right. A user with one win got 0 bids of 40, 15 s after a confirmed erasure. So did one whose cap of 10 s was over. On 996f03a2 they got 31 and 37.
 
-**Cause.** Erasures and the ages of wins go by the ledger's time. A win's entry has the later of its bid's time and its notice's, and the notice still has the bidder's clock, since nothing calls `NoticeFields.correctTime`.
+**Cause.** Erasures and the ages of wins go by the ledger's time, and the win is dated ahead of that, for two reasons. At first nothing called `NoticeFields.correctTime`, so every notice had its bidder's clock. That is fixed: with a pause of 35 s before the wins, the script failed before the call was added and passes since.
+The second remains. `ClockCorrection` believes its highest reading for 15 to 30 s, so wins just after the ledger's time goes back still get the old time.
 
-**Relatives.** From the code, a lag of a few seconds is enough for a recent win. Bidders of 996f03a2 in a roll, and entries from before the upgrade, have uncorrected dates too. If the ledger is ahead, those wins look older than they are, which lifts short caps.
+**Relatives.** From the code, bidders of 996f03a2 in a roll, and entries from before the upgrade, have uncorrected dates too. If the ledger is ahead, those wins look older than they are, which lifts short caps.
 
-**Suggested fix.** Correct the notice's time. Better still, order erasures and wins by their places in the feed, so that no date decides.
+**Suggested fix.** Start the correction afresh when the time is confirmed. Better still, order erasures and wins by their places in the feed, so that no date decides.
