@@ -8,14 +8,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedCollection;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
@@ -189,9 +187,20 @@ final class PendingWins {
         }
     }
 
-    /** The next batches to forward in one message. */
+    /** The next batches to forward in one message: the urgent and then the oldest, unless the disk is not taking the newest. */
     List<Batch> nextToSend(int enough, long nowNanos) {
-        SequencedCollection<Batch> from = firstInLine(nowNanos);
+        Segment oldest = null;
+        if (unsavedAndUnsent.isEmpty() || !isDiskFailing(nowNanos)) {
+            List<Batch> urgent = takeUrgent();
+            if (!urgent.isEmpty()) {
+                return urgent;
+            }
+            oldest = segments.stream()
+                    .filter(each -> !each.unsent.isEmpty())
+                    .findFirst()
+                    .orElse(null);
+        }
+        var from = oldest == null ? unsavedAndUnsent : oldest.unsent;
         List<Batch> next = new ArrayList<>();
         for (int wins = 0;
                 wins < Math.min(enough, Intake.MOST_IN_BATCH / 2) && !from.isEmpty();
@@ -262,17 +271,23 @@ final class PendingWins {
         }
     }
 
-    /** The urgent go first and then the oldest, unless the disk is not taking the newest. */
-    private SequencedCollection<Batch> firstInLine(long nowNanos) {
-        if (!unsavedAndUnsent.isEmpty() && isDiskFailing(nowNanos)) {
-            return unsavedAndUnsent;
+    /**
+     * As many as one batch may hold, whatever the window. Nearer bidders can shrink that to a single batch, and these
+     * have only a few wins each.
+     */
+    private List<Batch> takeUrgent() {
+        List<Batch> next = new ArrayList<>();
+        int wins = 0;
+        for (Segment segment : segments) {
+            while (!segment.urgent.isEmpty()) {
+                wins += segment.urgent.element().wins.size();
+                if (wins > Intake.MOST_IN_BATCH && !next.isEmpty()) {
+                    return next;
+                }
+                next.add(segment.urgent.remove());
+            }
         }
-        return Stream.<SequencedCollection<Batch>>concat(
-                        segments.stream().map(each -> each.urgent),
-                        segments.stream().map(each -> each.unsent))
-                .filter(batches -> !batches.isEmpty())
-                .findFirst()
-                .orElse(unsavedAndUnsent);
+        return next;
     }
 
     private boolean isNew(Content content) {
