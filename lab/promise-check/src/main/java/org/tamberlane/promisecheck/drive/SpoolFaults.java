@@ -82,6 +82,7 @@ record SpoolFaults(
 
     private void flood() throws IOException, InterruptedException {
         cluster.restart(cluster.nodes("ledger"), SLOW_LEDGER);
+        letSpoolsDrain();
         var flood = new Flood(cluster.nodes("bidder"), history, tasks);
         flood.collectBids();
         flood.sendWins();
@@ -91,6 +92,16 @@ record SpoolFaults(
         flood.awaitHalfOfTheAnswers();
         cluster.restart(cluster.nodes("ledger"), ""); // The wins that still wait get 503.
         flood.awaitAnswers();
+    }
+
+    /** Bidders rightly bid less while the slowed ledger is behind with the wins of the partition and of its own restart. */
+    private void letSpoolsDrain() throws IOException, InterruptedException {
+        long until = History.now() + 90 * SECOND;
+        for (Node bidder : cluster.nodes("bidder")) {
+            while (Cluster.gauge(bidder, "tamberlane_bidder_spool_bytes") > 0 && History.now() < until) {
+                Thread.sleep(500);
+            }
+        }
     }
 
     /** Neither an outage nor a restart in the middle may set back the count of bids that brought no win. */
