@@ -15,4 +15,4 @@ Dating wins in the ledger would have needed a new field in each row, and would c
 
 **Cost.** Eight bytes in a seal, which an older bidder passes over. A cap ends later by the seal's age, and by up to the second in which the books' time moves.
 
-**Left open.** For up to 30 s after a bidder's clock leaps ahead, its wins are dated ahead. They then cap their users for longer, and an erasure before that date misses them.
+**Left open.** For up to 30 s after a bidder's clock leaps ahead, its wins are dated ahead. They then cap their users for longer, and a rebuild brings them back after an erasure that came before that date.

@@ -23,5 +23,7 @@ The books also keep the marks of removed audiences, so a late upload does not br
 
 **Wrong guess.** The test of the frozen node first failed for nearly every route. It had set the value before the request was sent, which a write may override. The value must be set again while the node stands still.
 
-**Cost.** Format 8. The commands of format 7 send a key with every call, so after the upgrade their `ledger` commands get 400. The router lets that key pass until then, so that they work during a roll.
+**Cost.** Format 8. The first version also refused a key with the calls under `/v1/ledger/`. That broke the last release's commands, which send one with everything. Those calls now take a key and don't remember it, so a repeated `remove` still undoes an `add` that came between.
 At format 7 the books can't judge a fence on an audience. The node then checks the version itself, and writes only while its sender waits.
+
+**Left open.** An erasure does not change an audience's version, so an upload with the version from before it lists the user again, as any later upload may.

@@ -11,4 +11,4 @@ Emptying the store at a restore would have lifted the caps of wins that are neve
 
 **Test.** `ChangesTest.aWinThatIsSentAgainAfterARestoreCountsOnce`.
 
-**Cost.** A byte for each win in a batch. Two such wins of one user are taken for one once in four million times.
+**Cost.** A byte for each win in a batch. Two such wins of one user are taken for one if those bits agree, as for bids of neighbouring threads whose numbers are 1,021 apart. A better hash would change the entries that stores already hold.

@@ -10,12 +10,12 @@ A new feeder also took the lists in force from the store's own catalog.
 **Fix.** Before each seal, `LossCheck` compares the server's count of evictions with the one that the store has noted, and counts 512 canary keys, or 64 in each bucket of a cluster. A loss deletes the seal and the progress, which starts a rebuild.
 If only some canaries are gone, the rebuild waits until none has gone for 3 s. An `allkeys-*` policy is refused even with no `maxmemory`.
 
-A feeder falls back only to lists that this process last had in force. Its first batch sweeps no list, as an earlier feeder's seal may still vouch for it.
+A feeder falls back only to lists that this node last had in force, which it keeps in a file. The first version kept them in memory, and a tester showed with `users_restart_drops_old_list` that a restart then dropped the old list during a replacement. Its first batch sweeps no list, as an earlier feeder's seal may still vouch for it.
 
 Keeping users in a fixed set of hashes, each with a generation, would be exact. It needs a new prefix, so every store would be rebuilt at the upgrade, which takes hours for a large one, and bidders of two releases could not share a store. We did not build it.
 
 **Tests.** `LostKeysTest` on a real server, and `FeederTest`. They need the new code to compile, so only the scripts ran against the old. With the new rules taken out of a copy, the tests of those rules failed.
 
-**Cost.** One script over 516 keys for each seal. A profiles node that restarts while a replacement is loading leaves that audience out until it is loaded.
+**Cost.** One script over 516 keys for each seal. A profiles node that starts on an empty disk while a replacement is loading leaves that audience out until it is loaded.
 
 **Left open.** Canaries are a sample. By arithmetic, a deletion in random order takes about 0.2% of the profiles before it meets one, and the deletion of a few chosen profiles is never seen.

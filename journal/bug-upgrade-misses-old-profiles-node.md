@@ -2,8 +2,6 @@
 
 **Found by** an independent tester, a model.
 
-**State.** Open.
-
 **The promise.** The upgrade refuses, and names the nodes, while any live node runs an older format (`docs/runbook.md`).
 
 **How it showed.** `ops_upgrade_misses_old_profiles_node.py` repeats it. The only profiles node ran 996f03a2 and fed its store. The upgrade to format 8 succeeded, and three erasures of three then got 503. With that node on the new release they got 200.
@@ -12,4 +10,8 @@
 
 **Relatives.** From the code, one such node would keep every region's store unfed after a restore.
 
-**Suggested fix.** Have `UserFeed` note the release of each profiles node that asks, and let the upgrade refuse an old one.
+**Fix.** A profiles node's question ends with the newest format that it knows, and each ledger node lists those that it hears.
+
+**Test.** The script.
+
+**Cost.** A byte in each question.

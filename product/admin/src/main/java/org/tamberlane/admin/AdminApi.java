@@ -69,7 +69,7 @@ public final class AdminApi implements WebServer.Handler {
     private final Funnels funnels;
     private final Supplier<FleetConfig> fleet;
     private final Seen seen;
-    private final Shard first;
+
     final Stalls stalls;
     private final StopSwitches switches;
     private final ShareKeeper shares;
@@ -91,7 +91,7 @@ public final class AdminApi implements WebServer.Handler {
         var shards = new Shards(List.copyOf(shardsInOrder));
         this.fleet = fleet;
         seen = new Seen(shards.all());
-        first = shards.all().getFirst();
+
         stalls = new Stalls(nanoClock, seen::forCall);
         switches = new StopSwitches(shards);
         shares = new ShareKeeper(shards, replicas::leadsFirstShard);
@@ -110,7 +110,7 @@ public final class AdminApi implements WebServer.Handler {
                         new ModelRoutes(shards, stalls, gates).routes(),
                         new SpendRoutes(shards).routes(),
                         new WinRoutes(shards).routes(),
-                        new UserRoutes(first, stores, fleet, stalls).routes(),
+                        new UserRoutes(shards.all().getFirst(), stores, fleet, stalls).routes(),
                         new ChangeRoutes(shards).routes(),
                         new BiddingRoutes(shards, switches, stalls, fleet).routes(),
                         new NodeRoutes(shards, board, view, replicas.leaders(), fleet).routes(),
@@ -121,7 +121,7 @@ public final class AdminApi implements WebServer.Handler {
                 .flatMap(List::stream)
                 .toList();
         otherNodes = new OtherNodes(fleet.get(), fleet);
-        router = new Router(routes, () -> fleet.get().adminTokens(), admission, seen::forCall, stalls, first);
+        router = new Router(routes, () -> fleet.get().adminTokens(), admission, seen::forCall, stalls);
     }
 
     @Override
@@ -135,7 +135,7 @@ public final class AdminApi implements WebServer.Handler {
 
     /** Serves more routes under the same tokens and headers, with limits of their own. */
     public WebServer.Handler serve(List<Route> more) {
-        return new Router(more, () -> fleet.get().adminTokens(), new Admission(), seen::forCall, stalls, first)::handle;
+        return new Router(more, () -> fleet.get().adminTokens(), new Admission(), seen::forCall, stalls)::handle;
     }
 
     public StoreBoard stores() {

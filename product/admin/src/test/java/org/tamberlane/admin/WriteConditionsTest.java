@@ -228,13 +228,13 @@ class WriteConditionsTest {
         });
         api.serve("/v1/ledger/", api.api.serve(List.of(route)));
 
-        for (String header : List.of("If-Match", "If-None-Match", "Idempotency-Key", "Tamberlane-Fence")) {
+        for (String header : List.of("If-Match", "If-None-Match", "Tamberlane-Fence")) {
             assertThat(api.call("POST", route.path(), "", header, position())
                             .expect(400)
                             .text("field"))
                     .isEqualTo(header);
         }
-        api.call("POST", route.path(), "").expect(409);
+        api.call("POST", route.path(), "", "Idempotency-Key", "k").expect(409);
     }
 
     private String position() {

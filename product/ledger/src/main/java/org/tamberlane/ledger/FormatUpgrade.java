@@ -11,6 +11,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.EpochCommand;
@@ -27,8 +28,14 @@ import org.tamberlane.status.NodeReport;
  * one that has just started, or has lost a link, misses some brokers and their bidders.
  *
  * @param heard the reports of the live brokers and bidders
+ * @param profiles the live profiles nodes, with their newest formats
  */
-record FormatUpgrade(String self, List<HostedShard> shards, Peers peers, Supplier<List<NodeReport>> heard) {
+record FormatUpgrade(
+        String self,
+        List<HostedShard> shards,
+        Peers peers,
+        Supplier<List<NodeReport>> heard,
+        Supplier<List<Map.Entry<String, Integer>>> profiles) {
     private static final Duration ANSWER_LIMIT = Duration.ofSeconds(3);
 
     /** A bidder may bid at once, but its first report waits for up to a second there, and again at its broker. */
@@ -68,7 +75,12 @@ record FormatUpgrade(String self, List<HostedShard> shards, Peers peers, Supplie
     byte[] answer() {
         return new WireWriter()
                 .record(self, (out, name) -> out.text(name).number(Format.NEWEST))
-                .records(heard.get(), (out, node) -> out.text(node.name()).number(node.newestFormat()))
+                .records(
+                        Stream.concat(
+                                        heard.get().stream().map(node -> Map.entry(node.name(), node.newestFormat())),
+                                        profiles.get().stream())
+                                .toList(),
+                        (out, node) -> out.text(node.getKey()).number(node.getValue()))
                 .toBytes();
     }
 

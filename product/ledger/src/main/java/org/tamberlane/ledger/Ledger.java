@@ -134,13 +134,13 @@ public final class Ledger implements Service {
         var replicas = new Replicas(() -> NodeReport.of(node, Traffic.NONE), replica::reachablePeers, this::leaders);
         admin = new AdminApi(shards, node::fleet, replicas);
         admin.start();
-        upgrade = new FormatUpgrade(self.name(), shards, peers, admin::liveNodes);
+        var users = new UserFeed(shards, node::fleet, admin.stores());
+        upgrade = new FormatUpgrade(self.name(), shards, peers, admin::liveNodes, users::formats);
         node.links()
                 .listen(
                         self.listenOn(self.linkPort()),
                         self.name(),
-                        new UserFeed(shards, node::fleet, admin.stores())
-                                .before(StatusFrame.divert(admin::hear, inbound)));
+                        users.before(StatusFrame.divert(admin::hear, inbound)));
         node.http().mount("/", admin);
         var routes = new LedgerRoutes(self.name(), shards, replica::reachablePeers, upgrade::run).routes();
         node.http().mount(LedgerRoutes.PATH, admin.serve(routes));

@@ -17,7 +17,11 @@ class FormatUpgradeTest {
         var old = new NodeReport("old", Role.BIDDER, "east", List.of(), Traffic.NONE, Format.NEWEST - 1, "0.1.0");
         Instant heardFrom = Instant.now().plus(Duration.ofSeconds(2));
         var upgrade = new FormatUpgrade(
-                "ledger", List.of(), null, () -> Instant.now().isBefore(heardFrom) ? List.of() : List.of(old));
+                "ledger",
+                List.of(),
+                null,
+                () -> Instant.now().isBefore(heardFrom) ? List.of() : List.of(old),
+                List::of);
 
         assertThatThrownBy(upgrade::run).hasMessageEndingWith("upgrade them first: old");
     }

@@ -43,7 +43,7 @@ class LedgerRoutesTest {
 
     /** One that comes to honour any needs a test like the admin API's {@code WriteConditionsTest}. */
     @Test
-    void noneClaimsToHonourAVersionAKeyOrAFence() {
+    void noneClaimsToHonourAVersionOrAFence() {
         assertThat(new LedgerRoutes("a", List.of(), List::of, () -> {}).routes())
                 .allMatch(route -> route.conditions().isEmpty());
     }

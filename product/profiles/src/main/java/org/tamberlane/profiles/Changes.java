@@ -29,11 +29,16 @@ final class Changes {
     private final Map<Long, List<Batch.Impression>> resentByUser = new HashMap<>();
     private final LongPredicate isListInUse;
     private final long wallMillis;
+    private final boolean erasesAllWins;
 
     private record Entry(long head, long tail) {}
 
-    /** @param others users whose profiles are only tidied */
-    Changes(Batch batch, long[] others, LongPredicate isListInUse) {
+    /**
+     * @param others users whose profiles are only tidied
+     * @param erasesAllWins the batch's erasures are known to follow every stored win, whatever its date
+     */
+    Changes(Batch batch, long[] others, LongPredicate isListInUse, boolean erasesAllWins) {
+        this.erasesAllWins = erasesAllWins;
         this.isListInUse = isListInUse;
         wallMillis = batch.wallMillis();
         LongStream.of(others).forEach(this::touch);
@@ -66,7 +71,9 @@ final class Changes {
         List<Entry> entries = new ArrayList<>(added);
         long erasedUntil = erasedUntilByUser.getOrDefault(user, -1L);
         for (int at = 0; at < profile.length; at += Profile.ENTRY_BYTES) {
-            if (Profile.wallMillis(Profile.tailAt(profile, at)) > erasedUntil) {
+            boolean isErasedWin =
+                    erasesAllWins && erasedUntil >= 0 && Profile.keptHours(Profile.headAt(profile, at)) > 0;
+            if (!isErasedWin && Profile.wallMillis(Profile.tailAt(profile, at)) > erasedUntil) {
                 entries.add(new Entry(Profile.headAt(profile, at), Profile.tailAt(profile, at)));
             }
         }

@@ -35,6 +35,7 @@ final class Feeder {
     private final Source ledger;
     private final Store store;
     private final ErasureFile erasures;
+    private final LastCatalog last;
     private Progress progress;
     private Catalog inForce;
     private Catalog ofLedger = Catalog.EMPTY;
@@ -44,18 +45,17 @@ final class Feeder {
     /** Until then, seals of another feeder may vouch for any list. */
     private boolean hasWritten;
 
-    /** @param lastInForce by the feeder before it. A store that was set back has older lists, which must not come back */
-    Feeder(String region, Source ledger, Store store, ErasureFile erasures, Catalog lastInForce) throws IOException {
+    /** The last batch had every erasure, so all that the store holds came before any other. */
+    private boolean wasLevel;
+
+    Feeder(String region, Source ledger, Store store, ErasureFile erasures, LastCatalog last) throws IOException {
         this.region = region;
         this.ledger = ledger;
         this.store = store;
         this.erasures = erasures;
+        this.last = last;
         progress = store.progress();
-        inForce = store.catalog().sharedWith(lastInForce).loadedBefore(progress.serial(), Catalog.EMPTY);
-    }
-
-    Catalog inForce() {
-        return inForce;
+        inForce = store.catalog().sharedWith(last.read()).loadedBefore(progress.serial(), Catalog.EMPTY);
     }
 
     long sealedUntilNanos() {
@@ -87,7 +87,10 @@ final class Feeder {
         var listsInUse = new LongOpenHashSet();
         Stream.concat(inForce.items().stream(), ofLedger.items().stream()).forEach(item -> listsInUse.add(item.list()));
         var changes = new Changes(
-                batch, tidies ? store.someUsers() : new long[0], list -> !hasWritten || listsInUse.contains(list));
+                batch,
+                tidies ? store.someUsers() : new long[0],
+                list -> !hasWritten || listsInUse.contains(list),
+                wasLevel && batch.next().epoch() == progress.epoch());
         long[] users = changes.users();
         byte[][] profiles = store.read(users);
         int changed = 0;
@@ -102,13 +105,17 @@ final class Feeder {
                 batch.next().serial(), batch.next().epoch() == progress.epoch() ? inForce : Catalog.EMPTY);
         var seal = new Seal(batch.fingerprint(), catalog.digest(), batch.wallMillis());
         // Even a write that fails may bring it into force.
-        inForce = catalog;
+        if (!hasWritten || !catalog.equals(inForce)) {
+            last.write(catalog);
+        }
         store.write(
                 Arrays.copyOf(users, changed),
                 Arrays.copyOf(profiles, changed),
                 new Store.State(batch.next(), catalog, seal, untilNanos));
         progress = batch.next();
+        inForce = catalog;
         hasWritten = true;
+        wasLevel = tidies && batch.hasAllWins();
         sealedUntilNanos = untilNanos;
     }
 

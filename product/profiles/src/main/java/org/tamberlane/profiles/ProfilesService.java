@@ -12,7 +12,6 @@ import org.tamberlane.node.Service;
 import org.tamberlane.node.config.ProfilesConfig;
 import org.tamberlane.node.config.StoreConfig;
 import org.tamberlane.node.link.Links;
-import org.tamberlane.profiles.feed.Catalog;
 import org.tamberlane.profiles.store.OwnStore;
 import org.tamberlane.profiles.store.Store;
 import org.tamberlane.profiles.store.ValkeyStore;
@@ -29,7 +28,7 @@ final class ProfilesService implements Service {
     private final LedgerLinks ledger;
     private final ErasureFile erasures;
     private final OwnStore ownStore = new OwnStore();
-    private @Nullable Feeder lastFeeder;
+
     private volatile long sealedUntilNanos = System.nanoTime();
     private volatile String trouble = CATCHING_UP;
     private volatile @Nullable String erasureTrouble = COPYING;
@@ -113,8 +112,7 @@ final class ProfilesService implements Service {
                     ledger,
                     store,
                     erasures,
-                    lastFeeder == null ? Catalog.EMPTY : lastFeeder.inForce());
-            lastFeeder = feeder;
+                    new LastCatalog(node.self().dataDir().resolve("lists")));
             while (Objects.equals(config, storeConfig())) {
                 boolean hasMore = feeder.feed();
                 sealedUntilNanos = feeder.sealedUntilNanos();

@@ -20,6 +20,7 @@ class ChangesTest {
     private static final long LIST = Profile.keyOf("list");
 
     private byte[] profile = {};
+    private boolean isLevel;
 
     @Test
     void aWinCountsOnceHoweverOftenItIsFedAndIsKeptForTheLongestCap() {
@@ -64,6 +65,14 @@ class ChangesTest {
     }
 
     @Test
+    void anErasureThatFollowsAStoredWinInTheFeedTakesItWhateverItsDate() {
+        isLevel = true;
+        feed(List.of(), List.of(), win(-10, 0, 24));
+        feed(List.of(new Erasure(USER, NOW)), List.of(), win(-1, 0, 24));
+        assertThat(agesInMinutes()).containsExactly(-1);
+    }
+
+    @Test
     void anExpiryWaitsForNoOtherListToLoad() {
         var old = new Catalog(List.of(new Catalog.Item(1, 10, 1)));
         var expired = new Catalog.Item(1, Audience.EXPIRED, 3);
@@ -95,7 +104,7 @@ class ChangesTest {
 
     private void feed(List<Erasure> erasures, List<Members> members, Batch.Impression... wins) {
         var batch = new Batch(1, "", Progress.NONE, true, NOW, 0, null, erasures, List.of(wins), members);
-        profile = new Changes(Batch.decode(batch.encode()), new long[] {USER}, list -> list == LIST)
+        profile = new Changes(Batch.decode(batch.encode()), new long[] {USER}, list -> list == LIST, isLevel)
                 .applyTo(USER, profile);
     }
 

@@ -40,7 +40,9 @@ class FeederTest implements Feeder.Source {
         store.write(new long[0], new byte[0][], new Store.State(LOADING, OLD, new Seal(0, OLD.digest(), 0), 0));
         try (var erasures = new ErasureFile(dir)) {
             erasures.markKnownTo(LOADING.epoch());
-            new Feeder("east", this, store, erasures, lastInForce).feed();
+            var last = new LastCatalog(dir.resolve("lists"));
+            last.write(lastInForce);
+            new Feeder("east", this, store, erasures, last).feed();
         }
         return store.catalog();
     }

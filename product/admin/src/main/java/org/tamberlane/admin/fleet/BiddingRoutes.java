@@ -38,8 +38,7 @@ public record BiddingRoutes(Shards shards, StopSwitches switches, Stalls stalls,
         return List.of(
                 Route.get("/v1/bidding", call -> send(call, switches.read(call.seen())))
                         .scoped(),
-                new Route("PUT", "/v1/bidding", Role.OPERATE, List.of(), this::turn)
-                        .honouring(Condition.KEY, Condition.FENCE));
+                new Route("PUT", "/v1/bidding", Role.OPERATE, List.of(), this::turn).honouring(Condition.FENCE));
     }
 
     private void turn(Call call) throws IOException {

@@ -4,10 +4,13 @@ import java.util.List;
 import java.util.Optional;
 import org.tamberlane.admin.shard.Position;
 
-/** What a caller can ask of a write by a header. The {@link Router} refuses one that its route would pass over. */
+/**
+ * What a caller can ask of a write by a header. The {@link Router} refuses one that its route would pass over. No key is refused:
+ * every edit honours it, and the ledger's own calls name a state to reach, so they are safe to repeat.
+ */
 public enum Condition {
     VERSION("If-Match", "If-None-Match"),
-    KEY(EditKeys.HEADER),
+
     FENCE(Position.FENCE_HEADER);
 
     @SuppressWarnings("ImmutableEnumChecker")
@@ -19,8 +22,6 @@ public enum Condition {
 
     /** The header by which the call asks for it, if it does. */
     Optional<String> headerIn(Call call) {
-        return headers.stream()
-                .filter(name -> (this == KEY ? EditKeys.given(call) : call.header(name)).isPresent())
-                .findFirst();
+        return headers.stream().filter(name -> call.header(name).isPresent()).findFirst();
     }
 }

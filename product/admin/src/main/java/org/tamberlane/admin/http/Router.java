@@ -10,10 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.http.Problem.Status;
 import org.tamberlane.admin.shard.Seen;
-import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.campaign.json.Json;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.node.config.AdminToken;
 import org.tamberlane.node.port.ConnectionLimit.Reading;
 import org.tamberlane.node.web.WebRequest;
@@ -32,17 +30,15 @@ public final class Router {
     private final Admission admission;
     private final Supplier<Seen> seenOnArrival;
     private final Stalls stalls;
-    private final Shard first;
 
     public Router(
             List<Route> routes,
             Supplier<List<AdminToken>> tokens,
             Admission admission,
             Supplier<Seen> seenOnArrival,
-            Stalls stalls,
-            Shard first) {
+            Stalls stalls) {
         this.stalls = stalls;
-        this.first = first;
+
         this.seenOnArrival = seenOnArrival;
         this.admission = admission;
         this.routes = routes;
@@ -102,10 +98,8 @@ public final class Router {
     private void requireHonoured(Route route, Call call) {
         for (Condition condition : Condition.values()) {
             String header = condition.headerIn(call).orElse(null);
-            // Until the upgrade the last release's commands may call, and they send a key with everything.
-            if (header != null
-                    && !route.conditions().contains(condition)
-                    && (condition != Condition.KEY || isUpgraded())) {
+
+            if (header != null && !route.conditions().contains(condition)) {
                 throw Problem.invalid(header, "cannot go with this call, which would pass it over");
             }
         }
@@ -113,10 +107,6 @@ public final class Router {
         if (!route.conditions().contains(Condition.FENCE) && call.request().hasClientLeft()) {
             new Fence(call, stalls).requireWaiting();
         }
-    }
-
-    private boolean isUpgraded() {
-        return first.read(books -> books.state().timeline().format()) >= Format.FENCED_USERS;
     }
 
     private static Problem noRoute(List<Route> atPath, Reply reply) {

@@ -39,7 +39,7 @@ record ErasureRoute(UserShard home, Stalls stalls) {
     private static final Duration COPYING = Duration.ofSeconds(5);
 
     Route route() {
-        return Route.write("DELETE", "/v1/users/{id}", this::erase).honouring(Condition.KEY, Condition.FENCE);
+        return Route.write("DELETE", "/v1/users/{id}", this::erase).honouring(Condition.FENCE);
     }
 
     private void erase(Call call) throws IOException {

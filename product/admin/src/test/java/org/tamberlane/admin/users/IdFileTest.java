@@ -48,7 +48,16 @@ class IdFileTest {
 
     @Test
     void anIdThatASpreadsheetRewroteIsRefusedUnlessItIsMarkedAsText() throws IOException {
-        for (String id : List.of("1.23457E+18", "1.2345678901234568e+18", "12345.0", "#N/A", "#VALUE!", "'007")) {
+        for (String id : List.of(
+                "1.23457E+18",
+                "1.2345678901234568e+18",
+                "12345.0",
+                "-1.23457E+18",
+                "-12345.0",
+                "1.23E18",
+                "#N/A",
+                "#VALUE!",
+                "'007")) {
             assertThatThrownBy(() -> read(("a\n" + id).getBytes(UTF_8)))
                     .hasMessageContaining("line 2 ")
                     .hasMessageNotContaining(id);

@@ -10,6 +10,9 @@ final class ClockCorrection {
     private static final long LEAST_MILLIS = -1_500;
     private static final long MOST_MILLIS = 250;
 
+    /** No two live seals differ by as much, unless the books' time has been taken back. */
+    private static final long TAKEN_BACK_MILLIS = 8_000;
+
     private boolean hasHeard;
     private long spanFromNanos;
     private long highestMillis;
@@ -26,6 +29,7 @@ final class ClockCorrection {
         if (booksMillis == 0 || booksMillis == lastBooksMillis) {
             return;
         }
+        hasHeard &= booksMillis > lastBooksMillis - TAKEN_BACK_MILLIS;
         lastBooksMillis = booksMillis;
         long leadMillis = booksMillis - ownMillis;
         if (!hasHeard || nowNanos - spanFromNanos > SPAN_NANOS) {

@@ -27,6 +27,13 @@ class ClockCorrectionTest {
         assertThat(correction.millis()).isZero();
     }
 
+    @Test
+    void booksThatAreTakenBackAreFollowedAtOnce() {
+        hear(5, 0, 0);
+        hear(1, 600_000, 0);
+        assertThat(correction.millis()).isEqualTo(-600_000);
+    }
+
     private void hear(int seconds, long lagMillis, long errorMillis) {
         for (int i = 0; i < seconds; i++) {
             trueMillis += 1_000;

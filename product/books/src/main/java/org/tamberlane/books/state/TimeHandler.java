@@ -46,7 +46,7 @@ final class TimeHandler {
                 if (timeline.wallClock.confirm(confirmed.wallMillis())) {
                     campaigns.goBack();
                     if (timeline.format() >= Format.STAMPED_USERS) {
-                        users.afterTimeWentBack();
+                        users.afterTimeWentBack(timeline.ledgerMillis());
                     }
                 }
                 campaigns.calendar.advance(CAMPAIGNS_PER_WALL_TIME);

@@ -16,6 +16,10 @@ public final class Erasures {
     private long count;
     private long latestMillis;
 
+    // Dates from before the time was last taken back can't be compared with those since.
+    private long countBeforeTurn = Long.MAX_VALUE;
+    private final Long2LongOpenHashMap sinceTurnByUser = new Long2LongOpenHashMap();
+
     private static final class Part extends Page {
         final List<Erasure> erasures = new ArrayList<>();
 
@@ -28,6 +32,37 @@ public final class Erasures {
     /** Whether what this user did at this time has been erased. */
     public boolean covers(long user, long wallMillis) {
         return wallMillisByUser.getOrDefault(user, -1) >= wallMillis;
+    }
+
+    /** @param isBeforeTurn the win was recorded before the time was last taken back */
+    public boolean coversWin(long user, long bidMillis, boolean isBeforeTurn) {
+        if (countBeforeTurn == Long.MAX_VALUE) {
+            return covers(user, bidMillis);
+        }
+        return isBeforeTurn
+                ? covers(user, bidMillis) || sinceTurnByUser.containsKey(user)
+                : sinceTurnByUser.getOrDefault(user, -1) >= bidMillis;
+    }
+
+    /** A profiles node hands in each user's latest date again. */
+    boolean isNews(Erasure erasure) {
+        return !coversWin(erasure.user(), erasure.wallMillis(), false)
+                && wallMillisByUser.getOrDefault(erasure.user(), -1) != erasure.wallMillis();
+    }
+
+    long countBeforeTurn() {
+        return countBeforeTurn;
+    }
+
+    void turnAfter(long countBefore) {
+        countBeforeTurn = countBefore;
+        sinceTurnByUser.clear();
+        for (long next = countBefore; next < count; ) {
+            for (Erasure erasure : after(next)) {
+                sinceTurnByUser.put(erasure.user(), erasure.wallMillis());
+                next++;
+            }
+        }
     }
 
     /** No erasure covers a later time. */
@@ -55,7 +90,10 @@ public final class Erasures {
         parts.getLast().beforeChange();
         parts.getLast().erasures.add(erasure);
         latestMillis = Math.max(latestMillis, erasure.wallMillis());
-        wallMillisByUser.put(erasure.user(), erasure.wallMillis());
+        wallMillisByUser.mergeLong(erasure.user(), erasure.wallMillis(), Math::max);
+        if (count > countBeforeTurn) {
+            sinceTurnByUser.put(erasure.user(), erasure.wallMillis());
+        }
     }
 
     int addPagesTo(List<Page> pages) {

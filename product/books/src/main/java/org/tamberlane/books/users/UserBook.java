@@ -40,6 +40,7 @@ public final class UserBook {
     private final ErasureCopies copies = new ErasureCopies();
     private final UserKeyVotes keyVotes = new UserKeyVotes();
     private long timesTakenBack;
+    private long turnLedgerMillis;
     private long serial;
     private long members;
 
@@ -127,21 +128,30 @@ public final class UserBook {
     }
 
     /** Stores may have swept live counts on the false date, so each must be fed from the start. */
-    public void afterTimeWentBack() {
+    public void afterTimeWentBack(long ledgerMillis) {
         timesTakenBack++;
+        turnLedgerMillis = ledgerMillis;
+        erasures.turnAfter(erasures.count());
+    }
+
+    /** When this shard's wall time was last taken back, or zero. */
+    public long turnLedgerMillis() {
+        return turnLedgerMillis;
     }
 
     /** What format 8 adds. */
     public void writeAdded(WireWriter out) {
         copies.write(out);
         keyVotes.write(out);
-        out.number(timesTakenBack);
+        out.number(timesTakenBack).number(turnLedgerMillis).number(erasures.countBeforeTurn());
     }
 
     public void readAdded(WireReader in) {
         copies.read(in);
         keyVotes.read(in);
         timesTakenBack = in.amount();
+        turnLedgerMillis = in.amount();
+        erasures.turnAfter(in.amount());
     }
 
     /** By id. */
@@ -294,7 +304,7 @@ public final class UserBook {
 
     private void erase(Erasure erasure) {
         long user = erasure.user();
-        if (erasures.covers(user, erasure.wallMillis())) {
+        if (!erasures.isNews(erasure)) {
             return;
         }
         erasures.add(erasure);

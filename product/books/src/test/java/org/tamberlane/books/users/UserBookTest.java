@@ -110,6 +110,22 @@ class UserBookTest {
     }
 
     @Test
+    void erasuresAndWinsKeepTheirOrderWhenTheTimeIsTakenBack() throws IOException {
+        var onFalseDate = new UserCommand.Erase(List.of(new Erasure(10, 900)), Conditions.NONE);
+        apply(onFalseDate);
+        users().afterTimeWentBack(1);
+        apply(onFalseDate, new UserCommand.Erase(List.of(new Erasure(11, 100)), Conditions.NONE));
+
+        assertThat(users().erasures().coversWin(10, 800, true)).isTrue();
+        assertThat(users().erasures().coversWin(10, 200, false)).isFalse();
+        assertThat(users().erasures().coversWin(11, 800, true)).isTrue();
+        assertThat(users().erasures().coversWin(11, 200, false)).isFalse();
+
+        apply(new UserCommand.Erase(List.of(new Erasure(10, 300)), Conditions.NONE));
+        assertThat(users().erasures().coversWin(10, 200, false)).isTrue();
+    }
+
+    @Test
     void theUserKeyIsTheLastThatAMajorityHad() throws IOException {
         apply(vote("a", 7), vote("b", 8));
         assertThat(users().keyVotes().agreed()).isEmpty();

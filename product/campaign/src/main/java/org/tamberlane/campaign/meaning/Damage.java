@@ -16,7 +16,7 @@ public final class Damage {
 
     private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d(?:[.,]\\d+)?E\\+\\d+");
     /** How a program prints a whole number that it has read as a float. */
-    private static final Pattern FLOAT = Pattern.compile("(?i)\\d+\\.0+|" + ROUNDED_NUMBER);
+    private static final Pattern FLOAT = Pattern.compile("(?i)-?(?:\\d+\\.0+|\\d\\.\\d+E\\d+|" + ROUNDED_NUMBER + ")");
 
     private static final Set<String> PLACEHOLDERS = Set.of(
             "n/a",

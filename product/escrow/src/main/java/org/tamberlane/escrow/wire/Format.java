@@ -203,7 +203,7 @@ public final class Format {
     /** Writes of audiences and rates have conditions, as those of campaigns do. */
     public static final int FENCED_USERS = 8;
 
-    /** The books give uploads and erasures their times. */
+    /** The books agree on the user key, end lists by wall time too, and note where that time went back. */
     public static final int STAMPED_USERS = 8;
 
     /** Claims end in the packed names of their wins. */

@@ -33,7 +33,7 @@ final class CappedWins {
 
     private record Known(long revision, Counters counters) {}
 
-    record Win(long bidMillis, Batch.Impression impression) {}
+    record Win(long bidMillis, boolean isBeforeTurn, Batch.Impression impression) {}
 
     record Read(List<Win> wins, long nextRow, boolean reachedEnd) {}
 
@@ -62,6 +62,7 @@ final class CappedWins {
 
     Read read(long fromRow, int mostWins) throws IOException {
         long epoch = shard.read(books -> books.state().epochs().getLast().tag());
+        long turnMillis = shard.read(books -> books.state().users().turnLedgerMillis());
         var scan = new Shard.WinVisitor() {
             final Map<Integer, Counters> counters = new HashMap<>();
             final List<Win> wins = new ArrayList<>();
@@ -86,6 +87,7 @@ final class CappedWins {
                             .all()) {
                         wins.add(new Win(
                                 bid.timeMillis(),
+                                win.ledgerMillis() <= turnMillis,
                                 new Batch.Impression(
                                         bid.user(),
                                         Profile.head(counter.key(), counter.hours()),

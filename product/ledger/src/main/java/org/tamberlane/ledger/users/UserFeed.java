@@ -48,6 +48,8 @@ public final class UserFeed {
     /** A node that asks from anywhere else has heard another replica since, which may be ahead of this one. */
     private final Map<Link, Given> givenByLink = new ConcurrentHashMap<>();
 
+    private final Map<Link, Map.Entry<String, Integer>> formatByLink = new ConcurrentHashMap<>();
+
     private record Given(Progress progress, long catalogDigest) {}
 
     public UserFeed(List<HostedShard> shards, Supplier<FleetConfig> fleet, StoreBoard board) {
@@ -86,6 +88,7 @@ public final class UserFeed {
 
             @Override
             public void closed(Link link) {
+                formatByLink.remove(link);
                 if (givenByLink.remove(link) == null) {
                     rest.closed(link);
                 }
@@ -93,7 +96,15 @@ public final class UserFeed {
         };
     }
 
+    /** The profiles nodes that have asked over open links, each with the newest format that it knows. */
+    public List<Map.Entry<String, Integer>> formats() {
+        return List.copyOf(formatByLink.values());
+    }
+
     private void hear(Link link, Ask ask) {
+        fleet.get()
+                .profilesIn(ask.region())
+                .ifPresent(node -> formatByLink.put(link, Map.entry(node.name(), ask.newestFormat())));
         if (ask.kind() == Ask.Kind.REPORT) {
             fleet.get()
                     .profilesIn(ask.region())
@@ -252,7 +263,8 @@ public final class UserFeed {
                 erasures,
                 reads.stream()
                         .flatMap(read -> read.wins().stream())
-                        .filter(win -> !users.erasures().covers(win.impression().user(), win.bidMillis()))
+                        .filter(win -> !users.erasures()
+                                .coversWin(win.impression().user(), win.bidMillis(), win.isBeforeTurn()))
                         .map(CappedWins.Win::impression)
                         .toList(),
                 members);

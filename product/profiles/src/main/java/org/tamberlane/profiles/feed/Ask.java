@@ -11,8 +11,20 @@ import org.tamberlane.escrow.wire.WireWriter;
  *
  * @param catalogDigest of the ledger's catalog as the sender last heard it
  * @param remembered erasures that a restore may have lost, to be committed first
+ * @param newestFormat that the sender knows
  */
-public record Ask(long id, Kind kind, String region, Progress progress, long catalogDigest, List<Erasure> remembered) {
+public record Ask(
+        long id,
+        Kind kind,
+        String region,
+        Progress progress,
+        long catalogDigest,
+        List<Erasure> remembered,
+        int newestFormat) {
+    public Ask(long id, Kind kind, String region, Progress progress, long catalogDigest, List<Erasure> remembered) {
+        this(id, kind, region, progress, catalogDigest, remembered, Format.NEWEST);
+    }
+
     /** The order is part of the format. */
     public enum Kind {
         /** It only tells what is in force in the region, and gets no answer. */
@@ -32,6 +44,7 @@ public record Ask(long id, Kind kind, String region, Progress progress, long cat
                 .record(progress, Progress::write)
                 .number(catalogDigest)
                 .list(remembered, Erasure::write)
+                .number(newestFormat)
                 .toBytes();
     }
 
@@ -44,6 +57,7 @@ public record Ask(long id, Kind kind, String region, Progress progress, long cat
                 in.text(),
                 in.record(Progress::read),
                 in.number(),
-                in.list(Erasure::read));
+                in.list(Erasure::read),
+                in.atEnd() ? Format.USERS : in.index());
     }
 }
