@@ -78,7 +78,7 @@ public final class WallClock {
                 .mapToLong(ReplicaClock::nowMillis)
                 .sorted()
                 .toArray();
-        return counts.length < majority() ? millis : Math.max(millis, counts[(counts.length - 1) / 2]);
+        return counts.length < majority() ? millis : Math.max(millis, median(counts));
     }
 
     /** The first wall time, plus the steps of ledger time since. No later reading of a clock moves it. */
@@ -223,7 +223,7 @@ public final class WallClock {
                 .mapToLong(clock -> clock.countedMillis)
                 .sorted()
                 .toArray();
-        long countedMillis = counts.length == 0 ? millis : counts[(counts.length - 1) / 2];
+        long countedMillis = counts.length == 0 ? millis : median(counts);
         // A count may have begun on a clock that was a little ahead, so a majority's clocks can hold it back that much.
         long[] times = wallTimes();
         long passedMillis = times[times.length - majority()];
@@ -279,6 +279,11 @@ public final class WallClock {
         reachedMillis = reachedMillis == 0 ? millis : reachedMillis;
         isSet = true;
         witnesses.clear();
+    }
+
+    /** Of sorted counts, the lower of two in the middle. */
+    private static long median(long[] counts) {
+        return counts[(counts.length - 1) / 2];
     }
 
     private long[] wallTimes() {
