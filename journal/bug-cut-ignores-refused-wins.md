@@ -1,15 +1,13 @@
-# A cut recalls nothing when refused wins have used up the new budget
+# A cut recalled nothing if refused wins had used the new budget
 
-**State:** Open. **Found by** an independent tester, a model.
+**Found by** an independent tester, which was a model, with `money_cut_ignores_refused_wins`.
 
-**Promise.** A cut stops bidding beyond the new limit within 2 s, and a win counts against its budgets whether it is charged, written off or refused.
-The second rule says "before any more money is granted", so the product keeps its letter. The bill still passes the budget by bids that were made after the cut.
+**How it showed.** $60 of wins came past the horizon, and the budget was cut to $60. Bidding went on, to a bill of $92.
 
-**How it showed.** In `lab/bug-scripts/money_cut_ignores_refused_wins.py`, a campaign and an order of $200 each have $60 of wins that got 410. Both are cut to $60.
-From 4 s after the cuts the campaign bid $32 more and the order $28, so budgets of $60 were billed $92 and $88. If the wins come in time, neither bids.
+**Cause.** Grants count late write-offs and refused wins, but a cut compared the new budget only with charged and held money. So it left the bidders what they had been leased.
 
-**Cause.** `CampaignTable.update` and `GroupBook.isOverdrawn` compare the new budget with charged and held money only. So nothing is recalled, and bidders spend their standing bids.
+**Fix.** From format 8 a cut of a campaign or a group counts them too. A joining recalls its order when the number of overdrawn budgets rises. A write-off can now raise that number with no recall, which would have hidden a later joining. So a budget that is overdrawn without its write-offs counts twice.
 
-**Relatives,** which were not run. Late write-offs and those of a restore are in the same sum. A campaign that joins an order with such wins recalls nothing either.
+**Test.** `GroupTest.aCutRecallsTheMoneyThatRefusedWinsHaveUsed`, for a campaign's and an order's daily and total budgets. All four failed first.
 
-**Suggested fix.** Count late write-offs and refused wins when judging whether a cut or a joining needs a recall. That changes what an entry does, so it needs a new format.
+**Cost.** A few more recalls, of money that no grant would have given.

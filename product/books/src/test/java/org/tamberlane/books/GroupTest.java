@@ -70,6 +70,23 @@ class GroupTest {
         assertThat(generation("a")).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 9, 9, 9", "9, 2, 9, 9", "9, 9, 2, 9", "9, 9, 9, 2"})
+    void aCutRecallsTheMoneyThatRefusedWinsHaveUsed(long daily, long total, long ordersDaily, long ordersTotal) {
+        write(story, group(ORDER, 9L, 9L), false);
+        Holder holder = member(story, "a", "spring").want(1);
+        Bid late = holder.bid();
+        story.pass(story.books.state().timeline().settings().horizonMillis() + 120_000);
+        assertThat(story.win(late, 1)).isEqualTo(Receipt.GONE);
+        assertThat(story.holder("a", 0).want(2).granted).isEqualTo(2);
+        int before = generation("a");
+
+        story.put(Story.campaign("a", daily, total, "UTC", null, null).withOrder("spring"));
+        write(story, group(ORDER, ordersDaily, ordersTotal), false);
+
+        assertThat(generation("a")).isGreaterThan(before);
+    }
+
     @Test
     void aJoiningCampaignBringsItsSpend() {
         write(story, group(ORDER, null, 5L), false);

@@ -106,7 +106,8 @@ final class GroupMutants {
                                 "win.afterRound < round",
                                 "true")
                         .in(Scenario.LATE_BILLS),
-                without("shards share the money for deferred wins", DIVISION, "left -= Math.max(0, part);", ""),
+                without("shards share the money for deferred wins", DIVISION, "left -= Math.max(0, part);", "")
+                        .in(Scenario.LATE_BILLS),
                 without(
                                 "a deferred win waits for its turn at the money",
                                 "books/state/DeferredWins",

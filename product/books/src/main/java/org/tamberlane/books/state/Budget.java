@@ -53,6 +53,16 @@ public final class Budget {
         return sums.rows.get(row, Sums.LIFETIME_LATE_WRITE_OFFS);
     }
 
+    /** A cut below this recalls the day's money. */
+    long neededNanoUsd(Day day) {
+        return day.committedNanoUsd() + (timeline.format() >= Format.HARD_GROUPS ? lateWriteOffsNanoUsd(day) : 0);
+    }
+
+    long lifetimeNeededNanoUsd() {
+        return lifetimeCommittedNanoUsd()
+                + (timeline.format() >= Format.HARD_GROUPS ? lifetimeLateWriteOffsNanoUsd() : 0);
+    }
+
     /** See {@link Sums#freeNanoUsd}. */
     public long freeNanoUsd(Day day) {
         return sums.freeNanoUsd(row, day.row());

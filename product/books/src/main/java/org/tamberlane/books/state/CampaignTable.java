@@ -327,10 +327,9 @@ final class CampaignTable {
         if (moved) {
             book.days.closeTomorrow(timeline.bidStampMillis());
         }
-        long committed = Math.max(today.committedNanoUsd(), leased.committedNanoUsd());
-        boolean dailyCut = terms.dailyNanoUsd() < Math.min(before.dailyNanoUsd(), committed);
-        boolean totalCut =
-                terms.totalNanoUsd() < Math.min(before.totalNanoUsd(), book.budget.lifetimeCommittedNanoUsd());
+        long ofDay = Math.max(book.budget.neededNanoUsd(today), book.budget.neededNanoUsd(leased));
+        boolean dailyCut = terms.dailyNanoUsd() < Math.min(before.dailyNanoUsd(), ofDay);
+        boolean totalCut = terms.totalNanoUsd() < Math.min(before.totalNanoUsd(), book.budget.lifetimeNeededNanoUsd());
         relist(book, moved || dailyCut || totalCut);
         overdrawn.forEach(member -> followGroups(member, false));
     }

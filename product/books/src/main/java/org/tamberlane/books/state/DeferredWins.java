@@ -3,7 +3,6 @@ package org.tamberlane.books.state;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -79,11 +78,12 @@ public final class DeferredWins extends Page {
     }
 
     /** Offers the books each win that this round allowed for in all its groups. */
-    void conclude(long round, Set<GroupBook> groups, Consumer<NoticeFields> books) {
+    void conclude(long round, Consumer<NoticeFields> books) {
         var notice = new NoticeFields();
         try {
             for (Win win : List.copyOf(wins.values())) {
-                if (win.afterRound < round && groups.containsAll(campaignOf(win).groups())) {
+                if (win.afterRound < round
+                        && campaignOf(win).groups().stream().noneMatch(group -> group.lacksCeilingFor(win.epochDay))) {
                     count(win, -win.nanoUsd());
                     wins.remove(BidKey.of(win.notice.bid()));
                     concluded = win;

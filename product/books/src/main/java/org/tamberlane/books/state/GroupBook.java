@@ -72,6 +72,10 @@ public final class GroupBook extends Page {
     private Group group;
     private Rounds rounds = Rounds.NONE;
 
+    // Every grant asks whether a member waits, and must not scan them all.
+    private long changesAtLastScan = -1;
+    private boolean hadWaitingMember;
+
     /** Only the first shard has any. */
     private GroupChanges changes = GroupChanges.NONE;
 
@@ -191,6 +195,14 @@ public final class GroupBook extends Page {
         return rounds.divided() == round && rounds.newest() == round && rounds.outdated() < round;
     }
 
+    /** Whether the round that is being concluded has left out a day that the next would divide. */
+    boolean lacksCeilingFor(int epochDay) {
+        return ceilings == null
+                || (!ceilings.own().containsKey(epochDay)
+                        && budgetNanoUsd(epochDay) != UNLIMITED
+                        && epochDay > today() - KEPT_DAYS);
+    }
+
     void setCeilings(GroupCommand.@Nullable Ceilings ofRound) {
         ceilings = ofRound;
     }
@@ -261,14 +273,17 @@ public final class GroupBook extends Page {
         return CampaignTerms.nextChangeAfter(wallMillis, startMillis(), endMillis());
     }
 
-    /** Whether more is charged and held than the share allows, as after a cut. */
+    /** Whether more is taken than the share allows, as after a cut. */
     boolean isOverdrawn(int span) {
-        return takenNanoUsd(span, false) > shareNanoUsd(span);
+        return takenNanoUsd(span, timeline.format() >= Format.HARD_GROUPS) > shareNanoUsd(span);
     }
 
-    /** How many of its budgets are overdrawn. */
+    /** How many of its budgets are overdrawn. One that is so without its write-offs counts twice, as those recall nothing when they come. */
     long countOverdrawn() {
-        return spansInUse().filter(this::isOverdrawn).count();
+        return spansInUse()
+                .filter(this::isOverdrawn)
+                .map(span -> committedNanoUsd(span) > shareNanoUsd(span) ? 2 : 1)
+                .sum();
     }
 
     /** Whether a member has brought more than the other shards allow for. */
@@ -419,8 +434,17 @@ public final class GroupBook extends Page {
     }
 
     boolean hasWaitingMember() {
-        return timeline.restoreWait.isOn()
-                && members.stream().anyMatch(member -> timeline.restoreWait.holdsBack(member.number()));
+        RestoreWait wait = timeline.restoreWait;
+        if (!wait.isOn()) {
+            return false;
+        }
+        // Both only rise.
+        long changes = wait.changes() + members.size();
+        if (changes != changesAtLastScan) {
+            hadWaitingMember = members.stream().anyMatch(member -> wait.holdsBack(member.number()));
+            changesAtLastScan = changes;
+        }
+        return hadWaitingMember;
     }
 
     private Demand demand() {

@@ -181,7 +181,7 @@ final class GroupHandler {
             }
         }
         try {
-            groups.deferred().conclude(end.round(), concluded, notice -> outcomes.record(notice, null, winLog));
+            groups.deferred().conclude(end.round(), notice -> outcomes.record(notice, null, winLog));
         } finally {
             concluded.forEach(book -> book.setCeilings(null));
         }

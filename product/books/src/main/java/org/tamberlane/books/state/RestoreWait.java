@@ -63,6 +63,8 @@ final class RestoreWait {
     /** False after a restore at format 6, which went by the next two fields in place of an operator's statement. */
     private boolean awaitsStatements;
 
+    private long changes;
+
     final OwedWins owed = new OwedWins();
     private final LimitsBeforeCut limitsBeforeCut = new LimitsBeforeCut();
 
@@ -78,6 +80,7 @@ final class RestoreWait {
             openFromMillis = timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS;
             windowMillis = 0;
         }
+        changes++;
         stage = Stage.WINDOW;
         campaigns = books.size();
         books.stream().filter(RestoreWait::holdsMoreThanItsBudget).forEach(this::noteLimits);
@@ -123,6 +126,7 @@ final class RestoreWait {
     }
 
     private void await(CampaignBook book, int window) {
+        changes++;
         waitingByWindow.computeIfAbsent(window, _ -> new BitSet()).set(book.number());
         for (Day day : book.recentDays()) {
             if (!day.isFinal(timeline.oldestStampMillis())) {
@@ -144,6 +148,28 @@ final class RestoreWait {
 
     /** Follows each step of ledger time. */
     void review(Claimants claimants) {
+        if (!isOn()) {
+            return;
+        }
+        List<Object> before = whoWaits();
+        release(claimants);
+        changes += before.equals(whoWaits()) ? 0 : 1;
+    }
+
+    /** Rises whenever {@link #holdsBack} may answer otherwise. Replicas need not agree on it. */
+    long changes() {
+        return changes;
+    }
+
+    /** A review replaces the claimed campaigns, and only ever shrinks the other sets. */
+    private List<Object> whoWaits() {
+        return List.of(
+                stage,
+                claimed,
+                waitingByWindow.values().stream().mapToInt(BitSet::cardinality).sum());
+    }
+
+    private void release(Claimants claimants) {
         waitingByWindow.forEach((window, waiting) -> {
             if (hasPassed(window)) {
                 waiting.and(claimants.campaignsClaimedBefore(firstLease, campaigns));
