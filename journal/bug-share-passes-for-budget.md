@@ -32,7 +32,7 @@ The next round sees the price among the shard's taken money, so its `Divide` lea
 - **A day over six days old** is not divided, since another shard may have forgotten its bill. Only a horizon of that length lets it take a win.
 - **The books keep 20,000** deferred wins at most. Any more stay with their bidders.
 
-Two rules are new. One of 3,500 fresh seeds wrote off a win that was deferred between a survey and its round. That round had not divided its day, which an edit at midnight had limited in only one shard. Such a win now waits for the next round.
+Two rules are new. One of 3,500 fresh seeds wrote off a win that was deferred between a survey and its round. That round had not divided its day, which an edit at midnight had limited in only one shard. Such a win now waits for the next round. The seed then stalled, which showed that we had left a line out in carrying the design over: a shard did not report on the further days that a round names.
 
 The other is for restores. Backups of different moments may hold the same share twice, so after a restore every win that needs free money waits for the first round.
 

@@ -102,6 +102,7 @@ class FailedSeedsTest {
         "259858311438755, the check held a shard to a budget that another had removed",
         "134423554742918, the same at midnight",
         "134423554747388, the check held a group with no daily budget left to yesterday's",
+        "7002744, a round that had not divided the day of a deferred win wrote it off",
         "220710154955508, a budget that was set after a restore left its members their money",
         "259858311439206, the check took a correction for a grant"
     })

@@ -209,6 +209,7 @@ class GroupsTest {
     @CsvSource({"false, Idempotency-Key", "true, Idempotency-Key", "true, No-Key"})
     void theRepeatOfAJoiningWaitsForTheOtherShardsToo(boolean inBulk, String header) {
         api.put(TestApi.campaign("a")).expect(201);
+        new TestWins(api).add("a", "one", 1_000_000);
         Supplier<TestApi.Answer> join = () -> inBulk
                 ? api.call("PATCH", "/v1/campaigns", "id,order\na,spring", "Content-Type", "text/csv", header, "join")
                 : api.call("PATCH", "/v1/campaigns/a", "{\"order\": \"spring\"}", header, "join");
@@ -224,6 +225,29 @@ class GroupsTest {
         own.beforeSubmit = _ -> {};
         api.api.start();
         join.get().expect(200);
+    }
+
+    @Test
+    void aMembersPutWaitsForNoEditOfItsOrder() {
+        api.put(TestApi.campaign("a").put("order", "spring")).expect(201);
+        patch("{'daily_budget': 60}").expect(200);
+        api.get("/v1/campaigns").expect(200);
+
+        api.put(TestApi.campaign("a").put("order", "spring").put("status", "paused"))
+                .expect(200);
+    }
+
+    @Test
+    void aJoiningEmbargoesNoOrderThatHasNoBudget() {
+        patch("{'daily_budget': null}").expect(200);
+        api.put(TestApi.campaign("a")).expect(201);
+        api.get("/v1/campaigns").expect(200);
+        List<String> embargoed = new CopyOnWriteArrayList<>();
+        api.shardOf("a").beforeSubmit = _ -> api.shards.forEach(shard -> embargoed.addAll(shard.held));
+
+        api.patch("a", "{\"order\": \"spring\"}").expect(200);
+
+        assertThat(embargoed).containsOnly("a");
     }
 
     @Test

@@ -27,6 +27,8 @@ final class Joining implements AutoCloseable {
     /** As this replica had it. */
     private @Nullable Campaign before;
 
+    private boolean mayJoin;
+
     Joining(Shards shards) {
         this.shards = shards;
     }
@@ -40,9 +42,13 @@ final class Joining implements AutoCloseable {
                 : shard.read(books -> books.reports().packedCampaign(call.id()))
                         .map(PackedCampaign::outline)
                         .orElse(null);
-        Joinings.of(shards, before, order)
+        List<GroupId> joined = Joinings.of(shards, before, order).toList();
+        // This replica may not know the campaign yet.
+        mayJoin = before == null || !joined.isEmpty();
+        joined.stream()
                 .filter(id -> shard.read(books -> books.reports().group(id))
-                        .map(group -> call.advertisers().includes(group.advertiser()))
+                        .map(group -> (group.dailyBudget() != null || group.totalBudget() != null)
+                                && call.advertisers().includes(group.advertiser()))
                         .orElse(!call.advertisers().isLimited()))
                 .forEach(id -> {
                     try {
@@ -58,11 +64,13 @@ final class Joining implements AutoCloseable {
 
     /** Returns once the write may be answered as done. */
     void finish(Editor.Written written) {
-        if (order == null || written.created() || (before != null && embargoed.isEmpty())) {
+        if (order == null || written.created() || !mayJoin) {
             return;
         }
-        // This replica may not have known the campaign.
-        embargo(GroupId.order(order));
+        if (embargoed.size() < shards.all().size()) {
+            Joinings.awaitInForce(shards, List.of(GroupId.order(order)));
+            return;
+        }
         Joinings.awaitShares(shards, List.of(GroupId.order(order)));
         shards.onEvery(shard -> {
             Shard.EmbargoedEdit edit = Objects.requireNonNull(embargoed.get(shard));

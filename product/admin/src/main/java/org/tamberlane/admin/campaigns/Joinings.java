@@ -13,7 +13,6 @@ import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.command.GroupCommand;
-import org.tamberlane.books.shares.ShareRound;
 import org.tamberlane.books.state.GroupBook;
 import org.tamberlane.books.state.GroupTable;
 import org.tamberlane.campaign.Campaign;
@@ -28,6 +27,8 @@ final class Joinings {
 
     /** It changes nothing. Its embargo keeps any permit from outlasting the recalls that came before it. */
     static final GroupCommand BARRIER = new GroupCommand.Copy(List.of(), List.of());
+
+    private record Standing(GroupBalance.Rounds rounds, boolean concernsOthers) {}
 
     private Joinings() {}
 
@@ -84,7 +85,7 @@ final class Joinings {
                         .toList());
     }
 
-    private static void awaitInForce(Shards shards, List<GroupId> orders) {
+    static void awaitInForce(Shards shards, List<GroupId> orders) {
         if (!orders.isEmpty() && shards.all().size() > 1) {
             awaitShares(shards, orders);
             shards.onEvery(shard -> shard.submit(BARRIER));
@@ -99,7 +100,9 @@ final class Joinings {
         shards.all().forEach(Shard::catchUp);
         long startNanos = System.nanoTime();
         for (GroupId order : orders) {
-            while (!isSettled(shards, order)) {
+            // Later edits outdate the shares again, and are not this call's to wait for.
+            long outdated = lastOutdated(standings(shards, order));
+            while (!isSettled(standings(shards, order), outdated)) {
                 if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
                     throw new UnavailableException(
                             "the " + order + " has its new campaigns, but not every shard allows for their spend yet");
@@ -111,14 +114,31 @@ final class Joinings {
     }
 
     private static boolean isSettled(Shards shards, GroupId order) {
-        List<GroupBalance.Rounds> rounds = shards.all().stream()
+        List<Standing> standings = standings(shards, order);
+        return shards.all().size() == 1 || isSettled(standings, lastOutdated(standings));
+    }
+
+    private static boolean isSettled(List<Standing> standings, long outdated) {
+        return standings.stream().noneMatch(Standing::concernsOthers)
+                || standings.stream().allMatch(each -> each.rounds.divided() > outdated);
+    }
+
+    private static long lastOutdated(List<Standing> standings) {
+        return standings.stream()
+                .mapToLong(each -> each.rounds.outdated())
+                .max()
+                .orElse(0);
+    }
+
+    /** In each shard where the order has a budget. */
+    private static List<Standing> standings(Shards shards, GroupId order) {
+        return shards.all().stream()
                 .flatMap(shard -> shard
                         .read(books -> Optional.ofNullable(
                                         books.state().groups().get(order))
                                 .filter(GroupBook::hasBudget)
-                                .map(GroupBook::rounds))
+                                .map(book -> new Standing(book.rounds(), book.concernsOtherShards())))
                         .stream())
                 .toList();
-        return rounds.isEmpty() || shards.all().size() == 1 || ShareRound.isSettled(rounds);
     }
 }

@@ -286,9 +286,9 @@ public final class GroupBook extends Page {
                 .sum();
     }
 
-    /** Whether a member has brought more than the other shards allow for. */
-    boolean exceedsShares() {
-        return spansInUse().anyMatch(span -> takenNanoUsd(span, true) > shareNanoUsd(span));
+    /** Whether a member may have brought what only a round can tell the other shards: more than the share, or a wait for lost bids. */
+    public boolean concernsOtherShards() {
+        return spansInUse().anyMatch(span -> takenNanoUsd(span, true) > shareNanoUsd(span)) || hasWaitingMember();
     }
 
     /**

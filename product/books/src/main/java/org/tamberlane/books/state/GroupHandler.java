@@ -149,7 +149,7 @@ final class GroupHandler {
             GroupBook book = groups.get(kept.group());
             if (book != null) {
                 book.openRound(round.round(), round.nonce(), kept.nanoUsdBySpan());
-                balances.add(book.balance());
+                balances.add(book.balance(kept.nanoUsdBySpan().keySet()));
             }
         }
         return new Result.Balances(balances);

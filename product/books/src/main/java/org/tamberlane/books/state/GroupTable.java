@@ -219,7 +219,7 @@ public final class GroupTable {
         long overdrawn = order.countOverdrawn();
         boolean waited = order.awaitsLostBids();
         enrol(campaign);
-        if (order.exceedsShares() || order.hasWaitingMember()) {
+        if (order.concernsOtherShards()) {
             order.outdateShares();
         }
         return order.countOverdrawn() > overdrawn || order.awaitsLostBids() != waited
