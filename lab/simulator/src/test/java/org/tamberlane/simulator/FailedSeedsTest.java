@@ -25,9 +25,7 @@ class FailedSeedsTest {
         "197152845991694, a slow or stale clock set the time after a boot",
         "197152845991759, a slow or stale clock set the time after a boot",
         "12060063981252, money stayed held after the window had grown",
-        "187642779753886, a bid left 3.8 s after a stop",
         "229665677828598, a broker answered for a generation that it knew only as closed",
-        "201044821797924, the check saw only the wins on a claimant's disks",
         "233379881002783, periods closed together on wins that were not claimed",
         "229142844796520, the check took the swings of recent bids for growth",
         "173263647454688, every copy of a bidder's claims was lost",
@@ -35,7 +33,6 @@ class FailedSeedsTest {
         "830170470447, the check expected a final day to pay",
         "830170911672, the check expected a final day to pay",
         "830170292371, a price overtook its zero past the horizon",
-        "830170331864, short claims named no bids",
         "830170890207, short claims kept money under every lease",
         "940170660168, claims went back to full length in a lull, and filled a starved log",
         "940170460501, short claims kept too much",
@@ -50,6 +47,20 @@ class FailedSeedsTest {
     void keepsThePromises(long seed, String fault) {
         assertThat(Simulation.run(Simulation.Plan.ANY, seed, _ -> {}).failure())
                 .as("simulate --seed %d --runs 1, in which once %s", seed, fault)
+                .isNull();
+    }
+
+    /** These seeds would now draw another scenario. */
+    @ParameterizedTest(name = "{0}: {1}")
+    @CsvSource({
+        "187642779753886, a bid left 3.8 s after a stop",
+        "201044821797924, the check saw only the wins on a claimant's disks",
+        "830170331864, short claims named no bids"
+    })
+    void aSeedOfFaultsNowPasses(long seed, String cause) {
+        assertThat(Simulation.run(new Simulation.Plan(Scenario.FAULTS, List.of(), 0), seed, _ -> {})
+                        .failure())
+                .as(cause)
                 .isNull();
     }
 

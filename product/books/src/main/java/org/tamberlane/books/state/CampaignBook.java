@@ -136,11 +136,11 @@ public final class CampaignBook extends Page {
         return new Definition(definition.sequence(), number(), offer, terms.advertiser());
     }
 
-    /** Whether it and its groups are active, and within their flights. */
     public OrderOfDays orderOfDays() {
         return new OrderOfDays(Objects.requireNonNullElse(terms.order(), ""), firstDayInOrder);
     }
 
+    /** Whether it and its groups are active, and within their flights. */
     boolean isOpenAt(long wallMillis) {
         return terms.isOpenAt(wallMillis, groups())
                 && groups().stream().noneMatch(group -> group.isOnOtherDateThan(this));
