@@ -1,0 +1,13 @@
+# Our pixel blanks an ad that is a frameset
+
+**Found by** an independent tester, a model, with `auction_pixel_blanks_frameset`. A tracker should leave its ad as it was.
+
+**How it showed.** Under `billing_notice: markup`, Chromium parsed the answer into a page with our pixel and no frame. So the advertiser would pay for an empty ad. The answer of 996f03a2 kept the frame and lost the pixel. Such ads are rare.
+
+**Cause.** The pixel now comes first, and HTML ignores a `frameset` that follows an `img`.
+
+**Relatives.** [Untidy markup swallowed our tracker](bug-markup-swallows-tracker.md).
+
+**Suggested fix.** A frameset has no place for a pixel, so `TrackerPlaces.canReportShowing` should be false for it.
+
+**State.** Open.
