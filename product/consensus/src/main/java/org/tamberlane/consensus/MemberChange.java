@@ -17,6 +17,7 @@ import org.apache.ratis.protocol.exceptions.NotLeaderException;
 import org.apache.ratis.protocol.exceptions.ReconfigurationInProgressException;
 import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
 import org.apache.ratis.protocol.exceptions.SetConfigurationException;
+import org.apache.ratis.server.impl.Staging;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.apache.ratis.thirdparty.com.google.common.collect.Sets;
 import org.tamberlane.consensus.storage.Replacements.Replacement;
@@ -35,6 +36,7 @@ record MemberChange(String self, ReplicatedLog<?> log, ShardGuard guard, Roster 
     /** Time for a changed fleet file to be read, or for a member that is up to answer. */
     private static final Duration BRIEF_WAIT = Duration.ofSeconds(3);
 
+    private static final Duration ROUND_TRIPS = Duration.ofSeconds(1);
     private static final Duration CHECK = Duration.ofMillis(50);
 
     void run(Set<String> before, Set<String> after) throws IOException, InterruptedException {
@@ -56,6 +58,16 @@ record MemberChange(String self, ReplicatedLog<?> log, ShardGuard guard, Roster 
             if (leaving.contains(self) && !whole.isEmpty()) {
                 throw handOver(whole.getFirst());
             }
+            if (!leaving.isEmpty() && isDown(leaving.getFirst())) {
+                // With both in the list, those that stay might be no majority, and the newcomer's death would stop
+                // them.
+                fill(members, newcomer);
+                Set<String> staying = Sets.intersection(members, after);
+                var _ = requireMajorityOf(staying, List.of());
+                configure(members, List.of(), leaving);
+                configure(staying, List.of(newcomer), List.of());
+                return;
+            }
             configure(members, List.of(newcomer), List.of());
         }
         if (joining.isEmpty() || !leaving.isEmpty()) {
@@ -65,6 +77,27 @@ record MemberChange(String self, ReplicatedLog<?> log, ShardGuard guard, Roster 
             }
             // With nobody leaving, this confirms that an earlier run's change has committed.
             configure(Sets.union(members, after), List.of(), leaving);
+        }
+    }
+
+    private boolean isDown(String member) throws InterruptedException {
+        Prober prober = roster.prober(member).orElse(null);
+        return !member.equals(self) && (prober == null || !prober.answersWithin(ROUND_TRIPS));
+    }
+
+    /** Returns once a newcomer is whole, and gives it no vote. */
+    private void fill(Set<String> members, RaftPeer newcomer) throws IOException {
+        var whole = new CompletableFuture<Void>();
+        var _ = whole.thenRun(() -> Thread.startVirtualThread(() -> Staging.abandon(log.division())));
+        guard.leadership().holdBack(newcomer.getId(), whole);
+        try {
+            configure(members, List.of(newcomer), List.of());
+        } catch (IOException e) {
+            if (!whole.isDone() || !(e.getCause() instanceof ReconfigurationTimeoutException)) {
+                throw e;
+            }
+        } finally {
+            guard.leadership().release(newcomer.getId(), whole);
         }
     }
 

@@ -78,6 +78,7 @@ final class ShardMachine<R> extends BaseStateMachine {
     private long markedNanos = System.nanoTime();
     private @Nullable Thread snapshotWriter;
     private volatile @Nullable Thread applying;
+    private volatile boolean areMembersProtected;
     private volatile boolean installing;
     private volatile long restedNanos = System.nanoTime();
 
@@ -200,6 +201,7 @@ final class ShardMachine<R> extends BaseStateMachine {
             if (bytes.asReadOnlyByteBuffer().getLong() == entry.getTerm()) {
                 R result = state.apply(bytes.substring(Long.BYTES).toByteArray());
                 epochCheck.accept(state.epoch().orElse(0));
+                protectMembers();
                 answer(transaction.getClientRequest(), result);
             }
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -265,7 +267,6 @@ final class ShardMachine<R> extends BaseStateMachine {
         }
         try {
             folder.membersFile().refresh();
-            protectMembers();
         } catch (IOException e) {
             onFailure.accept(new IOException("Can't save Raft's state: the copy of the members: " + e, e));
         }
@@ -320,8 +321,9 @@ final class ShardMachine<R> extends BaseStateMachine {
     }
 
     private void protectMembers() throws IOException {
-        if (state.mayCopyMembers()) {
+        if (!areMembersProtected && state.mayCopyMembers()) {
             folder.membersFile().protect();
+            areMembersProtected = true;
         }
     }
 
@@ -366,7 +368,6 @@ final class ShardMachine<R> extends BaseStateMachine {
                 }
                 snapshots.publish(through, checksum);
             }
-            protectMembers();
             // The log since the previous snapshot stays, so that a follower just behind needs no snapshot.
             if (previous != null) {
                 var _ = getServer()

@@ -264,6 +264,48 @@ class MemberChangeTest {
         cluster.assertNothingLost();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacingAMemberThatIsDownNeverNeedsTheNewcomerForAMajority(boolean fromASnapshot) throws Exception {
+        cluster.snapshotEveryBytes = fromASnapshot ? 20_000 : Long.MAX_VALUE;
+        found(3);
+        list(NEW);
+        cluster.state(NEW).isWhole = false;
+        cluster.stop("c");
+
+        Future<?> change = inBackground(() -> changeTo(Set.of("a", "b", NEW)));
+        await().atMost(PATIENCE).until(() -> cluster.state(NEW).all().size() >= 10);
+        assertThat(cluster.log("a").members()).containsExactly("a", "b", "c");
+        cluster.state(NEW).isWhole = true;
+
+        assertThat(change).succeedsWithin(PATIENCE);
+        RaftLog log = cluster.log(cluster.leader()).division().getRaftLog();
+        for (long index = 0; index <= log.getLastCommittedIndex(); index++) {
+            assertThat(names(log.get(index))).hasSizeLessThan(4);
+        }
+        assertOneNameAtATime();
+        cluster.assertNothingLost();
+    }
+
+    @Test
+    void aSoleLeaderWhoseFleetFileIsAsOldAsItsDiskStopsWhenItHearsTheRealLeader() throws Exception {
+        found(1);
+        AutoCloseable rollBack = cluster.copyDisk("a");
+        add("b");
+        add("c");
+        cluster.stop("a", "b", "c");
+        rollBack.close();
+        cluster.members.keySet().retainAll(Set.of("a"));
+        cluster.start("a");
+        long term = cluster.log(cluster.leader()).term();
+
+        try (var leader = new Puppet(cluster, "b", "a")) {
+            assertThat(leader.append(term, null, -1)).failsWithin(PATIENCE);
+        }
+
+        assertThat(cluster.failures.getFirst()).hasMessageContaining("b leads it");
+    }
+
     @Test
     void twoForeignNodesOfFiveStopNoMember() throws Exception {
         found(3);

@@ -557,6 +557,18 @@ class QuorumTest {
         assertThat(poll.wayToLeader(null, nowNanos).orElseThrow().replica()).isIn("a", "b", "c");
     }
 
+    @Test
+    void aBrokerSendsNothingToALeaderWhoseListHasBeenSuperseded() {
+        commit(1, 20, List.of("a", "b", "c"), "a", "b", "c");
+        run(7_000);
+        commit(1, 10, List.of("a"), "a");
+        leader = "a";
+        carries = within("a", BROKER);
+        run(1_000);
+
+        assertThat(poll.wayToLeader(null, nowNanos)).isEmpty();
+    }
+
     private void commit(long epoch, long index, List<String> members, String... knownTo) {
         for (String replica : knownTo) {
             membersByReplica.put(replica, members);

@@ -38,11 +38,7 @@ record Membership(String self, List<HostedShard> shards) {
         if (leaving.equals(joining)) {
             throw Problem.invalid("new", "a member can't replace itself");
         }
-        requireMemberOrRepeat(
-                "old",
-                leaving,
-                joining + " replace it",
-                log -> log.hasReplaced(leaving, joining) && log.members().contains(joining));
+        requireMemberOrRepeat("old", leaving, joining + " replace it", log -> log.hasReplaced(leaving, joining));
         boolean wasBegun = false;
         for (HostedShard shard : shards) {
             wasBegun |= shard.log().hasReplaced(leaving, joining);

@@ -18,6 +18,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 public final class MembersFile {
     private final Path original;
     private final Path copy;
+    private boolean isProtected;
 
     MembersFile(Path original, Path copy) {
         this.original = original;
@@ -47,6 +48,7 @@ public final class MembersFile {
 
     /** Keeps a copy from now on. */
     public synchronized void protect() throws IOException {
+        isProtected = true;
         if (!Files.exists(copy)) {
             copyIfChanged();
         }
@@ -54,7 +56,7 @@ public final class MembersFile {
 
     /** Call it whenever Ratis has written its file. */
     public synchronized void refresh() throws IOException {
-        if (Files.exists(copy)) {
+        if (isProtected || Files.exists(copy)) {
             copyIfChanged();
         }
     }

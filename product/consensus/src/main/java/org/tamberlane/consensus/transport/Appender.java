@@ -394,7 +394,8 @@ final class Appender extends LogAppenderBase {
             leadership.wakeIfChanging();
         } else if (isJoining()
                 && Messages.isFromWholeReplica(reply)
-                && Messages.appliedIndex(reply) >= admissionIndex) {
+                && Messages.appliedIndex(reply) >= admissionIndex
+                && leadership.admit(follower.getId())) {
             follower.setAttemptedToInstallSnapshot();
         }
         long matched = follower.getMatchIndex();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,7 @@ public final class Leadership {
     private final RaftServer.Division division;
     private final Set<Appender> appenders = ConcurrentHashMap.newKeySet();
     private final Queue<Question> questions = new ConcurrentLinkedQueue<>();
+    private final Map<RaftPeerId, CompletableFuture<Void>> heldBack = new ConcurrentHashMap<>();
     private final AtomicLong nextCallId = new AtomicLong();
     private final AtomicLong appliedElsewhere = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
     private volatile Resignation resignation = new Resignation(-1, System.nanoTime(), Duration.ZERO);
@@ -72,6 +74,24 @@ public final class Leadership {
     /** Sends nothing more as the leader of this term, and leaves elections to the others for a while. */
     public void resign(long term, Duration rest) {
         resignation = new Resignation(term, System.nanoTime(), rest);
+    }
+
+    /** Keeps a newcomer from its vote until it is {@link #release}d, and completes the future once it is whole. */
+    public void holdBack(RaftPeerId newcomer, CompletableFuture<Void> whole) {
+        heldBack.putIfAbsent(newcomer, whole);
+    }
+
+    public void release(RaftPeerId newcomer, CompletableFuture<Void> whole) {
+        heldBack.remove(newcomer, whole);
+    }
+
+    /** Takes word that a newcomer is whole, and says whether it may vote. */
+    boolean admit(RaftPeerId newcomer) {
+        CompletableFuture<Void> whole = heldBack.get(newcomer);
+        if (whole != null) {
+            whole.complete(null);
+        }
+        return whole == null;
     }
 
     boolean hasResigned(long term) {

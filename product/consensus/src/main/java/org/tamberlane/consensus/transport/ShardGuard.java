@@ -56,6 +56,7 @@ public final class ShardGuard {
     private final ShardFolder folder;
     private final BooleanSupplier stateIsWhole;
     private final Strain strain;
+    private final Consumer<Throwable> onFailure;
     private final Gate gate;
     private final Candidacy candidacy = new Candidacy();
     private final DiskWaits disk = new DiskWaits();
@@ -103,6 +104,7 @@ public final class ShardGuard {
         this.division = division;
         this.folder = folder;
         this.strain = strain;
+        this.onFailure = onFailure;
         this.stateIsWhole = stateIsWhole;
         this.poll = new Poll(division.getId().toString(), members, System.nanoTime());
         this.files = new PromiseFiles(folder, division.getRaftStorage().getMetadataFile(), disk, onFailure);
@@ -343,6 +345,7 @@ public final class ShardGuard {
     private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request, RaftServer server)
             throws IOException {
         requireFloor();
+        requireNoRival(request);
         Shunned refused = shunned;
         if (request.getLeaderTerm() <= refused.term && System.nanoTime() - refused.untilNanos < 0) {
             throw new IOException("This replica has given up on the leader of term " + refused.term);
@@ -511,6 +514,19 @@ public final class ShardGuard {
             return reply;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A sole member whose fleet file lists nobody else has no peer to poll. Only the real leader can show that both are old. */
+    private void requireNoRival(AppendEntriesRequestProto request) throws IOException {
+        if (division.getInfo().isLeader()
+                && request.getLeaderTerm() >= division.getInfo().getCurrentTerm()
+                && division.getRaftConf().getAllPeers().size() == 1) {
+            var failure = new IOException("This node's disk makes it the ledger's only member, but "
+                    + request.getServerRequest().getRequestorId().toStringUtf8()
+                    + " leads it. Give this node the present fleet file and an empty data folder");
+            onFailure.accept(failure);
+            throw failure;
         }
     }
 

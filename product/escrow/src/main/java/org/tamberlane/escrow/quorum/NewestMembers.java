@@ -44,6 +44,15 @@ final class NewestMembers {
         }
     }
 
+    /** Whether a replica has missed a change of members, and so can't be the present leader. */
+    boolean hasSuperseded(@Nullable LoggedMembers logged) {
+        History history = logged == null ? null : historyByEpoch.get(logged.epoch());
+        return logged != null
+                && history != null
+                && logged.index() < history.newest.index()
+                && !logged.names().equals(history.newest.names());
+    }
+
     /** The lists of which a quorum needs majorities, on account of a replica that has named these. */
     List<List<String>> required(List<List<String>> named, @Nullable LoggedMembers logged) {
         History history = logged == null ? null : historyByEpoch.get(logged.epoch());

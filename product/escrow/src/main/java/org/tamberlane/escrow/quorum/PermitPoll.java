@@ -155,6 +155,8 @@ public final class PermitPoll {
         return ballotByReplica.values().stream()
                 .filter(ballot -> ballot.isFresh(nowNanos) && ballot.vote.route() != PermitVote.Route.NONE)
                 .filter(ballot -> !isOutnumbered(ballot))
+                .filter(ballot ->
+                        ballot.vote.route() != PermitVote.Route.LEADS || !members.hasSuperseded(ballot.vote.logged()))
                 .max(Comparator.comparingLong((Ballot ballot) -> ballot.vote.term())
                         .thenComparing(ballot -> ballot.vote.route() == PermitVote.Route.LEADS)
                         .thenComparing(ballot -> ballot.replica.equals(present))

@@ -13,7 +13,7 @@ import org.apache.ratis.util.LifeCycle;
 
 /**
  * Tamberlane's say in one shard's elections: whether the replica stands, and its vote where Ratis would go by a list of
- * members that may be old. Ratis has no public call for either, so this one class lives in its package.
+ * members that may be old. Ratis has no public call for either, so this class lives in its package.
  */
 public final class Elections {
     private final RaftServerImpl server;
