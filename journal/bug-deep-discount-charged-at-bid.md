@@ -15,6 +15,8 @@
 
 Books at format 7 would free the rest of the bid, so a bidder that knows its shard to be there still charges the bid. A refused win is noted with all that it counted for. The first version worked that out again when the note was withdrawn, which across an upgrade would have given back more than it took.
 
+A tester, which was a model, saw that we read the format from the permit, and took a bidder with no lease to be at format 8. Before the upgrade, a budget of $10 so won $19, in `money_doubted_price_frees_bid_before_upgrade`. The format now comes from the wallet. A bidder that has not heard the ledger since its start still charges the bid, until a repeat of the notice corrects that.
+
 **Tests.** `LateBillTest`, `NoticeUrlsTest.aPriceUnderTheLeastIsDoubted`, and three mutants of the simulator, whose exchange now states every third unpriced win in the wrong unit. The mutants are what shows that the checks fail without the rule.
 
 **Cost.** It needs format 8. The platform, and no longer the advertiser, pays for a wrong `price_unit`: up to one budget a day for each campaign, until someone answers `ExchangeSendsNoPrices`. Until its window ends, the rest of such a bid is both held and doubted, which errs towards bidding less.

@@ -19,6 +19,6 @@ Stopping a running bidder at a dispute was rejected, since one wrong file at the
 
 **Left out.** An earlier version also compared keys through the brokers while the ledger was at format 6, which pins nothing. That format is now two releases old, so there the files still count, as they did in 0.3.0-beta.2.
 
-**Test.** `KeyCheckTest` has each case.
+**Test.** `KeyCheckTest` has each case. `CredentialsTest` now waits for a new key's pin, and for a retired key's 403, which is a 503 until the ledger has dropped it too.
 
 **Cost.** A fresh bidder does not bid until most ledger nodes have `signing.fingerprints`, which the manual already asked for.

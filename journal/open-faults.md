@@ -8,6 +8,7 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 - Timely wins can be written off if two links in turn are silent for nearly 10 s each, or while a restarted bidder is still reading a very large spool.
 - A win is lost with its bidder's disk, or when a drain gives up after 25 s with neither disk nor ledger taking it.
 - A win after its day is final is written off even if that day left money.
+- A bidder that has not heard the ledger since its start charges a doubted price at its bid.
 - Feedback in a shed request is dropped.
 - Digits that a script appends to a billing URL become part of the price.
 - A `price_macro` whose prices can't be read is accepted.

@@ -85,6 +85,14 @@ class CredentialsTest {
                 fleet.withArray("/signing/keys").addObject().put("id", 2).put("file", "secrets/signing-2"));
         underOldKey.add(winUrl());
         editFleet(fleet -> fleet.withObject("/signing").put("sign_with", 2));
+        for (ClusterFile.Node bidder : bidders) {
+            TestCluster.await(
+                    "the new key to sign",
+                    PATIENCE,
+                    () -> Http.get(bidder.url() + "/metrics")
+                            .body()
+                            .contains("tamberlane_bidder_signing_key{id=\"2\"} 1"));
+        }
         String underNewKey = winUrl();
         for (String url : underOldKey) {
             assertThat(Http.get(url).statusCode()).isEqualTo(204);
@@ -92,7 +100,11 @@ class CredentialsTest {
 
         editFleet(fleet -> fleet.withArray("/signing/keys").remove(0));
         assertThat(Http.get(underNewKey).statusCode()).isEqualTo(204);
-        assertThat(Http.get(underOldKey.getFirst()).statusCode()).isEqualTo(403);
+        assertThat(Http.get(underOldKey.getFirst()).statusCode()).isIn(403, 503);
+        TestCluster.await(
+                "the ledger to drop the pin",
+                PATIENCE,
+                () -> Http.get(underOldKey.getFirst()).statusCode() == 403);
         assertThat(JSON.readTree(spendWith(nodes.file().adminToken()).body())
                         .path("wins")
                         .asInt())

@@ -233,9 +233,7 @@ public final class BidEndpoint {
     }
 
     public int formatOf(int shard) {
-        return shard < parts.wallets().size()
-                ? parts.wallets().get(shard).permit().format()
-                : 0;
+        return shard < parts.wallets().size() ? parts.wallets().get(shard).format() : 0;
     }
 
     public void logTo(@Nullable AuctionLines lines) {

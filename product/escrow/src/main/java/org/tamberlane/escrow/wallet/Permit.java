@@ -58,11 +58,6 @@ public final class Permit {
         return dayIsOver || !allowsLongWindows() ? REFUSED : slices.reserve(campaign, window, revision, nanoUsd);
     }
 
-    /** Its shard's, or the newest while that is not known. */
-    public int format() {
-        return lease == 0 ? Format.NEWEST : format;
-    }
-
     /** A shard has long windows only once it has been upgraded. */
     public boolean allowsLongWindows() {
         return format >= Format.LONG_WINDOWS;
