@@ -10,6 +10,8 @@
 
 **Relatives.** From reading: every command does so, an import of cuts included, and also at a 504. So does one node's 401 while a new token has reached only the others' fleet files.
 
-**Suggested fix.** Count an answer that is no problem document, and any 5xx, as that node's failure, and go on. Report a 401 only once no node has served the call.
+**Fix.** A 502 or 504 counts as that node's failure, as a 503 does. A large file still goes to no other node, since it may be what ended the first. One node's 401 still ends a command.
 
-**State.** Open.
+**Test.** `ProxyErrorsTest` fails without the fix.
+
+**Cost.** Where every URL answers so, the command fails after 3 s, and not at once.

@@ -123,6 +123,7 @@ class AdvertiserTokensTest extends ApiTest {
                 .expect(403);
         call("PUT", "/v1/orders/n", "{\"advertiser\": \"new\"}").expect(403);
         call("PATCH", "/v1/campaigns/" + RIVAL + "?dry_run=true", PAUSE).expect(403);
+        call("DELETE", "/v1/campaigns/" + RIVAL, "").expect(403);
     }
 
     @Test

@@ -108,6 +108,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
         String id = call.id();
         Shard shard = shards.of(id);
         shard.catchUpOrRefuse();
+        shard.read(books -> books.reports().advertiserOf(id)).ifPresent(call.advertisers()::require);
         LongPredicate allowed = call.versionCondition();
         long seen = call.readCampaign(
                 shards,

@@ -359,7 +359,12 @@ public final class AdminClient implements AutoCloseable {
                 return new Answer(response.headers(), watch(attempt.url).guard(response.body(), longestWait));
             }
             String reason = reason(response);
-            if (response.statusCode() != 503) {
+            // A proxy answers so for a node that is dead or silent.
+            boolean isNodeLost = response.statusCode() == 502 || response.statusCode() == 504;
+            if (isNodeLost && attempt.hasLargeBody) {
+                throw new UserError(tookTheFile(attempt, reason));
+            }
+            if (response.statusCode() != 503 && !isNodeLost) {
                 throw response.statusCode() == 409 ? new Conflict(reason) : new UserError(reason);
             }
             failures.put(attempt.url, reason);
@@ -368,10 +373,7 @@ public final class AdminClient implements AutoCloseable {
             boolean isFrozen = e instanceof CancellationException || e.getCause() instanceof CancellationException;
             String cause = isFrozen ? NodeWatch.FROZEN : String.valueOf(e.getCause());
             if (attempt.hasLargeBody && !isFailureToConnect(e.getCause())) {
-                throw new UserError(
-                        attempt.url + " took the file and gave no answer: " + cause
-                                + "\nIt was sent to no other node, in case it is the cause. See that node's log; it is safe to run the command again.",
-                        e);
+                throw new UserError(tookTheFile(attempt, cause), e);
             }
             failures.put(
                     attempt.url,
@@ -383,6 +385,11 @@ public final class AdminClient implements AutoCloseable {
             failures.put(attempt.url, e.toString());
         }
         return null;
+    }
+
+    private static String tookTheFile(Attempt attempt, String cause) {
+        return attempt.url + " took the file and gave no answer: " + cause
+                + "\nIt was sent to no other node, in case it is the cause. See that node's log; it is safe to run the command again.";
     }
 
     /** Whether an answer has said that the token is limited to some advertisers. */
