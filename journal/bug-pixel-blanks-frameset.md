@@ -8,6 +8,8 @@
 
 **Relatives.** [Untidy markup swallowed our tracker](bug-markup-swallows-tracker.md).
 
-**Suggested fix.** A frameset has no place for a pixel, so `TrackerPlaces.canReportShowing` should be false for it.
+**Fix.** A frameset has no place for a pixel, so it does not bid where only the markup bills. We had thought of framesets when we moved the pixel, and wrongly passed over them as rare.
 
-**State.** Open.
+**Test.** `ExchangeRulesTest.aFramesetCanTakeNoPixelAndSoDoesNotBid`.
+
+**Cost.** Such an ad loses those exchanges, where it was never charged.

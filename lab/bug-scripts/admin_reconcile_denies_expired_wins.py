@@ -39,7 +39,12 @@ def check() -> str:
         files = cluster.ledgers[0].data_dir
         expired = CONTROL or eventually(lambda: any(files.rglob("kept-from-*")), 100 * 60 / SPEED, 1)
         require(expired, "set-up: no wins have expired")
-        restart_ledger(cluster, faketime(f"+{int((time.time() - began) * SPEED)}"))
+        cluster.kill(cluster.ledgers[0])
+        with environment(faketime(f"+{int((time.time() - began) * SPEED)}") | SNAPSHOTS):
+            cluster.cli("cluster", "start", cluster.ledgers[0].name)
+        cluster.read_nodes()
+        confirms = lambda: cluster.cli("ledger", "confirm-time", must_succeed=False).returncode == 0
+        require(eventually(confirms, 90, 2), "set-up: the time was not confirmed")
         charged = cluster.api("GET", f"/v1/campaigns/sale/spend?day={cluster.wins('sale')[-1]['day']}").json()[
             "charged"
         ]

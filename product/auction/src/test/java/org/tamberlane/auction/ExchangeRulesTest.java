@@ -267,6 +267,13 @@ class ExchangeRulesTest {
     }
 
     @Test
+    void aFramesetCanTakeNoPixelAndSoDoesNotBid() {
+        Market market = tracked("'type':'banner','sizes':['300x250'],'markup':'<FRAMESET><frame src=x></FRAMESET>'");
+        assertThat(market.bids(BANNER_IMP, "")).isFalse();
+        assertThat(usual(market).bids(BANNER_IMP, "")).isTrue();
+    }
+
+    @Test
     void eachAdOfAVastGetsAnImpression() {
         Market market = tracked(VIDEO
                 + "'markup':'<VAST><!-- <InLine><Impression> --><Ad><InLine><AdTitle><![CDATA[<Creatives>]]></AdTitle>"

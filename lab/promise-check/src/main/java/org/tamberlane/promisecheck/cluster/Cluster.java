@@ -26,11 +26,6 @@ public record Cluster(Path dir) {
         command(Map.of(), arguments);
     }
 
-    public void commandWithJavaOptions(String javaOptions, String... arguments)
-            throws IOException, InterruptedException {
-        command(javaOptions.isEmpty() ? Map.of() : Map.of("TAMBERLANE_JAVA_OPTS", javaOptions), arguments);
-    }
-
     /** Starts a node, under its own wall clock if it has been given one. */
     public void start(Node node) throws IOException, InterruptedException {
         command(new WallClocks(this).environment(node), "start", node.name());
@@ -40,7 +35,7 @@ public record Cluster(Path dir) {
     public void restart(List<Node> nodes, String javaOptions) throws IOException, InterruptedException {
         kill(nodes);
         for (Node node : nodes) {
-            commandWithJavaOptions(javaOptions, "start", node.name());
+            command(Map.of("TAMBERLANE_JAVA_OPTS", javaOptions), "start", node.name());
         }
         awaitReady();
     }

@@ -26,8 +26,7 @@ public final class Run {
         History history = History.empty(scenario);
         var random = new SplittableRandom(seed);
         var tasks = new Tasks(history);
-        cluster.commandWithJavaOptions(
-                scenario == Scenario.SPOOLS ? SpoolFaults.SHORT_LOG : "",
+        cluster.command(
                 "up",
                 "--win-window=" + History.WIN_WINDOW / SECOND + "s",
                 "--horizon=" + History.HORIZON / SECOND + "s",

@@ -21,9 +21,6 @@ record SpoolFaults(
             .map(classes -> " -XX:CompileCommand=exclude," + classes + "::*")
             .collect(Collectors.joining("", "-XX:CompileCommand=quiet", ""));
 
-    /** A snapshot about twice a minute. Uncompiled, a replay of the whole run could outlast the wait for a restart. */
-    static final String SHORT_LOG = "-Dtamberlane.snapshot-every-bytes=2000000";
-
     void cause(Fault fault) throws IOException, InterruptedException {
         switch (fault) {
             case OTHER_WIN_WINDOW -> otherWindow();
@@ -82,7 +79,6 @@ record SpoolFaults(
 
     private void flood() throws IOException, InterruptedException {
         cluster.restart(cluster.nodes("ledger"), SLOW_LEDGER);
-        letSpoolsDrain();
         var flood = new Flood(cluster.nodes("bidder"), history, tasks);
         flood.collectBids();
         flood.sendWins();
@@ -92,16 +88,6 @@ record SpoolFaults(
         flood.awaitHalfOfTheAnswers();
         cluster.restart(cluster.nodes("ledger"), ""); // The wins that still wait get 503.
         flood.awaitAnswers();
-    }
-
-    /** Bidders rightly bid less while the slowed ledger is behind with the wins of the partition and of its own restart. */
-    private void letSpoolsDrain() throws IOException, InterruptedException {
-        long until = History.now() + 90 * SECOND;
-        for (Node bidder : cluster.nodes("bidder")) {
-            while (Cluster.gauge(bidder, "tamberlane_bidder_spool_bytes") > 0 && History.now() < until) {
-                Thread.sleep(500);
-            }
-        }
     }
 
     /** Neither an outage nor a restart in the middle may set back the count of bids that brought no win. */

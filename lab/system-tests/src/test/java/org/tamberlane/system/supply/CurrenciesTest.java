@@ -102,7 +102,8 @@ class CurrenciesTest {
         var request = HttpRequest.newBuilder()
                 .header("Content-Type", "application/json")
                 .PUT(HttpRequest.BodyPublishers.ofString("{\"rates\": " + rates + "}"));
-        admin.sendAnywhere(request, "/v1/rates").close();
+        admin.sendAnywhere(request, rates.equals("{}") ? "/v1/rates?force=true" : "/v1/rates")
+                .close();
     }
 
     private List<JsonNode> wins(String query) throws IOException {

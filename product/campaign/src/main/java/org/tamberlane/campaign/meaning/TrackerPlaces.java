@@ -19,6 +19,8 @@ public final class TrackerPlaces {
     private static final Pattern DOCTYPE =
             Pattern.compile("(?is)(?:[\\s\\uFEFF]++|<\\?[^>]*+>|" + COMMENT + ")*+<!doctype[^>]*+>");
 
+    private static final Pattern FRAMESET = Pattern.compile("(?i)<frameset[\\s>]");
+
     private TrackerPlaces() {}
 
     /** The start, since an element that is left open would swallow a pixel at the end. A doctype counts only before it. */
@@ -70,7 +72,9 @@ public final class TrackerPlaces {
         return switch (creative.format()) {
             case Creative.Video video -> canReportShowing(video.media().markup());
             case Creative.Audio audio -> canReportShowing(audio.media().markup());
-            case Creative.Banner _, Creative.Native _ -> true;
+            // A browser drops a frameset that follows a pixel, and a pixel that follows a frameset.
+            case Creative.Banner banner -> !FRAMESET.matcher(banner.markup()).find();
+            case Creative.Native _ -> true;
         };
     }
 
