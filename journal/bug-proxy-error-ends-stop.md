@@ -15,3 +15,5 @@
 **Test.** `ProxyErrorsTest` fails without the fix.
 
 **Cost.** Where every URL answers so, the command fails after 3 s, and not at once.
+
+**Tried.** Counting a 502 or 504 as that node's failure in `answerOf`, except after a large file, passed a new unit test. It was ready too late to land, and the script was not run against it.
