@@ -1,6 +1,8 @@
 package org.tamberlane.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -109,12 +111,29 @@ class ReleasedDataTest {
         for (String name : ALL) {
             fleet.onDisk(name, "restore", folder.resolve("ledger.backup").toString());
         }
-        startAndCompare();
+        fleet.start(ALL);
+        fleet.awaitReady(ALL);
+        compare();
     }
 
     private void startAndCompare() throws Exception {
         fleet.start(ALL);
-        fleet.awaitReady(ALL);
+        if (release.equals("996f03a2")) {
+            Stream.of(ALL).forEach(this::awaitDoubtOfTheTime);
+        } else {
+            fleet.awaitReady(ALL);
+        }
+        compare();
+    }
+
+    /** From format 7 on, books of 2098 rightly don't believe today's clocks. They answer all the same. */
+    private void awaitDoubtOfTheTime(String name) {
+        await().atMost(TestFleet.PATIENCE)
+                .untilAsserted(() -> assertThatThrownBy(() -> fleet.json(name, "GET", "/readyz", ""))
+                        .hasMessageFindingMatch("shard-0: [^\\n]*confirm-time`\\s+shard-1: [^\\n]*confirm-time"));
+    }
+
+    private void compare() throws Exception {
         for (String report : List.of("campaigns", "spend", "wins", "budget-changes")) {
             List<JsonNode> released = released(report);
             for (String name : ALL) {
