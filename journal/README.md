@@ -396,3 +396,124 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [leads-from-reviews](leads-from-reviews.md) | Suspected faults that nobody has run |
 | [leads-money-and-answers](leads-money-and-answers.md) | Suspected faults in money and answers, and what each came to |
 | [power-loss](power-loss.md) | Cuts of power, simulated, which lost nothing |
+
+## Bugs of 0.3.0-beta.2, and of their fixes
+
+The project's README says which are still open.
+
+| Entry | Tells of |
+|---|---|
+| [bug-archived-videos-starve-live-one](bug-archived-videos-starve-live-one.md) | Archived video campaigns take most of a live one's bids, on imps with two billing windows |
+| [bug-bidders-clock-lifts-caps](bug-bidders-clock-lifts-caps.md) | One bidder's wrong clock lifts caps at all of them |
+| [bug-campaign-deleted-before-its-wins](bug-campaign-deleted-before-its-wins.md) | A campaign could be deleted while its wins might still come |
+| [bug-charged-wins-keep-lost-bids](bug-charged-wins-keep-lost-bids.md) | Claims kept lost bids' money for charged wins, and up to twice that of unpaid ones |
+| [bug-check-passes-missing-store-files](bug-check-passes-missing-store-files.md) | `config check` passes a store whose password or authority can't be read |
+| [bug-checker-leaves-bids-undecided](bug-checker-leaves-bids-undecided.md) | The promise check could not judge over 1% of the bids |
+| [bug-ci-hides-its-failures](bug-ci-hides-its-failures.md) | CI did not say what had failed, and could pass without its fault tests |
+| [bug-claims-fill-a-starved-log](bug-claims-fill-a-starved-log.md) | The shortest claims took a tenth of a starved log |
+| [bug-costly-request-drops-feedback](bug-costly-request-drops-feedback.md) | A request that is too much to read loses all its feedback |
+| [bug-cut-ignores-refused-wins](bug-cut-ignores-refused-wins.md) | A cut recalled nothing if refused wins had used the new budget |
+| [bug-damaged-ids-replace-list](bug-damaged-ids-replace-list.md) | Rounded ids, or rows with bars, replace a good block list |
+| [bug-damaged-list-changes-members](bug-damaged-list-changes-members.md) | One flipped bit changed the ledger's members |
+| [bug-deep-discount-charged-at-bid](bug-deep-discount-charged-at-bid.md) | A deeply discounted win was charged at its bid |
+| [bug-doubted-price-frees-bid-before-upgrade](bug-doubted-price-frees-bid-before-upgrade.md) | Before the upgrade, a doubted price can free its bid's money |
+| [bug-edits-hold-up-late-wins](bug-edits-hold-up-late-wins.md) | Edits of an order keep its late wins off the record |
+| [bug-election-passes-for-overload](bug-election-passes-for-overload.md) | An election passed for an overload |
+| [bug-empty-cells-remove-caps](bug-empty-cells-remove-caps.md) | Empty cells in an import removed caps, seats, names and labels |
+| [bug-erasure-erases-nobody](bug-erasure-erases-nobody.md) | A confirmed erasure erases nobody, at a node with a wrong clock or another key |
+| [bug-expired-audience-still-targeted](bug-expired-audience-still-targeted.md) | An expired audience is still targeted |
+| [bug-expiry-spans-excluded-hours](bug-expiry-spans-excluded-hours.md) | A campaign buys an ad that may be shown in its excluded hours |
+| [bug-expiry-spoils-backup](bug-expiry-spoils-backup.md) | A backup that met the expiry of old wins could not be restored |
+| [bug-export-refused-after-price-cut](bug-export-refused-after-price-cut.md) | After a cut below `min_bid_cpm`, another fleet refuses the whole export |
+| [bug-failover-stops-capped-bids](bug-failover-stops-capped-bids.md) | After a failover in the store's cluster, a bidder never connects again |
+| [bug-first-deal-hides-agreed-price](bug-first-deal-hides-agreed-price.md) | An auction deal that is listed first hides a campaign's fixed deal |
+| [bug-foreign-minority-stops-members](bug-foreign-minority-stops-members.md) | Two foreign nodes of five made the real members exit |
+| [bug-foreign-win-rounded-twice](bug-foreign-win-rounded-twice.md) | A foreign win cost a nano-dollar too much |
+| [bug-former-sole-member-leads-alone](bug-former-sole-member-leads-alone.md) | The first node of a ledger that had grown led alone |
+| [bug-funnel-hides-what-stops-bids](bug-funnel-hides-what-stops-bids.md) | The funnel lists no problem for three kinds of campaign that can never bid |
+| [bug-going-back-keeps-rates-fresh](bug-going-back-keeps-rates-fresh.md) | Rates that were set on a false date outlast their 96 hours |
+| [bug-going-back-lifts-caps](bug-going-back-lifts-caps.md) | A false date that is undone leaves every frequency cap lifted |
+| [bug-going-back-reopens-final-days](bug-going-back-reopens-final-days.md) | `confirm-time --back` reopens days that were reported as final |
+| [bug-healed-bidder-uses-old-rate](bug-healed-bidder-uses-old-rate.md) | A bidder that had been cut off bid at an old rate |
+| [bug-hex-price-keys](bug-hex-price-keys.md) | Price keys in hex were read as base64 |
+| [bug-joining-changes-final-lines](bug-joining-changes-final-lines.md) | An order's final spend changed afterwards |
+| [bug-joining-confirmed-too-soon](bug-joining-confirmed-too-soon.md) | A joining stopped its order late, and its repeat was confirmed at once |
+| [bug-joining-pauses-unlimited-order](bug-joining-pauses-unlimited-order.md) | A joining pauses an order that has no budget |
+| [bug-keyed-import-repeat-refused](bug-keyed-import-repeat-refused.md) | The keyed repeat of an import was told that nothing had changed |
+| [bug-labels-fill-the-heap](bug-labels-fill-the-heap.md) | Names and labels filled the ledger's heap |
+| [bug-lagging-member-elects-nobody](bug-lagging-member-elects-nobody.md) | A member that had missed a change would not vote for the newcomer |
+| [bug-large-impression-starves-across-shards](bug-large-impression-starves-across-shards.md) | Idle money was not called back for another shard's large impression |
+| [bug-large-pause-stops-all-bids](bug-large-pause-stops-all-bids.md) | A large advertiser's pause stopped everyone's bids |
+| [bug-large-snapshot-taken-for-damaged](bug-large-snapshot-taken-for-damaged.md) | A snapshot of over 2 GiB was taken for damaged |
+| [bug-late-settle-overspends-order](bug-late-settle-overspends-order.md) | `ledger settle` with no file overspends an order's day that is over a week old |
+| [bug-late-write-destroys-audience](bug-late-write-destroys-audience.md) | A late or conditional write destroys a confirmed audience |
+| [bug-late-write-replaces-rates](bug-late-write-replaces-rates.md) | A late or stale write replaces confirmed rates |
+| [bug-leaving-node-exits-too-soon](bug-leaving-node-exits-too-soon.md) | A node that left the ledger exited while it was still needed |
+| [bug-ledger-behind-defeats-erasure](bug-ledger-behind-defeats-erasure.md) | While the ledger's time is behind, an erasure misses wins and caps last too long |
+| [bug-limited-delete-gets-404](bug-limited-delete-gets-404.md) | A limited token's `DELETE` of another's campaign got 404 |
+| [bug-limited-token-targets-audience](bug-limited-token-targets-audience.md) | A token for one advertiser targets an audience that it may not |
+| [bug-long-name-blocks-pause-after-going-back](bug-long-name-blocks-pause-after-going-back.md) | A name that is accepted before the upgrade makes 996f03a2 refuse a pause |
+| [bug-long-windows-defeat-pacing](bug-long-windows-defeat-pacing.md) | Wins that used their long billing window defeated pacing |
+| [bug-markup-swallows-tracker](bug-markup-swallows-tracker.md) | Untidy markup swallowed our tracker |
+| [bug-member-put-stops-order](bug-member-put-stops-order.md) | A member's write stops its order while the order is being edited |
+| [bug-members-cannot-change-again](bug-members-cannot-change-again.md) | After a removal that met an election, every change of members failed |
+| [bug-model-deleted-while-named](bug-model-deleted-while-named.md) | A model is deleted while a campaign takes it, and the campaign stops with no stated cause |
+| [bug-modifier-applies-without-country](bug-modifier-applies-without-country.md) | A modifier by `blocked_countries` applies to a request that names no country |
+| [bug-moved-cap-forgets-wins](bug-moved-cap-forgets-wins.md) | A cap that moves to the order forgets its wins, until the store is rebuilt |
+| [bug-moved-ledger-starves-store](bug-moved-ledger-starves-store.md) | A profiles node never follows a ledger node to a new address |
+| [bug-moved-member-escapes-order](bug-moved-member-escapes-order.md) | A campaign from another time zone spent past its order's daily budget |
+| [bug-new-member-votes-without-wins](bug-new-member-votes-without-wins.md) | A new member counted before it had the win log |
+| [bug-new-store-password-unnoticed](bug-new-store-password-unnoticed.md) | A store's new password is not noticed, and capped bids stop at the next broken connection |
+| [bug-old-list-grants-permits](bug-old-list-grants-permits.md) | An old list of members granted permits, or stopped them all |
+| [bug-old-machine-leads-alone](bug-old-machine-leads-alone.md) | A former sole member with its old fleet file leads alone |
+| [bug-one-false-witness-sets-time](bug-one-false-witness-sets-time.md) | One false witness set the ledger's time |
+| [bug-open-bids-read-by-new-price-settings](bug-open-bids-read-by-new-price-settings.md) | Open bids were read by their exchange's new price settings |
+| [bug-order-edit-fills-the-heap](bug-order-edit-fills-the-heap.md) | One edit of an order ran every ledger node out of memory |
+| [bug-paused-money-waits-for-backlog](bug-paused-money-waits-for-backlog.md) | A paused campaign's money waited for the whole backlog |
+| [bug-periodic-jobs-end-silently](bug-periodic-jobs-end-silently.md) | One slow write ended a node's periodic jobs |
+| [bug-pixel-blanks-frameset](bug-pixel-blanks-frameset.md) | Our pixel blanks an ad that is a frameset |
+| [bug-pod-shares-a-category](bug-pod-shares-a-category.md) | A pod gets two ads of one category, if they code it differently |
+| [bug-pod-takes-sibling-domains](bug-pod-takes-sibling-domains.md) | Two subdomains of one advertiser fill the same pod |
+| [bug-proxy-error-ends-stop](bug-proxy-error-ends-stop.md) | One proxy's 502 ends `bidding stop`, though a majority is in reach |
+| [bug-raised-retention-shortens-invoice](bug-raised-retention-shortens-invoice.md) | A raised win_retention gave a short invoice |
+| [bug-rare-wins-make-losses-doubted](bug-rare-wins-make-losses-doubted.md) | An exchange's losses are doubted though only 0.5% of its wins followed one |
+| [bug-rebuild-after-outage-lifts-caps](bug-rebuild-after-outage-lifts-caps.md) | After a long outage or a restore, every rebuild of a store lifts caps |
+| [bug-reconcile-denies-expired-wins](bug-reconcile-denies-expired-wins.md) | `spend reconcile` calls charged wins `not_logged` once they have expired |
+| [bug-refused-append-ends-connection](bug-refused-append-ends-connection.md) | A refused append could end the connection between two replicas |
+| [bug-refused-wins-pass-order](bug-refused-wins-pass-order.md) | Refused wins counted against no daily budget of their order |
+| [bug-repeats-keep-new-wins-unread](bug-repeats-keep-new-wins-unread.md) | A flood of repeats kept new wins unread, and a kill lost them |
+| [bug-replace-needs-the-newcomer](bug-replace-needs-the-newcomer.md) | Replacing a dead member stops the ledger if the newcomer dies too |
+| [bug-replace-splits-the-ledger](bug-replace-splits-the-ledger.md) | `ledger replace` under network cuts gave two leaders |
+| [bug-reports-fill-the-heap](bug-reports-fill-the-heap.md) | Reports ran ledger nodes out of memory |
+| [bug-resent-win-counts-twice-against-cap](bug-resent-win-counts-twice-against-cap.md) | After a restore, a win counts twice against a cap |
+| [bug-restart-drops-old-list](bug-restart-drops-old-list.md) | A restart of the profiles node drops the old list while the new one loads |
+| [bug-restore-forgets-long-windows](bug-restore-forgets-long-windows.md) | A restore forgot the long windows that were first used after the backup |
+| [bug-restore-keeps-false-date](bug-restore-keeps-false-date.md) | A restore keeps its backup's false date, though it prints the right one |
+| [bug-restore-pins-retired-key](bug-restore-pins-retired-key.md) | A restore pinned a retired signing key again |
+| [bug-restore-stalls-large-advertiser](bug-restore-stalls-large-advertiser.md) | After a restore, a large advertiser stalled its shard |
+| [bug-restore-undoes-erasure](bug-restore-undoes-erasure.md) | A restore brings an erased user back |
+| [bug-resumed-campaign-bids-old-price](bug-resumed-campaign-bids-old-price.md) | A resumed campaign bid its old price |
+| [bug-settle-charges-accepted-write-off](bug-settle-charges-accepted-write-off.md) | `ledger settle` with no file charges a write-off that was accepted under an order's stated budget |
+| [bug-settle-ignores-other-shares](bug-settle-ignores-other-shares.md) | After `ledger settle`, another shard charges an order's money a second time |
+| [bug-settle-passes-stated-budget](bug-settle-passes-stated-budget.md) | `ledger settle` passes the daily budget that is stated for an order |
+| [bug-share-passes-for-budget](bug-share-passes-for-budget.md) | A shard judged a late win by its own share of an order's budget |
+| [bug-shorter-window-cuts-long-bids](bug-shorter-window-cuts-long-bids.md) | Shortening `win_window` writes off timely wins of open bids in long windows |
+| [bug-signed-rounded-ids-accepted](bug-signed-rounded-ids-accepted.md) | Rounded ids with a minus, or with no plus, replace a good list |
+| [bug-silent-store-stops-other-campaigns](bug-silent-store-stops-other-campaigns.md) | A silent store stops campaigns that do not need it |
+| [bug-simulator-misjudges-confirmed-price](bug-simulator-misjudges-confirmed-price.md) | The simulator misjudged a price that confirmed a win |
+| [bug-slow-snapshot-starts-again](bug-slow-snapshot-starts-again.md) | A follower could need one snapshot after another for ever |
+| [bug-small-sheet-makes-huge-entry](bug-small-sheet-makes-huge-entry.md) | A small import made an entry of hundreds of megabytes |
+| [bug-snapshots-double-the-heap](bug-snapshots-double-the-heap.md) | A slow backup, or a snapshot from the leader, doubled the heap |
+| [bug-sole-member-stays-unready](bug-sole-member-stays-unready.md) | The only member could not finish a restart beside a listed node |
+| [bug-stalls-delay-money](bug-stalls-delay-money.md) | Stalled commits hold a dead bidder's money past its time |
+| [bug-store-restart-stops-capped-bids](bug-store-restart-stops-capped-bids.md) | After its store restarts, a bidder makes no capped bid until it is restarted |
+| [bug-store-with-lost-keys-counts-as-whole](bug-store-with-lost-keys-counts-as-whole.md) | A store that lost keys, or came back from an old dump, counts as whole |
+| [bug-stored-name-blocks-pause](bug-stored-name-blocks-pause.md) | An accepted name made an order refuse every pause |
+| [bug-time-taken-back-defeats-erasure](bug-time-taken-back-defeats-erasure.md) | After the ledger's time is taken back, erasures miss earlier wins and cover later ones |
+| [bug-two-members-lose-one-disk](bug-two-members-lose-one-disk.md) | A ledger of two never had a leader again after one lost disk |
+| [bug-uncompiled-replay-outlasts-the-check](bug-uncompiled-replay-outlasts-the-check.md) | The promise check's slowed ledger was not ready in time |
+| [bug-unpinned-key-signs](bug-unpinned-key-signs.md) | A bidder signed with a key that the ledger had not pinned |
+| [bug-upgrade-misses-old-profiles-node](bug-upgrade-misses-old-profiles-node.md) | `ledger upgrade` passes over an old profiles node, and erasures then fail |
+| [bug-wrong-rates-pass-the-guard](bug-wrong-rates-pass-the-guard.md) | An inverted rate after a gap, or an empty table, passes the guard |
+| [open-faults](open-faults.md) | Open faults that have no test |
+| [unreleased-features](unreleased-features.md) | Features and speed work that were never released |

@@ -23,12 +23,14 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 - Slow replicas can delay a price cut or a new block past 2 s.
 - A write with no fence that was refused twice can undo a later cut.
 - At format 6, a refused write can still be made, and a win that is too old to judge blocks its spool.
+- The `/v1/ledger` calls take an idempotency key and do not remember it. After `replace A B` and `add A`, a repeat of the first removes A again.
 - An import of over 64 KiB goes to one node, and waits 5 s if that freezes.
 
 ## Users
 
 - A store's lost keys are found by sampling, so the deletion of a few chosen profiles goes unseen.
 - The profiles nodes' file of erasures has no checksum, and later erasures survive a restore only on those disks.
+- An erasure leaves an audience's version as it was, so an older conditional upload can list the user again.
 - A first or widened cap misses older wins, and wins from before a joining count under the order only after a rebuild.
 - A list that is being replaced outlasts its `ttl` until its successor has loaded.
 - A bidder dates its wins ahead for 30 s after its clock leaps, and a list from a false date passes that date to erasures.
