@@ -36,6 +36,8 @@ Two rules are new. One of 3,500 fresh seeds wrote off a win that was deferred be
 
 The other is for restores. Backups of different moments may hold the same share twice, so after a restore every win that needs free money waits for the first round.
 
+A further tester then edited an order back to back, and none of ten late wins was acknowledged in 15 s. Every edit ended the open round. Now only one that lowers, adds or removes a budget does, as `aStreamOfRaisesHoldsUpNoDeferredWin` shows. An unbroken stream of cuts still holds such wins up until it pauses. Our first try forgot that ending the round had also told a running snapshot of the change, and half of the simulator's seeds failed.
+
 **Tests.** `GroupTest.aLateWinIsChargedFromAnotherShardsFreeMoneyBeforeThatGrantsMore` and `aWriteOffInOneShardStopsAnothersGrants` failed first, and replace an expected failure. `NoticeCommitterTest` has the bidder's part. The simulator's `LateWinChecks` refuses a write-off that the budgets covered throughout the win's wait.
 
 **The simulator had excused some of this.** `GroupChecks` was narrowed four times after seeds failed. Groups now run in the mixed seeds, under these checks:

@@ -218,6 +218,22 @@ class GroupTest {
     }
 
     @Test
+    void aStreamOfRaisesHoldsUpNoDeferredWin() {
+        List<Story> shards = List.of(story, new Story());
+        story.win(lateBidOfAFullShard(shards, 100), 1);
+        List<Runnable> underWay = new ArrayList<>();
+        startRound(shards, 1, underWay);
+
+        for (long budget = 5; !underWay.isEmpty(); budget++) {
+            Group raised = group(ORDER, null, budget);
+            shards.forEach(shard -> write(shard, raised, true));
+            shards.forEach(_ -> underWay.removeFirst().run());
+        }
+
+        assertThat(story.wins).map(WinRow::chargedNanoUsd).containsExactly(DOLLAR);
+    }
+
+    @Test
     void aWriteOffInOneShardStopsAnothersGrants() {
         List<Story> shards = List.of(story, new Story());
         Bid late = lateBidOfAFullShard(shards, 2);

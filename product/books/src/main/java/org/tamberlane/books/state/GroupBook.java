@@ -296,7 +296,10 @@ public final class GroupBook extends Page {
      * takes the whole of a cut from its own share. A raise waits for the next round.
      */
     void set(Group changed, int fromDay) {
-        outdateShares();
+        beforeChange();
+        if (!keepsSharesSound(changed, fromDay)) {
+            outdateShares();
+        }
         Map<Integer, Long> budgetsBefore = new HashMap<>();
         shareBySpan.keySet().forEach(span -> budgetsBefore.put(span, budgetNanoUsd(span)));
         group = changed;
@@ -310,6 +313,19 @@ public final class GroupBook extends Page {
                     span, (_, share) -> budgetNanoUsd(span) == UNLIMITED ? null : Sums.left(share, cut));
         });
         afterChange();
+    }
+
+    /** Whether an edit lowers, adds and removes no budget. A stream of those must not keep every round from ending. */
+    private boolean keepsSharesSound(Group changed, int fromDay) {
+        return timeline.format() >= Format.HARD_GROUPS
+                && changed.version() > group.version()
+                && dailyBudgetFrom.higherKey(fromDay) == null
+                && isSameOrRaised(budgetNanoUsd(fromDay), Limits.of(changed).daily())
+                && isSameOrRaised(Limits.of(group).total(), Limits.of(changed).total());
+    }
+
+    private static boolean isSameOrRaised(long before, long after) {
+        return after == before || (after > before && after != UNLIMITED);
     }
 
     void recordChange(History history, String actor, @Nullable Group before) {
