@@ -38,7 +38,7 @@ The other is for restores. Backups of different moments may hold the same share 
 
 A further tester then edited an order back to back, and none of ten late wins was acknowledged in 15 s. Every edit ended the open round. Now only one that lowers, adds or removes a budget does, as `aStreamOfRaisesHoldsUpNoDeferredWin` shows. An unbroken stream of cuts still holds such wins up until it pauses. Our first try forgot that ending the round had also told a running snapshot of the change, and half of the simulator's seeds failed.
 
-**Tests.** `GroupTest.aLateWinIsChargedFromAnotherShardsFreeMoneyBeforeThatGrantsMore` and `aWriteOffInOneShardStopsAnothersGrants` failed first, and replace an expected failure. `NoticeCommitterTest` has the bidder's part. The simulator's `LateWinChecks` refuses a write-off that the budgets covered throughout the win's wait.
+**Tests.** `GroupTest.aLateWinIsChargedFromAnotherShardsFreeMoneyBeforeThatGrantsMore` and `aWriteOffInOneShardStopsAnothersGrants` failed first, and replace an expected failure. `NoticeCommitterTest` has the bidder's part. The simulator's `LateWinChecks` refuses a write-off that the budgets covered throughout the win's wait. It was wrong on seed 40 of `LATE_BILLS`, where two wins waited for money that covered one, and it expected both to be charged. It now takes off what the same entry charged.
 
 **The simulator had excused some of this.** `GroupChecks` was narrowed four times after seeds failed. Groups now run in the mixed seeds, under these checks:
 

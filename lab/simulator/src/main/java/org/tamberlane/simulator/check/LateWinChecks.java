@@ -85,10 +85,11 @@ public final class LateWinChecks implements Observer {
             recorded.add(win.bid());
             Long whileDeferred = leastFreeNanoUsd.remove(win.bid());
             tally.add(Tally.Figure.DEFERRED_WINS_CHARGED, whileDeferred != null && win.chargedNanoUsd() > 0 ? 1 : 0);
+            // Wins that waited together can't each have the same free money.
             check(
                     win,
                     Math.min(
-                            Objects.requireNonNullElse(whileDeferred, Long.MAX_VALUE),
+                            Objects.requireNonNullElse(whileDeferred, Long.MAX_VALUE) - charged,
                             throughout.applyAsLong(win.bid())));
         }
         for (int place = 0; place < entry.size(); place++) {
