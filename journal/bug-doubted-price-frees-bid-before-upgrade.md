@@ -10,4 +10,4 @@
 
 **Suggested fix.** Go by the last format that the wallet heard. While it has heard none, charge the bid, or let the books choose between the two amounts.
 
-**State.** Open.
+**State.** Fixed as suggested, and the script passes. [The first bug's entry](bug-deep-discount-charged-at-bid.md) has the cost.

@@ -10,4 +10,4 @@
 
 **Suggested fix.** Let only an edit that lowers a budget, or changes its zone, end a round.
 
-**State.** Open.
+**State.** Fixed, with a unit test. The script passes.

@@ -8,4 +8,4 @@
 
 **Suggested fix.** Leave the embargo out for such an order, and look again after the write, in case the replica lagged.
 
-**State.** Open.
+**State.** Fixed, with a unit test. The script passes.

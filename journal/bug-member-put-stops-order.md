@@ -10,4 +10,4 @@
 
 **Suggested fix.** Wait only for a round that follows the write, whatever edits come later. Don't hold the order's embargo through that wait for a campaign that already had the order.
 
-**State.** Open.
+**State.** Fixed, with a unit test. The script passes.

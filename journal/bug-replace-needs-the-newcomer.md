@@ -12,4 +12,4 @@
 
 **Suggested fix.** If the old node does not answer, let the newcomer catch up without a vote, remove the old node, and then add the new one. The two healthy members were both needed anyway. Give `MemberChangeTest` cases in which the old node is down and the newcomer is lost.
 
-**State.** Open.
+**State.** Fixed in a9f8ecfd, as [the first bug's entry](bug-replace-splits-the-ledger.md) tells. The script passes.

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester, a model.
 
-**State.** Open.
+**State.** Fixed. The script passes.
 
 **The promise.** A list with what a spreadsheet makes of an id is refused, and nothing changes (`docs/users.md`).
 
