@@ -16,6 +16,6 @@ The tester suggested that a bidder ask the leader which wins are settled. That n
 
 **Wrong guess.** `ClaimSummaryTest` found a short message of 641 bytes, where 575 are allowed. We blamed the closer groups and gave them less room behind a slow ledger, which changed nothing. It was the names, whose room we had set at 40 bytes for each former name. It is 30, and the groups' smaller room stayed.
 
-**Cost.** A message of claims has one more field, which is empty in the log. A leader looks up as many as 30,000 names for a message, of which at most 1,000 are past the horizon.
+**Cost.** A message of claims has one more field, which is empty in the log. A leader looks up as many as 30,000 names for a message, of which at most 1,000 are past the horizon. Each name of a charged win also takes a look-up in the archive's index, whose time we did not measure.
 
 **Left open.** A message of bounded size can't be exact about every backlog. Behind a slow ledger or link, claims stay short, so most accounts have a bound and most wins no name. A win that waits at two bidders is claimed twice. One that is charged after its bidder died stays claimed until those claims expire. `ClaimSummaryTest` keeps its expected failure. A paused or cut campaign escapes most of this, as [its wins go first](bug-paused-money-waits-for-backlog.md).

@@ -21,7 +21,7 @@
 
 **Tests.** `NeedlessHoldsTest.aPausedCampaignsMoneyDoesNotWaitForTheWinsOfOthers` failed first, with $2.80 held for wins of $1.40. `OverloadFaultsTest` and `audit` are unchanged.
 
-The machine was shared in every run, at a load of 25 to 90 on 32 processors.
+The machine was shared in every run, at a load of 12 to 90 on 32 processors.
 
 | Build | Answers of 503 | Money last seen held, of 50 s | Full bids and empty spools, of 60 s |
 |---|---|---|---|
@@ -30,6 +30,10 @@ The machine was shared in every run, at a load of 25 to 90 on 32 processors.
 | | 206,000 | 40 s | 29 s |
 | | 205,000 | **55 s, failed** | 36 s |
 | | 69,000 | 13 s | 10 s |
+| Final, on 8 processors | 128,000 | 24 s | 26 s |
+| | 159,000 | 20 s | 21 s |
+| | 52,000 | 15 s | 14 s |
+| Final, on 16 | 339,000 | 28 s | 46 s |
 
 The last column is the last reading that showed otherwise, and readings were 3 s apart.
 
@@ -37,4 +41,4 @@ The last column is the last reading that showed otherwise, and readings were 3 s
 
 **Cost.** The control thread reads the remembered wins, up to 200,000, every 2 s while a spool drains. Other campaigns' wins wait for those that went ahead.
 
-**Left open.** Spools still drain one after another, and not side by side. Wins past those 200,000, and wins that the disk has refused, keep their order. So do those of a dead broker's lease, since a bidder does not know which leases have ended. `audit` still makes no allowance for a campaign's own waiting wins, so it is stricter than the promise.
+**Left open.** The backlog varies sixfold between runs, for reasons that we did not trace, so the 60 s are now the nearer limit. Spools still drain one after another, and not side by side. Wins past those 200,000, and wins that the disk has refused, keep their order. So do those of a dead broker's lease, since a bidder does not know which leases have ended. `audit` still makes no allowance for a campaign's own waiting wins, so it is stricter than the promise.
