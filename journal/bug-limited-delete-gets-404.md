@@ -8,6 +8,6 @@
 
 **Fix.** It checks the campaign's advertiser first, as the other writes do.
 
-**Test.** `AdvertiserTokensTest` fails without the fix.
+**Test.** `AdvertiserTokensTest` fails without the fix. `ops_server_archive` had demanded the 404, against the manual, which is why nobody saw it. It now demands the 403.
 
 **Cost.** None.

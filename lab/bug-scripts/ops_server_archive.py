@@ -62,7 +62,7 @@ def work_as_agency(fleet: Fleet) -> None:
     for name in "won", "idle":
         fleet.api("PATCH", f"/v1/campaigns/{name}", {"status": "archived"}, header)
     require(eventually(lambda: delete("idle") == 204, 60, 0.5), "a campaign that never bid can't be deleted")
-    require((delete("won"), delete("theirs")) == (409, 404), "a campaign that must stay was not refused")
+    require((delete("won"), delete("theirs")) == (409, 403), "a campaign that must stay was not refused")
     fleet.stop(*fleet.bidders)
     fleet.start(*fleet.bidders)
     fleet.bids("theirs", 1)
