@@ -12,6 +12,7 @@
 | `--repinned` in `expected.txt` was taken for a pattern of failure, so that case never ran | Options are passed on |
 | With a package missing, `.ci/run` left out the scripts and the promise check, and passed | It fails |
 | A mutant's class loader could close a cached jar that another was reading, which once failed `RemovedRulesTest` | Jars are not cached there |
+| A script once found a port in use just after it had killed the relay that held it. Probably the kernel had yet to close it | `ledger_network.py` waits for the port |
 | Seven or more system tests count on one day's budget, in UTC. This is from reading | No test cluster starts from 23:54 until just after midnight |
 
 **Cost.** A run that meets midnight waits up to six minutes.
