@@ -27,6 +27,15 @@ class NewerGppTest {
             DBABLA~HDABYA.FY.QA    | 7     | false
             DBABLA~HDABYA          | 7     | false
             DBABLA~HEABYA.FYBN.QA  | 7     | false
+            DBABEYA~BhWg.QA        | 24    | true
+            DBABEYA~BhWg.YA        | 24    | false
+            DBABEYA~BQAA           | 24    | true
+            DBABEYA~AhWg.QA        | 24    | true
+            DBABEYA~ZhWg.QA        | 24    | false
+            DBABEYA~BVVU.QA        | 24    | false
+            DBABEYA~Bh.QA          | 24    | false
+            DBABEYA~BVoAAACA.QA    | 24    | false
+            DBABEYA~BAAAABAA.QA    | 24    | false
             """)
     void strings(String gpp, String sections, boolean used) {
         assertThat(Consents.segmentsAreUsed(market, "'gpp':'%s','gpp_sid':[%s]".formatted(gpp, sections), ""))
@@ -57,11 +66,12 @@ class NewerGppTest {
     void statesSinceMinnesota(int id, String core, String optional, boolean used) {
         String header =
                 bits(id, 6) + bits(1, 6) + (optional.isEmpty() ? bits(0, 12) : bits(1, 12) + "0" + fibonacci(1));
-        String section =
-                id == 23 ? base64(bits(1, 6) + fields(core)) : base64(header) + "." + base64(bits(0, 6) + fields(core));
-        String gpp = base64(bits(3, 6) + bits(1, 6) + bits(1, 12) + "0" + fibonacci(id)) + "~" + section
-                + (optional.isEmpty() ? "" : "." + base64(fields(optional)));
-        strings(gpp, Integer.toString(id), used);
+        String start = base64(bits(3, 6) + bits(1, 6) + bits(1, 12) + "0" + fibonacci(id)) + "~";
+        String end = optional.isEmpty() ? "" : "." + base64(fields(optional));
+        strings(start + base64(bits(1, 6) + fields(core)) + end, Integer.toString(id), used);
+        if (id > 23) {
+            strings(start + base64(header) + "." + base64(bits(0, 6) + fields(core)) + end, Integer.toString(id), used);
+        }
     }
 
     private static String fields(String digits) {

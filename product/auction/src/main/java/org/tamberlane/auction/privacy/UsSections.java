@@ -13,7 +13,7 @@ import org.tamberlane.auction.text.Text;
  * provider's; and a dash has no bearing on segments.
  *
  * <p>Sections since December 2025 are <em>headed</em>: a part with their id, their version and a list of their optional
- * parts comes before the core.
+ * parts comes before the core. The IAB's JavaScript encoder leaves that part out.
  */
 final class UsSections {
     private static final int NATIONAL = 7;
@@ -21,6 +21,9 @@ final class UsSections {
     private static final int GPC_SUBSECTION = 1;
     private static final int HEADED_NATIONAL_VERSION = 3;
     private static final int SIGNATORY_BITS = 14;
+
+    /** Of a headed state's core, after the MSPA's version and with its padding. */
+    private static final int STATE_CORE_BITS = 18;
 
     /** Covered transaction, opt-out mode, and service provider mode, which rules out targeted advertising. */
     private static final String MSPA = "--o";
@@ -79,6 +82,13 @@ final class UsSections {
         if (first == sectionId) {
             return headedAllows(sectionId, text);
         }
+        String unheaded = HEADED_LAYOUT_BY_ID.get(sectionId);
+        if (unheaded != null) {
+            return first <= 1
+                    && bits.remaining() == STATE_CORE_BITS
+                    && fieldsAllow(unheaded)
+                    && (end == text.length() || optionalPartAllows(sectionId, text));
+        }
         String layout = LAYOUT_BY_ID.get(sectionId);
         if (layout == null || !(first == 1 || (first == 2 && sectionId == NATIONAL))) {
             return false;
@@ -103,10 +113,11 @@ final class UsSections {
         if (!fieldsAllow(layout) || (national && bits.remaining() < SIGNATORY_BITS)) {
             return false;
         }
-        if (end == text.length()) {
-            return optionalParts == 0;
-        }
-        if (national || sectionId == MARYLAND) {
+        return end == text.length() ? optionalParts == 0 : optionalPartAllows(sectionId, text);
+    }
+
+    private boolean optionalPartAllows(int sectionId, Text text) {
+        if (sectionId == NATIONAL || sectionId == MARYLAND) {
             return gpcAllows(text) && end == text.length();
         }
         openNextPart(text);

@@ -1,0 +1,54 @@
+package org.tamberlane.auction;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The numbers are those of the IAB's openrtb.proto, and of its earlier openrtb-ext.proto. */
+class ProtobufPrivacyTest {
+    private final Market market = Market.withTargeting("'segments':['a']").asVendor(Consents.VENDOR);
+
+    @ParameterizedTest
+    @CsvSource({"99, 99", "201, 202"})
+    void anOptOutHoldsInEachOfTheIabsExtensions(int regsExt, int userExt) {
+        assertThat(usesSegments(field(14, field(regsExt, field(2, "1YNN"))))).isTrue();
+
+        assertThat(usesSegments(field(14, field(regsExt, field(1, 1))))).isFalse();
+        assertThat(usesSegments(field(14, field(regsExt, field(2, "1YYN"))))).isFalse();
+        assertThat(usesSegments(field(14, field(regsExt, field(3, "1"))))).isFalse();
+        assertThat(usesSegments(field(
+                        6, field(userExt, field(1, Consents.refusal().encode())))))
+                .isFalse();
+    }
+
+    private boolean usesSegments(ByteString signal) {
+        ByteString imp = field(1, "1").concat(field(2, field(1, 300).concat(field(2, 250))));
+        ByteString user = field(8, field(3, field(1, "a")));
+        ByteString request =
+                field(1, "r").concat(field(2, imp)).concat(field(6, user)).concat(signal);
+        return market.answerProtobuf(request.toByteArray()).equals(Market.BID);
+    }
+
+    private static ByteString field(int number, int value) {
+        return field(number, UnknownFieldSet.Field.newBuilder().addVarint(value));
+    }
+
+    private static ByteString field(int number, String value) {
+        return field(number, ByteString.copyFrom(value, UTF_8));
+    }
+
+    private static ByteString field(int number, ByteString value) {
+        return field(number, UnknownFieldSet.Field.newBuilder().addLengthDelimited(value));
+    }
+
+    private static ByteString field(int number, UnknownFieldSet.Field.Builder value) {
+        return UnknownFieldSet.newBuilder()
+                .addField(number, value.build())
+                .build()
+                .toByteString();
+    }
+}
