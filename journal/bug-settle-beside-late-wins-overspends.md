@@ -1,0 +1,15 @@
+# `ledger settle` overspends an order while another shard takes late wins
+
+**Found by** an independent tester, a model.
+
+**The promise.** An order's budget is never overspent on any number of shards, and `ledger settle` keeps within it (`docs/orders.md`).
+
+**How it showed.** `ops_settle_beside_late_wins_overspends.py` repeats it, with no fault after the restore. An order has a member in each of two shards, and a restore lost its raise. One member's 50,000 wins, worth $100, were written off. The operator set the order to $100. After the restore's wait, an exchange sent the other member's wins again at $20 a second, and `ledger settle` ran meanwhile with no file. The order was charged $116.00 in one run and $104.50 in another. When the command ran after those wins, it was charged $100.00.
+
+**Cause.** `GroupSettlement.ceilings` reads what the group has left once for each shard, before the scan of that shard's win log, and reserves none of it. `Division.ceilings` offers the same money to the other shards' deferred wins, since it goes by charged and held money and leaves write-offs out. Both are charged. The gap lasts for the whole scan and one commit for each 1,000 wins, so it is longer across regions.
+
+**Relatives.** [The earlier fix](bug-settle-ignores-other-shares.md) covers only wins that come after the command. From the code, any deferred win will do, such as a late one or one after a final loss. New grants are safe, as they count write-offs. A `Conclude` that is on its way when the command starts can also spend what the command then charges.
+
+**Suggested fix.** Let the amount that is to be settled count as deferred, so that one round gives out all the ceilings. Reading the ceiling again for each 1,000 wins would only narrow the gap.
+
+**State.** Open.
