@@ -47,6 +47,15 @@ final class FaultScript extends Script {
                 setup, layout(setup, true), List.of(Fault.CHANGE_WINDOW, Fault.CRASH, Fault.TURN_AWAY_NOTICES));
     }
 
+    /** The same, with bids in a billing window that is longer still. */
+    static FaultScript withChangesUnderLongBids(Setup setup) {
+        FaultScript script = withLongWindow(setup);
+        int seconds = 5 * script.dice.count(31, 40);
+        script.exchange.mixWindows(List.of(0, 60, seconds));
+        script.longHoldMillis = ReturnChecks.longHoldMillis(1_000L * seconds);
+        return script;
+    }
+
     /** Requests of up to three billing windows. One of ten minutes lapses in steps of two periods. */
     static FaultScript withMixedWindows(Setup setup) {
         var script = new FaultScript(setup);

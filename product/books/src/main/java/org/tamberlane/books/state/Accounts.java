@@ -244,7 +244,9 @@ final class Accounts {
     long openUpToNanoUsd(int account, long lastPeriod, Timeline timeline) {
         long sum = 0;
         for (int i = 0; i < periods.count(account) && periods.period(account, i) <= lastPeriod; i++) {
-            sum += timeline.isOpen(periods.period(account, i)) ? Math.max(0, periods.nanoUsd(account, i)) : 0;
+            sum += timeline.isOpen(generation(account), periods.period(account, i))
+                    ? Math.max(0, periods.nanoUsd(account, i))
+                    : 0;
         }
         return sum;
     }
@@ -345,7 +347,7 @@ final class Accounts {
     int firstClosed(int account, Timeline timeline) {
         int count = timeline.closesAhead() ? periods.count(account) : Math.min(1, periods.count(account));
         for (int place = 0; place < count; place++) {
-            if (!timeline.isOpen(periods.period(account, place))) {
+            if (!timeline.isOpen(generation(account), periods.period(account, place))) {
                 return place;
             }
         }

@@ -30,7 +30,7 @@ final class Charges {
 
     /** Whether a bid's money has not lapsed: its period is open, or a claim has kept it for this notice. */
     boolean isInTime(NoticeFields notice) {
-        return periods.isOpen(notice.stampMillis()) || claimants.cover(notice);
+        return periods.isOpen(notice) || claimants.cover(notice);
     }
 
     /** The account that still holds a bid's price. Only a restore can lose it while the notice is in time. */

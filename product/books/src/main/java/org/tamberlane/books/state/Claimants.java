@@ -38,6 +38,8 @@ final class Claimants {
 
         /** For each closing, by the period that follows those it closed, the stamp of the claims that stood then. */
         final NavigableMap<Long, Long> stampByClosing = new TreeMap<>();
+        /** The same for each {@link Shortenings second closing}, by its time. */
+        final NavigableMap<Long, Long> stampBySecondClosing = new TreeMap<>();
 
         /** The shortest that its wins may have. Zero before {@link Format#LONG_CLAIMS}. */
         long windowMillis;
@@ -119,6 +121,15 @@ final class Claimants {
         }
     }
 
+    void noteSecondClosing(long closingMillis) {
+        for (Claimant claimant : byTaker.values()) {
+            claimant.stampBySecondClosing.put(closingMillis, claimant.claims.stampMillis());
+            claimant.stampBySecondClosing
+                    .headMap(timeline.oldestStampMillis() - PAST_HORIZON_MILLIS)
+                    .clear();
+        }
+    }
+
     /** How much of an account's money the standing claims ask for. */
     long claimedNanoUsd(AccountId account) {
         if (silent.keeps(account)) {
@@ -174,13 +185,16 @@ final class Claimants {
             return false;
         }
         Map.Entry<Long, Long> closing = claimant.stampByClosing.higherEntry(period);
-        return closing != null && notice.takenStampMillis() < closing.getValue();
+        Long second =
+                claimant.stampBySecondClosing.get(timeline.shortenings.closingMillis(notice.generation(), period));
+        return (closing != null && notice.takenStampMillis() < closing.getValue())
+                || (second != null && notice.takenStampMillis() < second);
     }
 
     /** Whether this stamp's period closed while no claims of this taker stood, so that none can ever pay for its wins. */
-    boolean isTooLate(long taker, long stampMillis) {
+    boolean isTooLate(long taker, int generation, long stampMillis) {
         long period = Timeline.periodOf(stampMillis);
-        if (timeline.isOpen(period) || timeline.restoreWait.isOn()) {
+        if (timeline.isOpen(generation, period) || timeline.restoreWait.isOn()) {
             return false;
         }
         Claimant claimant = byTaker.get(taker);
@@ -188,7 +202,9 @@ final class Claimants {
             return true;
         }
         Map.Entry<Long, Long> closing = claimant.stampByClosing.higherEntry(period);
-        return closing != null && closing.getValue() == 0;
+        return closing != null
+                && closing.getValue() == 0
+                && !claimant.stampBySecondClosing.containsKey(timeline.shortenings.closingMillis(generation, period));
     }
 
     /** No win of an older stamp can be paid from held money. */
@@ -210,11 +226,12 @@ final class Claimants {
         out.records(byTaker.values(), (item, claimant) -> {
             item.number(claimant.sincePeriod).number(claimant.claims.shard());
             item.record(claimant.claims, (fields, claims) -> claims.write(fields, fields.format()));
-            item.list(
-                    claimant.stampByClosing.entrySet(),
-                    (pair, closing) -> pair.number(closing.getKey()).number(closing.getValue()));
+            writeStamps(item, claimant.stampByClosing);
             if (timeline.format() >= Format.LONG_CLAIMS) {
                 item.number(claimant.windowMillis);
+            }
+            if (!claimant.stampBySecondClosing.isEmpty()) {
+                writeStamps(item, claimant.stampBySecondClosing);
             }
         });
     }
@@ -227,11 +244,24 @@ final class Claimants {
         long sincePeriod = in.amount();
         int shard = in.index();
         var claimant = new Claimant(sincePeriod, in.record(fields -> Claims.read(fields, shard)));
-        for (int left = in.index(); left > 0; left--) {
-            claimant.stampByClosing.put(in.amount(), in.amount());
-        }
+        readStamps(in, claimant.stampByClosing);
         claimant.windowMillis = in.more() ? in.amount() : 0;
+        if (in.more()) {
+            readStamps(in, claimant.stampBySecondClosing);
+        }
         return claimant;
+    }
+
+    private static void writeStamps(WireWriter out, Map<Long, Long> stamps) {
+        out.list(
+                stamps.entrySet(),
+                (pair, closing) -> pair.number(closing.getKey()).number(closing.getValue()));
+    }
+
+    private static void readStamps(WireReader in, Map<Long, Long> stamps) {
+        for (int left = in.index(); left > 0; left--) {
+            stamps.put(in.amount(), in.amount());
+        }
     }
 
     /** So do claims under a stamp that this ledger never gave, which would otherwise stand until it did. */

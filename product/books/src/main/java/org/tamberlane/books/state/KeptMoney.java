@@ -148,7 +148,8 @@ final class KeptMoney {
         for (Period period : List.copyOf(periods.tailMap(CLOSED, false).values())) {
             if (!timeline.isOpen(period.number)) {
                 periods.remove(period.number);
-                period.forEach(open(CLOSED)::add);
+                period.forEach((owner, nanoUsd) ->
+                        periodOf(owner.account.generation(), period.number).add(owner, nanoUsd));
             }
         }
         Period closed = periods.get(CLOSED);
@@ -198,8 +199,12 @@ final class KeptMoney {
     }
 
     private Period periodOf(NoticeFields notice) {
-        long period = Periods.lapsingWith(notice.generation(), Timeline.periodOf(notice.stampMillis()));
-        return open(timeline.isOpen(period) ? period : CLOSED);
+        return periodOf(
+                notice.generation(), Periods.lapsingWith(notice.generation(), Timeline.periodOf(notice.stampMillis())));
+    }
+
+    private Period periodOf(int generation, long period) {
+        return open(timeline.isOpen(generation, period) ? period : CLOSED);
     }
 
     private Period open(long period) {

@@ -217,8 +217,11 @@ final class Outcomes {
 
     private boolean wasTakenInTime(NoticeFields notice) {
         long ageMillis = notice.takenStampMillis() - Terms.PERMIT_MILLIS - notice.stampMillis();
+        long madeMillis = timeline.format() >= Format.LONG_BIDS_KEEP_WINDOW
+                ? Windows.permitStampMillis(notice.generation(), notice.stampMillis())
+                : notice.stampMillis();
         long horizonMillis = winsLast()
-                ? horizons.longestSince(notice.stampMillis(), timeline.settings())
+                ? horizons.longestSince(madeMillis, timeline.settings())
                 : timeline.settings().horizonMillis();
         return ageMillis <= horizonMillis;
     }

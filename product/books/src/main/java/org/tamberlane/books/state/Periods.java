@@ -3,8 +3,12 @@ package org.tamberlane.books.state;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import org.tamberlane.escrow.Windows;
+import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.wire.Format;
 
 /**
  * Which accounts have money in each open settlement period, so that closing one visits only those. An account that has
@@ -15,6 +19,8 @@ final class Periods {
 
     private final Long2ObjectOpenHashMap<IntArrayList> accountsByPeriod = new Long2ObjectOpenHashMap<>();
 
+    /** Those whose money in a closed period awaits a {@link Shortenings second closing}, by its time. */
+    private final Long2ObjectSortedMap<IntArrayList> accountsBySecondClosing = new Long2ObjectAVLTreeMap<>();
     /** Those that a claim kept money in when they were last visited. */
     private final IntSet keeping = new IntOpenHashSet();
 
@@ -40,12 +46,17 @@ final class Periods {
         return Math.ceilDiv(period, step) * step;
     }
 
+    /** The period with which the money of a generation's bid under a permit with this stamp lapses. */
+    static long lastUnder(int generation, long permitStampMillis) {
+        return lapsingWith(generation, Timeline.periodOf(Windows.stampMillis(generation, permitStampMillis)));
+    }
+
     static long stepMillis(int window) {
         return Windows.leadMillis(window) / STEPS_PER_WINDOW;
     }
 
-    boolean isOpen(long stampMillis) {
-        return timeline.isOpen(Timeline.periodOf(stampMillis));
+    boolean isOpen(NoticeFields bid) {
+        return timeline.isOpen(bid.generation(), Timeline.periodOf(bid.stampMillis()));
     }
 
     /** Dates newly used money. */
@@ -61,7 +72,7 @@ final class Periods {
     /** Counts a bid's first notice in the period of its stamp, where its used money is or will be counted after it. */
     void resolve(int account, long stampMillis, long reservedNanoUsd) {
         long period = lapsingWith(accounts.generation(account), Timeline.periodOf(stampMillis));
-        if (timeline.isOpen(period)) {
+        if (timeline.isOpen(accounts.generation(account), period)) {
             add(account, period, -reservedNanoUsd);
         } else {
             accounts.addToClosedPeriods(account, -reservedNanoUsd);
@@ -74,7 +85,11 @@ final class Periods {
      * been silent since an earlier period waits only for that.
      */
     void holdUntilClosing(int account, long ended) {
-        long period = Math.min(ended, Timeline.periodOf(accounts.newestStampMillis(account)));
+        long lastBidMillis =
+                Math.min((ended + 1) * Timeline.PERIOD_MILLIS - 1, accounts.lease(account).newestStampMillis);
+        long period = timeline.format() >= Format.LONG_BIDS_KEEP_WINDOW
+                ? lastUnder(accounts.generation(account), lastBidMillis)
+                : Math.min(ended, Timeline.periodOf(accounts.newestStampMillis(account)));
         long nanoUsd = accounts.unspentNanoUsd(account);
         for (int place = 0; place < accounts.periods.count(account); place++) {
             nanoUsd += accounts.periods.period(account, place) > period ? accounts.periods.nanoUsd(account, place) : 0;
@@ -103,8 +118,14 @@ final class Periods {
         if (reviewsClaims || !claimants.any()) {
             for (long period : accountsByPeriod.keySet().toLongArray()) {
                 if (!timeline.isOpen(period)) {
-                    close(accountsByPeriod.remove(period));
+                    IntArrayList due = accountsByPeriod.remove(period);
+                    awaitSecondClosing(due, period);
+                    close(due);
                 }
+            }
+            while (!accountsBySecondClosing.isEmpty()
+                    && accountsBySecondClosing.firstLongKey() <= timeline.ledgerMillis()) {
+                close(accountsBySecondClosing.remove(accountsBySecondClosing.firstLongKey()));
             }
         }
     }
@@ -123,6 +144,17 @@ final class Periods {
         }
         if (accounts.keepsClaimedMoney(account)) {
             keeping.add(account);
+        }
+    }
+
+    private void awaitSecondClosing(IntArrayList due, long period) {
+        for (int i = 0; i < due.size() && period >= timeline.firstOpenPeriod(); i++) {
+            long closingMillis = timeline.shortenings.closingMillis(accounts.generation(due.getInt(i)), period);
+            if (closingMillis > timeline.ledgerMillis()) {
+                accountsBySecondClosing
+                        .computeIfAbsent(closingMillis, _ -> new IntArrayList())
+                        .add(due.getInt(i));
+            }
         }
     }
 

@@ -122,7 +122,8 @@ final class RestoreWait {
     }
 
     private boolean hasPassed(int window) {
-        return !timeline.isOpen(Timeline.periodOf(lastStampMillis + Windows.leadMillis(window)));
+        return !timeline.isOpen(
+                Windows.generation(window, 0), Timeline.periodOf(lastStampMillis + Windows.leadMillis(window)));
     }
 
     private void await(CampaignBook book, int window) {

@@ -293,7 +293,7 @@ public final class ShardState {
 
     /** Whether this bid's money had lapsed before the taker's claims began. */
     public boolean isTooLateToClaim(long taker, Bid bid) {
-        return claimants.isTooLate(taker, bid.stampMillis());
+        return claimants.isTooLate(taker, bid.generation(), bid.stampMillis());
     }
 
     /** How many rows the win log has been handed, ever. */

@@ -112,8 +112,7 @@ final class SilentLeases {
     boolean cover(NoticeFields notice) {
         Silence silence = byLease.get(notice.brokerLease());
         return silence != null
-                && Timeline.periodOf(notice.stampMillis()) >= silence.sincePeriod
-                && notice.takenStampMillis() - notice.stampMillis() <= silence.windowMillis + Timeline.GRACE_MILLIS
+                && wasTimelyIn(silence, notice)
                 && keeps(new AccountId(notice.brokerLease(), notice.campaign(), notice.generation()));
     }
 
@@ -145,6 +144,16 @@ final class SilentLeases {
         for (int left = in.index(); left > 0; left--) {
             recalledMillis.put(in.number(), in.amount());
         }
+    }
+
+    private boolean wasTimelyIn(Silence silence, NoticeFields notice) {
+        long period = Timeline.periodOf(notice.stampMillis());
+        long secondClosingMillis = timeline.shortenings.closingMillis(notice.generation(), period);
+        boolean closedInIt = period >= silence.sincePeriod
+                || (silence.caughtUpMillis != EXPIRED && secondClosingMillis >= silence.heardMillis + SILENCE_MILLIS);
+        return closedInIt
+                && (notice.takenStampMillis() - notice.stampMillis() <= silence.windowMillis + Timeline.GRACE_MILLIS
+                        || notice.takenStampMillis() < secondClosingMillis);
     }
 
     private boolean isDue(long heardMillis, long windowMillis) {

@@ -75,6 +75,7 @@ public final class SnapshotLayout {
                 timeline.keyVotes.write(out);
                 out.record(timeline.rates, RateTable::write);
                 timeline.wallClock.writeWitnesses(out);
+                timeline.shortenings.write(out);
             });
         }
         if (state.timeline.format() >= Format.GROUPS) {
@@ -180,6 +181,7 @@ public final class SnapshotLayout {
                 state.timeline.keyVotes.read(in);
                 state.timeline.rates = in.more() ? in.record(RateTable::read) : RateTable.NONE;
                 state.timeline.wallClock.readWitnesses(in);
+                state.timeline.shortenings.read(in);
             });
         }
         if (state.timeline.format() >= Format.GROUPS) {

@@ -1,6 +1,7 @@
 package org.tamberlane.books.state;
 
 import it.unimi.dsi.fastutil.longs.LongList;
+import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.history.History;
@@ -52,8 +53,7 @@ final class TimeHandler {
                 campaigns.calendar.advance(CAMPAIGNS_PER_WALL_TIME);
             }
             case TimeCommand.Configure configure ->
-                timeline.configure(
-                        configure.settings(), leases.all().stream().anyMatch(lease -> lease.accountCount() > 0));
+                configure(configure.settings(), leases.all().stream().anyMatch(lease -> lease.accountCount() > 0));
 
             case TimeCommand.LearnZones learn -> campaigns.zones.learn(learn.zones());
         }
@@ -87,7 +87,7 @@ final class TimeHandler {
         // Even a permit for which nothing has been granted yet may still be bid under.
         boolean bidsMayBeOpen = (!campaigns.all().isEmpty() && !leases.all().isEmpty())
                 || (timeline.format() >= Format.LASTING_WINS && kept.awaitsWindow());
-        timeline.votes.count(time).ifPresent(agreed -> timeline.configure(agreed, bidsMayBeOpen));
+        timeline.votes.count(time).ifPresent(agreed -> configure(agreed, bidsMayBeOpen));
         if (timeline.format() >= Format.STAMPED_USERS) {
             users.keyVotes().count(time);
         }
@@ -100,6 +100,33 @@ final class TimeHandler {
             campaigns.calendar.goBack();
         }
         campaigns.calendar.advance(CAMPAIGNS_PER_WALL_TIME);
+    }
+
+    private void configure(BooksSettings changed, boolean bidsAreOpen) {
+        long windowMillis = timeline.settings().winWindowMillis();
+        timeline.configure(changed, bidsAreOpen || timeline.shortenings.awaitClosing(timeline.ledgerMillis()));
+        if (timeline.settings().winWindowMillis() < windowMillis && timeline.format() >= Format.LONG_BIDS_KEEP_WINDOW) {
+            long lastBidMillis = Math.max(timeline.stampMillis(), timeline.windowFromMillis() - 1);
+            timeline.shortenings.add(windowMillis, lastBidMillis, lastLongPeriod(lastBidMillis));
+        }
+    }
+
+    /** The last period in which bids in long windows may have money, under the permits up to this stamp. */
+    private long lastLongPeriod(long permitStampMillis) {
+        long last = -1;
+        for (CampaignBook book : campaigns.all()) {
+            for (Day day : book.recentDays()) {
+                if (day.lastLongStampMillis > 0) {
+                    last = Math.max(last, Timeline.periodOf(day.lastLongStampMillis));
+                }
+            }
+            for (int account : book.accounts) {
+                if (campaigns.accounts.isLong(account)) {
+                    last = Math.max(last, Periods.lastUnder(campaigns.accounts.generation(account), permitStampMillis));
+                }
+            }
+        }
+        return last;
     }
 
     void advance(long millis) {
@@ -115,8 +142,11 @@ final class TimeHandler {
         timeline.restoreWait.review(claimants);
         LongList closings = timeline.closedPeriods().endsOfRunsSince(before);
         closings.forEach(claimants::noteClosing);
+        LongList secondClosings =
+                timeline.shortenings.closingsBetween(timeline.ledgerMillis() - millis, timeline.ledgerMillis());
+        secondClosings.forEach(claimants::noteSecondClosing);
         boolean periodBegan = Timeline.periodOf(timeline.ledgerMillis()) != period;
-        boolean reviewsClaims = periodBegan || !closings.isEmpty() || claimsMayHaveEnded;
+        boolean reviewsClaims = periodBegan || !closings.isEmpty() || !secondClosings.isEmpty() || claimsMayHaveEnded;
         periods.closeDue(reviewsClaims);
         if (reviewsClaims) {
             kept.closeDue();
@@ -124,6 +154,7 @@ final class TimeHandler {
         outcomes.forgetOld();
         if (periodBegan) {
             timeline.sources.review();
+            timeline.shortenings.forgetBefore(claimants.oldestStampMillis());
             outcomes.forgetOwedOfFinalDays();
         }
     }

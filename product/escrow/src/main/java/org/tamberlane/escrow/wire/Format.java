@@ -224,6 +224,21 @@ public final class Format {
     /** After a boot, a count of the time needs a second witness, and one from before a confirmation is none. */
     public static final int TWO_WITNESSES = 8;
 
+    /** A bid in a long billing window keeps the win window that it was made under. */
+    public static final int LONG_BIDS_KEEP_WINDOW = 8;
+
+    /** An ad whose mimes, bitrate, linear, secure or banner type is edited gets a crid that covers them. */
+    public static final int FULL_CRIDS = 8;
+
+    /** Combining marks do not count towards the length of a name. */
+    public static final int LONG_NAMES = 8;
+
+    /** A model is barred in every shard before it is deleted. */
+    public static final int GUARDED_MODELS = 8;
+
+    /** A turn of a stop switch names who made it, and the books keep the latest turns. */
+    public static final int NAMED_TURNS = 8;
+
     /**
      * No shard runs below this, since a leader's first entry raises it. So the constants up to here matter only where stored
      * bytes are read, and where old entries are replayed.
