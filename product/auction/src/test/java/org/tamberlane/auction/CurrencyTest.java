@@ -9,6 +9,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.campaign.Conversion;
 import org.tamberlane.campaign.Currencies;
 import org.tamberlane.campaign.ExchangeRules;
 import org.tamberlane.campaign.Rates;
@@ -78,14 +79,41 @@ class CurrencyTest {
         assertThat(market.reservedNanoUsd).as("0.001923076 pounds at 1.30").containsExactly(2_499_999L);
     }
 
+    /** The step is a cent. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            USD | 0.2025 | 'secure':0                                                             | 0.2  | 200000
+            USD | 0.2025 | 'bidfloor':0.2                                                         | 0.2  | 200000
+            USD | 0.2025 | 'bidfloor':0.201                                                       |      |
+            USD | 0.009  | 'secure':0                                                             |      |
+            GBP | 2.5    | 'secure':0                                                             | 1.92 | 2496000
+            GBP | 2.5    | 'bidfloor':1.921,'bidfloorcur':'GBP'                                   |      |
+            USD | 2.5    | 'pmp':{'private_auction':1,'deals':[{'id':'d','at':3,'bidfloor':1.111}]} | 1.12 | 1120000
+            USD | 1.115  | 'pmp':{'private_auction':1,'deals':[{'id':'d','at':3,'bidfloor':1.111}]} |      |
+            """)
+    void anExchangeIsBidOnlyWholeStepsOfItsOwn(String currency, String cpm, String imp, String price, Long reserved) {
+        String targeting = imp.contains("pmp") ? "'targeting':{'deals':['d']}" : "";
+        Market market = in(currency, 10_000_000, new Market().add("c", cpm, targeting, BANNER));
+
+        assertThat(market.bids(BANNER_IMP + "," + imp, "")).isEqualTo(price != null);
+        if (price != null) {
+            assertThat(market.firstBid().get("price").decimalValue()).isEqualByComparingTo(price);
+            assertThat(market.reservedNanoUsd).containsExactly(reserved);
+        }
+    }
+
     private static Market in(String currency, Market market) {
+        return in(currency, Conversion.USUAL_STEP, market);
+    }
+
+    private static Market in(String currency, long stepNanos, Market market) {
         market.rates = new Rates(Map.of(
                 Currencies.of("EUR"), 1_250_000_000_000L,
                 Currencies.of("GBP"), 1_300_000_000_000L,
                 Currencies.of("JPY"), 6_250_000_000L,
                 Currencies.of("IDR"), 61_234_567L));
         market.exchange = market.exchange.withRules(new ExchangeRules(
-                Currencies.of(currency), List.of(), false, ExchangeRules.BillingNotice.BURL, "", false));
+                Currencies.of(currency), stepNanos, List.of(), false, ExchangeRules.BillingNotice.BURL, "", false));
         return market;
     }
 }

@@ -19,6 +19,7 @@ import org.tamberlane.auction.key.OwnCodes;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.privacy.PrivacyTerms;
 import org.tamberlane.auction.settings.ExchangeSettings;
+import org.tamberlane.campaign.Conversion;
 import org.tamberlane.campaign.Currencies;
 import org.tamberlane.campaign.ExchangeRules;
 import org.tamberlane.campaign.ExchangeRules.BillingNotice;
@@ -38,7 +39,8 @@ class ExchangeRulesTest {
                 PriceFormat.STANDARD,
                 PrivacyTerms.DEFAULT,
                 OwnCodes.NONE,
-                new ExchangeRules(Currencies.USD, billingIds, requiresApproval, notice, "", false));
+                new ExchangeRules(
+                        Currencies.USD, Conversion.USUAL_STEP, billingIds, requiresApproval, notice, "", false));
         return market;
     }
 

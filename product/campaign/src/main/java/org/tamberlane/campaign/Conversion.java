@@ -13,7 +13,7 @@ public final class Conversion {
     public static final long MOST_CPM_NANOS = 1_000_000_000_000_000L;
 
     /** In billionths of a unit. */
-    private static final long USUAL_STEP = 1000;
+    public static final long USUAL_STEP = 1000;
 
     private static final long IMPRESSIONS_PER_PRICE = 1000;
     private static final long MILLION = 1_000_000;
@@ -51,6 +51,18 @@ public final class Conversion {
     /** What the bid for a price in dollars reserves: the cost of a win at that bid, which is less by its rounding. */
     public long mostCostNanoUsd(long cpmNanoUsd, long multiplierMillionths) {
         return costNanos(bidNanos(cpmNanoUsd), multiplierMillionths, rate);
+    }
+
+    /** The price in dollars whose bid is this one's, rounded down to a multiple of an exchange's own step. */
+    public long roundedDown(long nanoUsd, long stepNanos) {
+        return stepNanos <= step ? nanoUsd : floorNanoUsd(bidNanos(nanoUsd) / stepNanos * stepNanos, currency);
+    }
+
+    /** The same, rounded up. */
+    public long roundedUp(long nanoUsd, long stepNanos) {
+        return stepNanos <= step
+                ? nanoUsd
+                : floorNanoUsd(Math.ceilDiv(bidNanos(nanoUsd), stepNanos) * stepNanos, currency);
     }
 
     /** Whether the bid is above zero, and no more than a notice can state. */

@@ -6,6 +6,7 @@ import java.util.List;
  * What one exchange asks of bids, beyond OpenRTB.
  *
  * @param currency one of {@link Currencies}, which we bid in there
+ * @param priceStepNanos a power of ten, of which every price there is a multiple
  * @param billingIds our accounts there, the preferred first
  * @param requiresApproval whether only creatives that it has approved may bid
  * @param clickMacro what goes before a click's address, or nothing
@@ -13,13 +14,14 @@ import java.util.List;
  */
 public record ExchangeRules(
         int currency,
+        long priceStepNanos,
         List<Long> billingIds,
         boolean requiresApproval,
         BillingNotice billingNotice,
         String clickMacro,
         boolean reportsLosses) {
     public static final ExchangeRules STANDARD =
-            new ExchangeRules(Currencies.USD, List.of(), false, BillingNotice.BURL, "", false);
+            new ExchangeRules(Currencies.USD, Conversion.USUAL_STEP, List.of(), false, BillingNotice.BURL, "", false);
 
     /** Where a bid needs its billing URL. It always has it in {@code burl} too. */
     public enum BillingNotice {

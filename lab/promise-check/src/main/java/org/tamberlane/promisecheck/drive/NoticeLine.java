@@ -36,7 +36,7 @@ final class NoticeLine {
             long sent = History.now();
             int status = exchange(text);
             return new Notice(
-                    request, kind, cost, !url.matches(".*price=(%24.*)?"), region, sent, History.now(), status);
+                    request, kind, cost, !url.matches(".*price=(%24.*|;.*)?"), region, sent, History.now(), status);
         } finally {
             room.release();
         }

@@ -2,6 +2,7 @@ package org.tamberlane.auction.notice;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.Base64;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,6 +34,12 @@ public record PriceFormat(
     private static final Pattern MACRO = Pattern.compile("[!-~&&[^\"\\\\&<>#]]{1,64}");
     private static final Pattern DECIMAL = Pattern.compile("\\+?([0-9.]+)(?:[eE]([+-]?0*[0-9]{1,3}))?");
 
+    /** Digits and points in base64. */
+    private static final Pattern BASE64 = Pattern.compile("[L-O][A-Za-z0-9]+={0,2}");
+    /** OpenRTB's other macros, its encodings but base64, and Google's encrypted price. */
+    private static final Pattern NO_PLAIN_PRICE = Pattern.compile(
+            "(?i)\\$\\{AUCTION_(PRICE:(?!B64}).*|(BID_|IMP_|SEAT_|AD_)?ID|CURRENCY|MBR|LOSS|MIN_TO_WIN|MULTIPLIER|IMP_TS)}"
+                    + "|%%WINNING_PRICE(_ESC)?%%");
     /** Anything else is a real call, since taking one for a scan would lose a win. */
     private static final Pattern SCAN = Pattern.compile("(?i)-?1|true|yes|audit");
 
@@ -48,6 +55,11 @@ public record PriceFormat(
         if (!MACRO.matcher(macro).matches()) {
             throw new IllegalArgumentException(
                     "a price macro is 1 to 64 printable ASCII characters, without spaces or any of \" \\ & < > #");
+        }
+        if (cipher == null && NO_PLAIN_PRICE.matcher(macro).matches()) {
+            throw new IllegalArgumentException("price_macro " + macro
+                    + " gives no price that can be read, so every win would be charged at its bid;"
+                    + " name the exchange's plain macro, or set price_encryption if it uses Google's scheme");
         }
         if (verificationMacro != null && !MACRO.matcher(verificationMacro).matches()) {
             throw new IllegalArgumentException("a verification macro takes the same characters as a price macro");
@@ -71,7 +83,7 @@ public record PriceFormat(
         return terms == terms()
                 ? this
                 : new PriceFormat(
-                        macro,
+                        STANDARD.macro,
                         PriceUnit.values()[terms >> UNIT_SHIFT],
                         (terms & ENCRYPTED) == 0 ? null : Objects.requireNonNullElse(cipher, PriceCipher.KEYLESS),
                         (terms & MARKS_SCANS) == 0 ? null : macro);
@@ -102,12 +114,23 @@ public record PriceFormat(
         if (text.equals(macro) || text.startsWith("${")) {
             return UNEXPANDED;
         }
-        Matcher decimal = DECIMAL.matcher(cipher == null ? text : Long.toString(cipher.decrypt(text)));
+        Matcher decimal = DECIMAL.matcher(cipher == null ? withoutBase64(text) : Long.toString(cipher.decrypt(text)));
         if (!decimal.matches()) {
             return UNREADABLE;
         }
         byte[] digits = decimal.group(1).getBytes(US_ASCII);
         return cpmNanoUsd(digits, 0, digits.length, decimal.start(2) < 0 ? 0 : Integer.parseInt(decimal.group(2)));
+    }
+
+    /** Undoes the encoding of {@code ${AUCTION_PRICE:B64}}. No number looks like its result, so the token need not say. */
+    private static String withoutBase64(String text) {
+        try {
+            return BASE64.matcher(text).matches()
+                    ? new String(Base64.getDecoder().decode(text), US_ASCII)
+                    : text;
+        } catch (IllegalArgumentException _) {
+            return text;
+        }
     }
 
     /** Of digits and points, times a power of ten. A half is rounded up. */

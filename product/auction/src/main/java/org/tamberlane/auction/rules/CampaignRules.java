@@ -154,7 +154,8 @@ public final class CampaignRules {
         if (opportunity.request.auctionType(deal) != Deal.FIXED_PRICE) {
             return meets(floor, words, row, opportunity, fit);
         }
-        fit.priceIsAgreed = floor <= fit.cpmNanoUsd && setPrice(floor, floor, opportunity, fit);
+        long agreed = opportunity.conversion.roundedUp(floor, opportunity.rules.priceStepNanos());
+        fit.priceIsAgreed = agreed <= fit.cpmNanoUsd && setPrice(agreed, floor, opportunity, fit);
         return fit.priceIsAgreed;
     }
 
@@ -164,7 +165,8 @@ public final class CampaignRules {
                 && setPrice(opportunity.pricer.cpmNanoUsd(words, row, fit), floorCpmNanoUsd, opportunity, fit);
     }
 
-    private static boolean setPrice(long cpmNanoUsd, long floorCpmNanoUsd, Opportunity opportunity, Fit fit) {
+    private static boolean setPrice(long mostNanoUsd, long floorCpmNanoUsd, Opportunity opportunity, Fit fit) {
+        long cpmNanoUsd = opportunity.conversion.roundedDown(mostNanoUsd, opportunity.rules.priceStepNanos());
         // A bid of nothing would reserve nothing, and no budget would limit it.
         if (!opportunity.conversion.canBid(cpmNanoUsd) || cpmNanoUsd < floorCpmNanoUsd) {
             return false;

@@ -38,6 +38,9 @@ public final class NoticeUrls {
     private static final byte[] PRICE = "?price=".getBytes(ISO_8859_1);
     private static final byte[] REASON = ("?reason=" + LossReason.MACRO).getBytes(ISO_8859_1);
 
+    /** Ends the last value, so that digits which a script appends to the URL are no part of it. No reader needs it. */
+    private static final String END = ";end";
+
     private final Settings settings;
     private final boolean maySign;
     private final Tokens tokens;
@@ -65,6 +68,7 @@ public final class NoticeUrls {
         if (price.verificationMacro() != null) {
             out.raw(";scan=").raw(price.verificationMacro());
         }
+        out.raw(END);
     }
 
     /** For an exchange whose losses are final, reported or both. Trims the token. */
@@ -78,6 +82,7 @@ public final class NoticeUrls {
         if (exchange.rules().reportsLosses()) {
             out.raw(";min=${AUCTION_MIN_TO_WIN}");
         }
+        out.raw(END);
     }
 
     public boolean maySign() {

@@ -14,6 +14,7 @@ import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.notice.PriceCipher;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.notice.PriceUnit;
+import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.bidder.url.NoticeUrls;
 import org.tamberlane.bidder.url.Target;
 import org.tamberlane.campaign.Currencies;
@@ -34,6 +35,11 @@ class NoticeUrlsTest {
         "1.25, WIN, 1250000",
         "0, WIN_WITHOUT_MULTIPLIER, 0",
         "9, WIN, 9000000",
+        "MS4yNQ==, WIN, 1250000",
+        "MS4yNQ%3D%3D, WIN, 1250000",
+        "MS4yNQ, WIN, 1250000",
+        "MS4yN, UNPRICED_WIN, 2500000",
+        "NULL, UNPRICED_WIN, 2500000",
         "1.25&added=1, WIN, 1250000",
         "1.25?cb=123, WIN, 1250000",
         "1.25;ord=[timestamp], WIN, 1250000",
@@ -199,6 +205,24 @@ class NoticeUrlsTest {
         assertThat(read(urls, url + "?cb=7")).isEqualTo(expected);
         assertThat(read(urls, url + ";ord=7")).isEqualTo(expected);
         assertThat(winUrl(bid, price)).doesNotContain("qty=");
+    }
+
+    @Test
+    void digitsThatAreAppendedToAUrlChangeNothing() {
+        var loss = new JsonOutput();
+        urls.writeLoss(Token.of(bid, 0), ExchangeSettings.standard("plain", true), loss);
+        String several = winUrl(Samples.bid(1, "plain", 40_000_000), "2").replace("${AUCTION_MULTIPLIER}", "3");
+
+        for (String url : List.of(
+                winUrl(bid, "0.5"),
+                winUrl(bid, "AUDIT"),
+                several,
+                loss.toString().replace("${AUCTION_LOSS}", "0"))) {
+            assertThat(read(urls, url + "12345678")).as(url).isEqualTo(read(urls, url));
+            assertThat(read(urls, url.replace(";end", "")))
+                    .as("as 0.3.0-beta.2 wrote it")
+                    .isEqualTo(read(urls, url));
+        }
     }
 
     @Test

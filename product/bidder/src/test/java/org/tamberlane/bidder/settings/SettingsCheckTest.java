@@ -20,6 +20,13 @@ class SettingsCheckTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             price_macro: "[PRICE]" | is valid
+            price_macro: "${AUCTION_PRICE:B64}" | is valid
+            price_macro: "${AUCTION_PRICE:BF}" | gives no price that can be read
+            price_macro: "%%WINNING_PRICE%%" | gives no price that can be read
+            price_macro: "${AUCTION_ID}" | gives no price that can be read
+            price_step: 0.01 | is valid
+            price_step: 0.000001 | is valid
+            price_step: 100 | is valid
             verification_macro: "%%?VERIFICATION:1:0%%" | is valid
             verification_macro: "<SCAN>" | a verification macro
             price_macro: "<PRICE>" | a price macro is

@@ -1,10 +1,12 @@
 package org.tamberlane.node.config;
 
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.tamberlane.campaign.Conversion;
 import org.tamberlane.campaign.Currencies;
 import org.tamberlane.campaign.ExchangeRules;
 import org.tamberlane.campaign.ExchangeRules.BillingNotice;
@@ -30,6 +32,7 @@ final class ExchangeReader {
                 "eid_sources",
                 "seat",
                 "bid_ext",
+                "price_step",
                 "price_macro",
                 "price_unit",
                 "price_encryption",
@@ -81,6 +84,7 @@ final class ExchangeReader {
         return new ExchangeRules(
                 Currencies.of(exchange.get("currency")
                         .or("USD", s -> s.matching("[A-Z]{3}", "a code of three capitals, such as EUR"))),
+                exchange.get("price_step").or(Conversion.USUAL_STEP, ExchangeReader::stepNanos),
                 exchange.get("billing_ids")
                         .or(
                                 List.of(),
@@ -90,6 +94,15 @@ final class ExchangeReader {
                 exchange.get("billing_notice").or(BillingNotice.BURL, s -> s.choice(BillingNotice.class)),
                 exchange.get("click_macro").or("", s -> macro(s, "%%CLICK_URL_UNESC%%")),
                 exchange.get("report_losses").or(usuallyReportsLosses, Setting::flag));
+    }
+
+    private static long stepNanos(Setting step) {
+        String text = step.value().isNumber()
+                ? step.value().decimalValue().stripTrailingZeros().toPlainString()
+                : step.text();
+        step.require(
+                text.matches("0\\.0{0,5}10*|10{0,4}"), "must be a power of ten from 0.000001 to 10000, such as 0.01");
+        return new BigDecimal(text).movePointRight(9).longValueExact();
     }
 
     private static String readyPath(Setting path) {
