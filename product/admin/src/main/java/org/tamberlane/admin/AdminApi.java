@@ -96,7 +96,7 @@ public final class AdminApi implements WebServer.Handler {
         switches = new StopSwitches(shards);
         shares = new ShareKeeper(shards, replicas::leadsFirstShard);
         funnels = new Funnels(shards, InstantSource.system());
-        view = () -> new FleetView(fleet.get(), replicas, board);
+        view = () -> new FleetView(fleet.get(), replicas, board, stores);
         var gates = BulkGate.forEach(shards);
         routes = Stream.of(
                         new CampaignRoutes(shards, stalls, gates).routes(),

@@ -98,7 +98,9 @@ paths:
         - $ref: "#/components/parameters/Idempotency-Key"
         - $ref: "#/components/parameters/Tamberlane-Fence"
         - {name: if_status, in: query, description: Writes only if this is its status, schema: {$ref: "#/components/schemas/Status"}}
-        - {name: if_daily_budget, in: query, description: Writes only if this is its daily budget, schema: {type: string}}
+        - $ref: "#/components/parameters/if_daily_budget"
+        - $ref: "#/components/parameters/if_total_budget"
+        - {name: if_bid_cpm, in: query, description: Writes only if this is its bid_cpm, schema: {type: string}}
       requestBody:
         required: true
         content:
@@ -207,6 +209,8 @@ paths:
         - $ref: "#/components/parameters/If-Match"
         - $ref: "#/components/parameters/Idempotency-Key"
         - $ref: "#/components/parameters/Tamberlane-Fence"
+        - $ref: "#/components/parameters/if_daily_budget"
+        - $ref: "#/components/parameters/if_total_budget"
       requestBody:
         required: true
         content:
@@ -282,6 +286,8 @@ paths:
         - $ref: "#/components/parameters/If-Match"
         - $ref: "#/components/parameters/Idempotency-Key"
         - $ref: "#/components/parameters/Tamberlane-Fence"
+        - $ref: "#/components/parameters/if_daily_budget"
+        - $ref: "#/components/parameters/if_total_budget"
       requestBody:
         required: true
         content:
@@ -754,6 +760,8 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
+    if_daily_budget: {name: if_daily_budget, in: query, description: "Writes only if this is its daily budget, or `none` if it has none", schema: {type: string}}
+    if_total_budget: {name: if_total_budget, in: query, description: "Writes only if this is its total budget, or `none` if it has none", schema: {type: string}}
     id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     If-Match: {name: If-Match, in: header, description: The ETag that was read; a stale one gets 412, schema: {type: string}}
     Idempotency-Key: {name: Idempotency-Key, in: header, description: A call that is repeated under the same key is applied once, schema: {type: string}}
@@ -1098,6 +1106,7 @@ components:
             properties:
               id: {$ref: "#/components/schemas/Id"}
               action: {enum: [create, update]}
+              terms: {type: object, description: "A new campaign's advertiser, order, status, budgets, bid, pacing, zone and flight"}
               fields: {type: object, additionalProperties: {type: object, required: [from, to]}}
     Progress:
       type: object
@@ -1258,6 +1267,7 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         day_start: {$ref: "#/components/schemas/Time"}
         day_end: {$ref: "#/components/schemas/Time"}
+        day_time_zone: {type: string, description: "The zone of today's hours, which is the old one until a move applies"}
         budget: {$ref: "#/components/schemas/Dollars"}
         charged: {$ref: "#/components/schemas/Dollars"}
         awaiting_outcome: {$ref: "#/components/schemas/Dollars"}
@@ -1265,6 +1275,7 @@ components:
         written_off: {$ref: "#/components/schemas/SignedDollars", description: What today's wins cost beyond their charges}
         leased: {type: object, description: By region, additionalProperties: {$ref: "#/components/schemas/Dollars"}}
         free: {$ref: "#/components/schemas/Dollars"}
+        own_free: {$ref: "#/components/schemas/Dollars", description: What would be free but for its order and advertiser}
         refused: {$ref: "#/components/schemas/Dollars", description: "Wins that got 410, and count against this day's budget and the total budget"}
         refused_earlier: {$ref: "#/components/schemas/SignedDollars", description: "Wins that got 410 and that their own, final day had room for. They count against the total budget"}
         charged_all_days: {$ref: "#/components/schemas/Dollars"}
@@ -1306,6 +1317,7 @@ components:
               id: {$ref: "#/components/schemas/Id"}
               advertiser: {type: string}
               status: {$ref: "#/components/schemas/Status"}
+              ended: {type: boolean, description: Its end_time has passed}
               pacing: {enum: [even, asap, flight]}
               bid_cpm: {$ref: "#/components/schemas/Dollars"}
               budget: {$ref: "#/components/schemas/Dollars"}
@@ -1335,7 +1347,7 @@ components:
             required: [name, role, region, state]
             properties:
               name: {type: string}
-              role: {enum: [ledger, broker, bidder]}
+              role: {enum: [ledger, broker, bidder, profiles]}
               region: {type: string}
               state:
                 enum: [ready, unready, up, silent, unknown]

@@ -1,5 +1,6 @@
 package org.tamberlane.admin;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.openqa.selenium.support.ui.ExpectedConditions.elementToBeClickable;
 import static org.openqa.selenium.support.ui.ExpectedConditions.textMatches;
@@ -16,12 +17,14 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebDriver;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.support.ui.ExpectedConditions;
 import org.openqa.selenium.support.ui.Wait;
 import org.openqa.selenium.support.ui.WebDriverWait;
 
@@ -91,5 +94,26 @@ abstract class BrowserTest {
 
     void awaitText(String selector, String text) {
         wait.until(textMatches(By.cssSelector(selector), Pattern.compile(Pattern.quote(text))));
+    }
+
+    void accept(String question) {
+        var alert = wait.until(ExpectedConditions.alertIsPresent());
+        assertThat(alert.getText()).isEqualTo(question);
+        alert.accept();
+    }
+
+    /** By keyboard. */
+    void press(String label) {
+        wait.until(_ -> {
+            wait.until(elementToBeClickable(By.xpath("//main//*[self::a or self::button][.='" + label + "']")))
+                    .sendKeys(Keys.ENTER);
+            return true;
+        });
+    }
+
+    void type(String... namesAndTexts) {
+        for (int i = 0; i < namesAndTexts.length; i += 2) {
+            control("[name=" + namesAndTexts[i] + "]").sendKeys(Keys.chord(Keys.CONTROL, "a"), namesAndTexts[i + 1]);
+        }
     }
 }

@@ -129,7 +129,8 @@ class CampaignsTest extends ApiTest {
                 {"dry_run": true, "created": 1, "updated": 1, "unchanged": 1, "changes": [
                   {"id": "c0", "action": "update", "fields": {"daily_budget": {"from": "100.00", "to": "40.00"},
                                                               "targeting.countries": {"from": null, "to": ["USA"]}}},
-                  {"id": "new", "action": "create"}]}""");
+                  {"id": "new", "action": "create", "terms": {"advertiser": "acme", "status": "active",
+                    "daily_budget": "100.00", "bid_cpm": "2.50", "pacing": "even", "time_zone": "UTC"}}]}""");
         assertThat(api.get("/v1/campaigns").body()).isEqualTo(before);
     }
 

@@ -1,7 +1,6 @@
 package org.tamberlane.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.openqa.selenium.support.ui.ExpectedConditions.elementToBeClickable;
 import static org.tamberlane.admin.TestApi.START;
 import static org.tamberlane.admin.TestApi.campaign;
 
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.support.ui.ExpectedConditions;
 
 @Tag("slow")
 class ConsolePagesTest extends BrowserTest {
@@ -100,6 +98,8 @@ class ConsolePagesTest extends BrowserTest {
         awaitText("#outcome", "Not saved");
         assertThat(api.get("/v1/campaigns/sale").text("daily_budget")).isEqualTo("3.00");
 
+        click("#nav-campaigns");
+        accept("Leave this page? Your changes are not saved.");
         open("read", "campaigns/sale/history");
         awaitText(".changes", "daily_budget 7.00 3.00");
     }
@@ -190,26 +190,5 @@ class ConsolePagesTest extends BrowserTest {
         control("[aria-label=underspending]").sendKeys("Will");
         awaitText("main", "1 to 1 of 1");
         awaitText("tbody", "sale");
-    }
-
-    private void accept(String question) {
-        var alert = wait.until(ExpectedConditions.alertIsPresent());
-        assertThat(alert.getText()).isEqualTo(question);
-        alert.accept();
-    }
-
-    /** By keyboard. */
-    private void press(String label) {
-        wait.until(_ -> {
-            wait.until(elementToBeClickable(By.xpath("//main//*[self::a or self::button][.='" + label + "']")))
-                    .sendKeys(Keys.ENTER);
-            return true;
-        });
-    }
-
-    private void type(String... namesAndTexts) {
-        for (int i = 0; i < namesAndTexts.length; i += 2) {
-            control("[name=" + namesAndTexts[i] + "]").sendKeys(Keys.chord(Keys.CONTROL, "a"), namesAndTexts[i + 1]);
-        }
     }
 }

@@ -88,6 +88,8 @@ public record AdminApi(AdminClient client) implements Ledger {
                             node.required("name").asText(),
                             node.required("role").asText(),
                             node.required("region").asText()))
+                    // They hold no money, so their faults excuse nothing.
+                    .filter(node -> !node.role().equals("profiles"))
                     .toList();
         }
     }

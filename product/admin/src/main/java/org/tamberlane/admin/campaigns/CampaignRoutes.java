@@ -50,7 +50,9 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
                                 call -> write(call, Edit.Mode.MERGE),
                                 "dry_run",
                                 "if_status",
-                                "if_daily_budget")
+                                "if_daily_budget",
+                                "if_total_budget",
+                                "if_bid_cpm")
                         .scoped(),
                 Route.write("DELETE", "/v1/campaigns/{id}", this::delete).scoped());
     }

@@ -11,6 +11,7 @@ import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.report.Usage;
 import org.tamberlane.campaign.codec.PackedCampaign;
+import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.Json;
 
 /**
@@ -26,6 +27,19 @@ record Change(
         Set<Merge.Part> named,
         Set<Merge.Part> pinned) {
     static final long OUTLINES_BYTES = 800;
+
+    /** What a dry run shows of a new campaign. With its lists and creatives, the answer would be as large as the file. */
+    private static final Set<String> TERMS = Set.of(
+            "advertiser",
+            "order",
+            "status",
+            "daily_budget",
+            "total_budget",
+            "bid_cpm",
+            "pacing",
+            "time_zone",
+            "start_time",
+            "end_time");
 
     /** One that sets these parts to the values that they have, which the books must still mark. */
     static Change none(PackedCampaign stored, Set<Merge.Part> named) {
@@ -123,11 +137,12 @@ record Change(
         return before == null ? 0 : (long) before.offer().length + after.offer().length;
     }
 
-    /** For a dry run: the campaign's id, and each changed field's old and new value. */
+    /** For a dry run: the campaign's id, and each changed field's old and new value, or a new campaign's terms. */
     ObjectNode describe() {
         ObjectNode json = Json.MAPPER.createObjectNode().put("id", after.id());
         if (before == null) {
-            return json.put("action", "create");
+            return json.put("action", "create")
+                    .set("terms", CampaignJson.write(after.outline()).retain(TERMS));
         }
         ObjectNode fields = json.put("action", "update").putObject("fields");
         for (Difference difference : Difference.between(before.unpack(), after.unpack())) {

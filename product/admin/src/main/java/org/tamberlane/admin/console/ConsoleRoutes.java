@@ -22,6 +22,8 @@ public final class ConsoleRoutes {
             "editors",
             "fields",
             "preview",
+            "patches",
+            "consequences",
             "settings",
             "history",
             "groups",

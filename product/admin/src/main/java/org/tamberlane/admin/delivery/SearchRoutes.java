@@ -56,7 +56,7 @@ public record SearchRoutes(Shards shards) {
         NONE
     }
 
-    private record Row(CampaignTerms terms, long chargedNanoUsd, long heldNanoUsd) {
+    private record Row(CampaignTerms terms, long chargedNanoUsd, long heldNanoUsd, boolean hasEnded) {
         long budgetNanoUsd() {
             return terms.dailyNanoUsd();
         }
@@ -174,7 +174,8 @@ public record SearchRoutes(Shards shards) {
                 rows.add(new Row(
                         book.terms(),
                         book.today().chargedNanoUsd(),
-                        book.today().heldNanoUsd()));
+                        book.today().heldNanoUsd(),
+                        book.terms().endMillis() <= books.state().timeline().wallMillis()));
             }
         });
         return rows;
@@ -203,6 +204,7 @@ public record SearchRoutes(Shards shards) {
         json.put("id", terms.id())
                 .put("advertiser", terms.advertiser())
                 .put("status", Json.name(terms.status()))
+                .put("ended", row.hasEnded())
                 .put("pacing", Json.name(terms.pacing()))
                 .put("bid_cpm", Money.format(terms.bidNanoUsd() * 1000))
                 .put("budget", Money.format(row.budgetNanoUsd()))

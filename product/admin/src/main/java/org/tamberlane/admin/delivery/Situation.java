@@ -38,6 +38,7 @@ record Situation(
         OptionalDouble recentCostPerMilli,
         @Nullable PlanMark planMark,
         String zoneEdition,
+        String dayZoneName,
         Stops stops,
         boolean awaitsRestoredBids,
         boolean awaitsTime,
@@ -73,6 +74,7 @@ record Situation(
                 books.estimator().recentCostPerMilli(book, Shortfall.recentMillis(money, allHours)),
                 book.today().planMark(),
                 book.zone().edition(),
+                book.hoursZone().name(),
                 books.reports().stops(),
                 books.state().timeline().awaitsRestoredBids(book.number())
                         || book.groups().stream().anyMatch(GroupBook::awaitsLostBids),

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.tamberlane.admin.fleet.FleetBoard.Heard;
+import org.tamberlane.admin.users.StoreBoard;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.NodeConfig;
@@ -43,6 +44,10 @@ public final class FleetView {
             return state == NodeState.READY || state == NodeState.UP;
         }
 
+        boolean servesBids() {
+            return role == Role.BROKER || role == Role.BIDDER;
+        }
+
         boolean isHeard() {
             return state != NodeState.SILENT && state != NodeState.UNKNOWN;
         }
@@ -52,12 +57,20 @@ public final class FleetView {
     private final NodeReport self;
     private final Set<String> reachable;
     private final Map<String, Heard> heardByName;
+    private final List<Node> profiles;
 
-    public FleetView(FleetConfig fleet, Replicas replicas, FleetBoard board) {
+    public FleetView(FleetConfig fleet, Replicas replicas, FleetBoard board, StoreBoard stores) {
         this.fleet = fleet;
         this.self = replicas.self().get();
         this.reachable = Set.copyOf(replicas.reachable().get());
         this.heardByName = board.heardByName();
+        this.profiles = fleet.profiles().stream()
+                .map(node -> new Node(
+                        node.name(),
+                        node.role(),
+                        node.region(),
+                        stores.isServing(node.region()) ? NodeState.READY : unheard()))
+                .toList();
     }
 
     /** Without a majority of the ledger nodes in reach, silence says more about this node than about the others. */
@@ -79,7 +92,7 @@ public final class FleetView {
                 .toList();
     }
 
-    /** Ledger nodes, brokers and then bidders. */
+    /** Ledger nodes, brokers, bidders and then profiles nodes. */
     List<Node> nodes() {
         Stream<Node> bidders = heardByName.values().stream()
                 .map(Heard::report)
@@ -89,7 +102,7 @@ public final class FleetView {
         return Stream.concat(
                         Stream.<NodeConfig>concat(fleet.ledgers().stream(), fleet.brokers().stream())
                                 .map(node -> new Node(node.name(), node.role(), node.region(), state(node.name()))),
-                        bidders)
+                        Stream.concat(bidders, profiles.stream()))
                 .toList();
     }
 
@@ -109,7 +122,11 @@ public final class FleetView {
         return heard(name)
                 .filter(heard -> !heard.isSilent())
                 .map(heard -> heard.report().problems().isEmpty() ? NodeState.READY : NodeState.UNREADY)
-                .orElse(isCutOff() ? NodeState.UNKNOWN : NodeState.SILENT);
+                .orElse(unheard());
+    }
+
+    private NodeState unheard() {
+        return isCutOff() ? NodeState.UNKNOWN : NodeState.SILENT;
     }
 
     private Region region(String name, List<Node> nodes, List<Stops> stops) {
@@ -131,8 +148,13 @@ public final class FleetView {
             return new Region(name, RegionState.NOT_BIDDING, heard ? "No bidder is ready." : "No bidder is reporting.");
         } else if (troubled > 0) {
             String verb = troubled == 1 ? "is" : "are";
+            String effect = inRole(nodes, Role.PROFILES).stream().allMatch(Node::isWell)
+                    ? ""
+                    : " Campaigns with caps or audiences need its profiles node.";
             return new Region(
-                    name, RegionState.DEGRADED, "%d of %d nodes %s not ready.".formatted(troubled, nodes.size(), verb));
+                    name,
+                    RegionState.DEGRADED,
+                    "%d of %d nodes %s not ready.%s".formatted(troubled, nodes.size(), verb, effect));
         } else if (stoppedShards > 0) {
             return new Region(name, RegionState.DEGRADED, "The stop switch has stopped it for some campaigns.");
         }
@@ -160,12 +182,12 @@ public final class FleetView {
         }
         return isCutOff()
                 ? !bidders.isEmpty() && bidders.stream().allMatch(Node::isHeard)
-                : nodes.stream().anyMatch(node -> node.role() != Role.LEDGER && node.isHeard());
+                : nodes.stream().anyMatch(node -> node.servesBids() && node.isHeard());
     }
 
     /** A region may hold only a ledger node, to break ties. */
     private static boolean servesBids(List<Node> nodes) {
-        return nodes.stream().anyMatch(node -> node.role() != Role.LEDGER);
+        return nodes.stream().anyMatch(Node::servesBids);
     }
 
     private Stream<String> regionNames() {

@@ -8,6 +8,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Advertisers;
+import org.tamberlane.admin.http.ExpectedAmounts;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.GroupCommand;
@@ -28,6 +29,7 @@ record GroupEdit(
         boolean isPatch,
         ObjectNode json,
         @Nullable LongPredicate allowsVersion,
+        ExpectedAmounts expected,
         Advertisers advertisers) {
 
     /** The command that does it to the group as it is stored. Throws the reason if it may not be done. */
@@ -50,13 +52,20 @@ record GroupEdit(
                             + "; read it again and redo the edit";
             throw withCurrent(new Problem(Problem.Status.STALE, detail).about("version"), stored);
         }
+        if (stored != null && !wanted.sameSettings(stored)) {
+            expected.refusalOf(stored.dailyBudget(), stored.totalBudget(), null).ifPresent(refusal -> {
+                throw withCurrent(refusal, stored);
+            });
+        }
         if (stored != null && !stored.advertiser().equals(wanted.advertiser())) {
             throw new InvalidFieldException("advertiser", "cannot change; it is '" + stored.advertiser() + "'");
         }
         Set<Merge.Part> parts = named();
         // The books merge the status and the budgets into whatever they hold. The rest is one part.
-        boolean needsVersion =
-                allowsVersion != null || json.hasNonNull("version") || (isPatch && parts.contains(Merge.Part.REST));
+        boolean needsVersion = allowsVersion != null
+                || json.hasNonNull("version")
+                || !expected.byPart().isEmpty()
+                || (isPatch && parts.contains(Merge.Part.REST));
         return new GroupCommand.Write(wanted, parts, needsVersion ? version : CampaignWrite.ANY_VERSION, shared);
     }
 

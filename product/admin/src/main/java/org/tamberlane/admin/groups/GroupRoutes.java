@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.tamberlane.admin.http.Advertisers;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.EditKeys;
+import org.tamberlane.admin.http.ExpectedAmounts;
 import org.tamberlane.admin.http.Fence;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
@@ -35,7 +36,8 @@ public record GroupRoutes(GroupId.Kind kind, Shards shards, Stalls stalls, Share
                         .scoped(),
                 Route.get(all + "/{id}", this::get).scoped(),
                 Route.write("PUT", all + "/{id}", call -> write(call, false)).scoped(),
-                Route.write("PATCH", all + "/{id}", call -> write(call, true)).scoped());
+                Route.write("PATCH", all + "/{id}", call -> write(call, true), "if_daily_budget", "if_total_budget")
+                        .scoped());
     }
 
     private void get(Call call) throws IOException {
@@ -71,7 +73,15 @@ public record GroupRoutes(GroupId.Kind kind, Shards shards, Stalls stalls, Share
             json.put("id", id.name());
             // A campaign, an order and an advertiser may share an id, and then a body.
             long key = EditKeys.of(call, Json.MAPPER.createObjectNode().set(plural(), json));
-            written = editor.write(new GroupEdit(id, isPatch, json, call.versionCondition(), call.advertisers()), key);
+            written = editor.write(
+                    new GroupEdit(
+                            id,
+                            isPatch,
+                            json,
+                            call.versionCondition(),
+                            ExpectedAmounts.of(call.query()),
+                            call.advertisers()),
+                    key);
         }
         call.ticket().whileWaiting(() -> {});
         send(call, written.kind() == WriteOutcome.Kind.CREATED ? 201 : 200, Objects.requireNonNull(written.group()));

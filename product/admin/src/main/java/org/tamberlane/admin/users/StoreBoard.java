@@ -2,6 +2,7 @@ package org.tamberlane.admin.users;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** How far each region's store of users has come, as its profiles node tells every ledger node. */
@@ -17,11 +18,19 @@ public final class StoreBoard {
         heardByRegion.put(region, new Heard(epoch, nextSerial, System.nanoTime()));
     }
 
+    /** A profiles node reports only while its store is up to date. */
+    public boolean isServing(String region) {
+        return lately(region).isPresent();
+    }
+
     boolean has(String region, long epoch, long serial) {
-        Heard heard = heardByRegion.get(region);
-        return heard != null
-                && heard.epoch == epoch
-                && serial < heard.nextSerial
-                && System.nanoTime() - heard.nanos < SILENCE_NANOS;
+        return lately(region)
+                .filter(heard -> heard.epoch == epoch && serial < heard.nextSerial)
+                .isPresent();
+    }
+
+    private Optional<Heard> lately(String region) {
+        return Optional.ofNullable(heardByRegion.get(region))
+                .filter(heard -> System.nanoTime() - heard.nanos < SILENCE_NANOS);
     }
 }

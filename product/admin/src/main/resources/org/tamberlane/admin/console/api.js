@@ -153,18 +153,18 @@ async function answerTo(path, request = {}) {
   return response;
 }
 
-/** @type {(path: string, request?: RequestInit) => Promise<any>} */
-export async function call(path, request) {
+/** @type {(path: string, request?: RequestInit, parse?: (text: string) => any) => Promise<any>} */
+export async function call(path, request, parse = parseJson) {
   const response = await answerTo(path, request);
-  const body = parseJson(await response.text());
+  const body = parse(await response.text());
   positions.set(body, response.headers.get("Tamberlane-Position"));
   return body;
 }
 
-/** Keeps the digits of a whole number that a double would round, such as an id in an `ext`. @type {(text: string) => any} */
+/** Keeps the text of each number that a double would write back otherwise, such as an id in an `ext`. @type {(text: string) => any} */
 export const parseJson = (text) =>
   JSON.parse(text, (_, value, context) =>
-    Number.isInteger(value) && !Number.isSafeInteger(value) ? JSON.rawJSON(context.source) : value,
+    typeof value === "number" && context && String(value) !== context.source ? JSON.rawJSON(context.source) : value,
   );
 
 /** The first lines of a report. @type {(path: string, most: number) => Promise<{lines: any[], isCut: boolean}>} */

@@ -1,8 +1,9 @@
 /** One campaign's page: spend against plan, where its money is, its funnel, and its controls. */
 import { call } from "./api.js";
 import { bar, bars, planChart } from "./charts.js";
+import { moveTo } from "./consequences.js";
 import { campaignControls } from "./controls.js";
-import { el, figure, fill, link, pill } from "./dom.js";
+import { el, figure, fill, link, statusPill } from "./dom.js";
 import { clock, count, dollars, percent } from "./format.js";
 
 /** @type {(root: HTMLElement, id: string) => import("./main.js").Page} */
@@ -43,7 +44,7 @@ export function campaignPage(root, id) {
         el(
           "div.row",
           el("h1", id),
-          campaign.status === "active" && hasEnded ? pill("grey", "ended") : pill(campaign.status, campaign.status),
+          statusPill(campaign.status, hasEnded && "ended"),
           el(
             "div.row.actions",
             link("Settings", "campaigns", id, "settings"),
@@ -68,13 +69,16 @@ export function campaignPage(root, id) {
       // These were read before the user's own edit.
       return;
     }
+    const zone = money.day_time_zone ?? campaign.time_zone;
     fill(
       body,
       ...verdict(funnel),
+      zone !== campaign.time_zone &&
+        el("p.banner.blue", `${moveTo(campaign.time_zone)} Until then its hours, and the times here, are in ${zone}.`),
       ...(funnel.shortfall ? [el("p.banner.amber.shortfall", funnel.shortfall.detail)] : []),
       ...funnel.warnings.map((/** @type {any} */ warning) => el("p.banner.violet.warning", warning.detail)),
-      el("div.split", spendCard(money, campaign), moneyCard(money, campaign)),
-      funnelCard(funnel, campaign),
+      el("div.split", spendCard(money, campaign, funnel, zone), moneyCard(money, campaign, funnel)),
+      funnelCard(funnel, campaign.pacing, zone),
     );
   }
   return { refreshes: [{ about: "this campaign", part: body, everyMillis: 2000, run: refresh }] };
@@ -87,8 +91,8 @@ function verdict(funnel) {
     : [el(`p.banner.verdict.claim.${funnel.state === "not_bidding" ? "blue" : funnel.state}`, funnel.summary)];
 }
 
-/** @type {(money: any, campaign: any) => HTMLElement} */
-function spendCard(money, campaign) {
+/** @type {(money: any, campaign: any, funnel: any, zone: string) => HTMLElement} */
+function spendCard(money, campaign, funnel, zone) {
   return el(
     "section.card",
     el(
@@ -100,7 +104,8 @@ function spendCard(money, campaign) {
       "div.row.apart",
       figure("Charged", dollars(money.charged)),
       figure("Planned by now", money.planned ? dollars(money.planned) : "No plan"),
-      money.paced_cpm && figure("Bidding now, CPM", dollars(money.paced_cpm)),
+      money.paced_cpm &&
+        figure(funnel.state === "bidding" ? "Bidding now, CPM" : "Would bid, CPM", dollars(money.paced_cpm)),
       money.paid_cpm && figure("Paid today, CPM", dollars(money.paid_cpm)),
       figure("Of today's budget", percent(Number(money.charged), Number(money.budget))),
       figure(
@@ -108,15 +113,15 @@ function spendCard(money, campaign) {
         dollars(money.charged_all_days) + (campaign.total_budget ? ` of ${dollars(campaign.total_budget)}` : ""),
       ),
     ),
-    planChart(money, campaign.time_zone),
+    planChart(money, zone),
   );
 }
 
 /** Less than this is rounding. */
 const LEAST_DOLLARS = 0.00005;
 
-/** @type {(money: any, campaign: any) => HTMLElement} */
-function moneyCard(money, campaign) {
+/** @type {(money: any, campaign: any, funnel: any) => HTMLElement} */
+function moneyCard(money, campaign, { binding_budget: binding }) {
   const parts = [
     ["Charged", money.charged, "amber"],
     ["Awaiting outcome", money.awaiting_outcome, "violet"],
@@ -126,8 +131,13 @@ function moneyCard(money, campaign) {
   ].map(([label, amount, tone]) => ({ label, value: Number(amount), tone }));
   const sum = () => parts.reduce((all, part) => all + part.value, 0);
   const totalLeft = Number(campaign.total_budget ?? Infinity) - Number(money.charged_all_days) + Number(money.charged);
+  const groups = campaign.order ? "order's or advertiser" : "advertiser";
   for (const [label, most] of [
     ["Beyond its total budget", Number(money.budget) - totalLeft],
+    [
+      `Beyond what its ${binding.of === "campaign" ? groups : binding.of}'s budget leaves it`,
+      Number(money.own_free) - Number(money.free),
+    ],
     ["Written off, or held for another day", Infinity],
   ]) {
     const value = Math.min(most, Number(money.budget) - sum());
@@ -166,8 +176,8 @@ function moneyCard(money, campaign) {
   );
 }
 
-/** @type {(funnel: any, campaign: any) => HTMLElement} */
-function funnelCard(funnel, { time_zone: timeZone, pacing }) {
+/** @type {(funnel: any, pacing: string, timeZone: string) => HTMLElement} */
+function funnelCard(funnel, pacing, timeZone) {
   const stages = [
     ["Matched", funnel.matched, "blue"],
     ...(funnel.inactive > 0 ? [["While paused", funnel.inactive, "grey"]] : []),

@@ -3,7 +3,7 @@ import { call, isReader, positionOf } from "./api.js";
 import { el, set } from "./dom.js";
 import { faultOfAmount } from "./editors.js";
 import { dollars } from "./format.js";
-import { notice } from "./notices.js";
+import { banner } from "./notices.js";
 import { isRefused, keepingTabOpen, STEEP_FACTOR, UNCONFIRMED_MILLIS } from "./outcome.js";
 
 /** After the status changes, a click that was meant for the old one does nothing. */
@@ -15,7 +15,7 @@ const MADE = { active: "resumed", paused: "paused", archived: "archived" };
 
 /** @type {(id: string, path: string, show: (campaign: any) => void) => {element: HTMLElement, outcome: HTMLElement, follow: (campaign: any) => void}} */
 export function campaignControls(id, path, show) {
-  const outcome = set(el("p"), { id: "outcome", role: "status", hidden: "" });
+  const { element: outcome, say: announce } = banner(id);
   const pause = set(el("button"), { id: "pause" });
   const save = set(el("button.primary", "Save"), { id: "save" });
   const budget = set(el("input"), { id: "budget", inputmode: "decimal", autocomplete: "off", required: "" });
@@ -58,7 +58,7 @@ export function campaignControls(id, path, show) {
     }
     campaign = fresh;
     if (unanswered && isStored(...unanswered)) {
-      say("green", "It was saved after all.", unanswered[0]);
+      say("green", "It was saved after all.", { confirming: unanswered[0] });
     }
     pause.textContent = BUTTONS[fresh.status];
     update();
@@ -76,16 +76,11 @@ export function campaignControls(id, path, show) {
     pause.disabled = sending || relabelling !== 0;
   }
 
-  const sayElsewhere = notice(id);
-
-  /** @type {(tone: string, text: string, confirming?: string) => void} */
-  function say(tone, text, confirming) {
+  /** @type {(tone: string, text: string, about?: {confirming?: string, isUnsettled?: boolean}) => void} */
+  function say(tone, text, { confirming, isUnsettled } = {}) {
     confirmed = confirming ?? null;
     unanswered = null;
-    Object.assign(outcome, { className: `banner ${tone}`, textContent: text, hidden: false });
-    if (!outcome.isConnected) {
-      sayElsewhere(tone, text);
-    }
+    announce(tone, text, isUnsettled);
   }
 
   function withdraw() {
@@ -108,16 +103,18 @@ export function campaignControls(id, path, show) {
   /** `meanwhile` is what may be so until the edit is confirmed. @type {(field: string, value: string, edit: (value: any) => Promise<void>, meanwhile: string) => Promise<void>} */
   async function send(field, value, edit, meanwhile) {
     sending = true;
-    say("blue", "Saving…");
+    say("blue", "Saving…", { isUnsettled: true });
     update();
     const warning = setTimeout(
-      () => say("bad", `Not confirmed yet, so the campaign may ${meanwhile}. Still trying…`),
+      () => say("bad", `Not confirmed yet, so the campaign may ${meanwhile}. Still trying…`, { isUnsettled: true }),
       UNCONFIRMED_MILLIS,
     );
     try {
       await keepingTabOpen(() => edit(value));
     } catch (error) {
-      say("bad", `${isRefused(error) ? "Not saved" : "It may not have been saved"}: ${error.message}`);
+      say("bad", `${isRefused(error) ? "Not saved" : "It may not have been saved"}: ${error.message}`, {
+        isUnsettled: !isRefused(error),
+      });
       unanswered = isRefused(error) ? null : [field, value];
     }
     clearTimeout(warning);
@@ -148,7 +145,7 @@ export function campaignControls(id, path, show) {
     } else {
       try {
         await setField("daily_budget", wanted, to > from);
-        say("green", "The budget is saved.", "daily_budget");
+        say("green", "The budget is saved.", { confirming: "daily_budget" });
       } catch (error) {
         unconfirmed = isRefused(error) ? unconfirmed : to;
         if (error.status !== 412) {
@@ -172,7 +169,7 @@ export function campaignControls(id, path, show) {
     const seen = campaign.status;
     try {
       await setField("status", wanted, wanted === "active");
-      say("green", wanted === "paused" ? "Paused." : "Resumed.", "status");
+      say("green", wanted === "paused" ? "Paused." : "Resumed.", { confirming: "status" });
     } catch (error) {
       if (error.status !== 412) {
         throw error;

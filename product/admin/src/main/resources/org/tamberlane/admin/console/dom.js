@@ -41,6 +41,9 @@ export const figure = (label, value) => el("div.figure", el("span", label), el("
 /** @type {(tone: string, text: string) => HTMLElement} */
 export const pill = (tone, text) => el(`span.pill.${tone}`, text);
 
+/** `halt` is why an active one can't bid, in a word. @type {(status: string, halt?: string | false) => HTMLElement} */
+export const statusPill = (status, halt) => (status === "active" && halt ? pill("grey", halt) : pill(status, status));
+
 /** To the page with that path. @type {(text: string, ...path: string[]) => HTMLElement} */
 export const link = (text, ...path) => set(el("a", text), { href: `#/${path.map(encodeURIComponent).join("/")}` });
 

@@ -1,7 +1,7 @@
 /** The parts of a form. Each gives back the very value that it got, unless the user has changed it. */
 import { parseJson } from "./api.js";
 import { el, fill, set } from "./dom.js";
-import { instantOf, localTime } from "./zones.js";
+import { instantOf, localTime, sameClockTime } from "./zones.js";
 
 /** @typedef {{element: HTMLElement, read: () => any}} Editor `read` gives undefined for an empty field, and throws if it is wrong. */
 /** @typedef {(value: any) => Editor} Kind */
@@ -11,6 +11,13 @@ const AMOUNT = /^\d*\.?\d+$/;
 /** As in 1.500, which is fifteen hundred in much of the world. */
 const READS_TWO_WAYS = /^[1-9]\d{0,2}\.\d{3}$/;
 
+const ID = /^[A-Za-z0-9][\w.~:-]{0,63}$/;
+const SEPARATOR = /[,;|\t，；、]/;
+
+/** @type {(text: string) => string | undefined} */
+const faultOfPrice = (text) =>
+  AMOUNT.test(text) ? undefined : "type a price in dollars with a point for decimals, such as 2.50.";
+
 /** What is wrong with a typed budget, if anything. @type {(text: string) => string | undefined} */
 export function faultOfAmount(text) {
   if (!AMOUNT.test(text)) {
@@ -19,6 +26,20 @@ export function faultOfAmount(text) {
   return READS_TWO_WAYS.test(text)
     ? `${text} reads two ways. Type ${text.replace(".", "")} for thousands, or ${text}0 for decimals.`
     : undefined;
+}
+
+/** @type {(fault: string) => never} */
+function refuse(fault) {
+  throw new Error(fault);
+}
+
+/** @type {(entered: string) => any} */
+function jsonOf(entered) {
+  try {
+    return parseJson(entered);
+  } catch {
+    return refuse('it is not valid JSON, which is written as in {"id": "7"}.');
+  }
 }
 
 /** @type {(control: any, value: any, shown: string, parse: (text: string) => any) => Editor} */
@@ -33,6 +54,14 @@ function typed(control, value, shown, parse) {
 /** @type {Kind} */
 export const text = (value) => typed(el("input"), value, value ?? "", (entered) => entered.trim());
 
+/** It goes into a URL, where another might not even reach the API. @type {Kind} */
+export const identifier = (value) =>
+  typed(el("input"), value, value ?? "", (entered) =>
+    ID.test(entered.trim())
+      ? entered.trim()
+      : refuse("use up to 64 letters, digits and . _ ~ : -, starting with a letter or digit."),
+  );
+
 /** @type {Kind} */
 export const longText = (value) => typed(set(el("textarea"), { rows: 5 }), value, value ?? "", String);
 
@@ -41,18 +70,20 @@ export const whole = (value) => typed(set(el("input"), { type: "number" }), valu
 
 /** @type {Kind} */
 export const json = (value) =>
-  typed(set(el("textarea"), { rows: value ? 5 : 1 }), value, JSON.stringify(value, null, 1) ?? "", parseJson);
+  typed(set(el("textarea"), { rows: value ? 5 : 1 }), value, JSON.stringify(value, null, 1) ?? "", jsonOf);
 
-/** @type {Kind} */
-export const money = (value) =>
+/** @type {(faultOf: (text: string) => string | undefined) => Kind} */
+const inDollars = (faultOf) => (value) =>
   typed(set(el("input"), { inputmode: "decimal" }), value, value ?? "", (entered) => {
     const amount = entered.trim().replace(/^\$\s*/, "");
-    const fault = faultOfAmount(amount);
-    if (fault) {
-      throw new Error(fault);
-    }
-    return amount;
+    const fault = faultOf(amount);
+    return fault ? refuse(fault) : amount;
   });
+
+export const money = inDollars(faultOfAmount);
+
+/** As in an import, its point never marks thousands. */
+export const price = inDollars(faultOfPrice);
 
 /** The first is the default. @type {(...values: (string | boolean)[]) => Kind} */
 export const choice =
@@ -62,29 +93,58 @@ export const choice =
     return typed(select, value, String(value ?? values[0]), () => values[select.selectedIndex]);
   };
 
-/** One entry a line. A line that starts with a brace is an object in JSON. @type {(parse?: (line: string) => any) => Kind} */
+/** One entry a line. A line that it showed stands for the entry that it had. @type {(parse?: (line: string) => any) => Kind} */
 export const lines =
   (parse = String) =>
   (value) => {
     const shown = (value ?? []).map((/** @type {any} */ each) =>
-      typeof each === "object" ? JSON.stringify(each) : each,
+      typeof each === "object" ? JSON.stringify(each) : String(each),
     );
+    const had = new Map(shown.map((/** @type {string} */ line, /** @type {number} */ i) => [line, value[i]]));
     const area = set(el("textarea"), { rows: Math.min(6, shown.length + 1) });
     return typed(area, value, shown.join("\n"), (entered) =>
       entered
         .split("\n")
         .map((line) => line.trim())
         .filter(Boolean)
-        .map((line) => (line.startsWith("{") && !value?.includes(line) ? JSON.parse(line) : parse(line))),
+        .map((line) => had.get(line) ?? parse(line)),
     );
   };
 
-/** Shown in the stored zone. A changed one is read in the zone that its form then has. @type {(zone: string) => Kind} */
+/** "London, Paris" is two cities and "Washington, D.C." is one, so neither is guessed at. @type {(line: string) => string} */
+function nameOf(line) {
+  if (/^"[^"]+"$/.test(line)) {
+    return line.slice(1, -1);
+  }
+  return SEPARATOR.test(line)
+    ? refuse(
+        `“${line}” looks like several entries. Give each a line of its own, or if it is one, put it in "quotation marks".`,
+      )
+    : line;
+}
+
+export const names = lines(nameOf);
+
+/** A line that starts with a brace is an object in JSON. */
+export const segments = lines((line) => (line.startsWith("{") ? jsonOf(line) : nameOf(line)));
+
+export const codes = lines((line) =>
+  /^\d+$/.test(line) ? Number(line) : refuse(`“${line}” is not a whole number. Give each number a line of its own.`),
+);
+
+/** Shown in that zone, and read in the one that its form then has. @type {(zone: string) => Kind} */
 export const time = (zone) => (value) => {
   const input = set(el("input"), { type: "datetime-local" });
-  return typed(input, value, value ? localTime(value, zone) : "", (entered) =>
-    instantOf(entered, input.form.elements.time_zone.value.trim() || "UTC"),
-  );
+  input.value = value ? localTime(value, zone) : "";
+  const shown = input.value;
+  function read() {
+    const typedZone = input.form.elements.time_zone.value.trim() || "UTC";
+    if (input.value !== shown) {
+      return input.value ? instantOf(input.value, typedZone) : undefined;
+    }
+    return shown && typedZone !== zone ? sameClockTime(value, zone, typedZone) : value;
+  }
+  return { element: input, read };
 };
 
 /** Members that it has no field for stay as they are. @type {(fields: Record<string, [string, Kind]>) => Kind} */
@@ -116,6 +176,7 @@ export const rows = (kind, blanks) => (value) => {
   /** @type {Set<Editor>} */
   const editors = new Set();
   const list = el("div.stack");
+  const noteInput = () => list.dispatchEvent(new Event("input", { bubbles: true }));
   /** @type {(item: any) => HTMLElement} */
   function add(item) {
     const editor = kind(item);
@@ -123,13 +184,17 @@ export const rows = (kind, blanks) => (value) => {
     const remove = button("Remove", () => {
       editors.delete(editor);
       row.remove();
+      noteInput();
       adders[0].focus();
     });
     editors.add(editor);
     return list.appendChild(fill(row, editor.element, remove));
   }
   const adders = Object.entries(blanks).map(([label, blank]) =>
-    button(label, () => add(blank).querySelector("input, select, textarea").focus()),
+    button(label, () => {
+      add(blank).querySelector("input, select, textarea").focus();
+      noteInput();
+    }),
   );
   (value ?? []).forEach(add);
   function read() {
@@ -148,7 +213,11 @@ export const keyed = (keyLabel, member, blanks) => (object) => {
     const items = read();
     const keys = new Set(items.map((/** @type {any} */ item) => item.key));
     if (keys.has(undefined) || keys.size < items.length) {
-      throw new Error(`each row needs its own ${keyLabel.toLowerCase()}.`);
+      refuse(`each row needs its own ${keyLabel.toLowerCase()}.`);
+    }
+    const empty = items.find((/** @type {any} */ item) => item.value === undefined);
+    if (empty) {
+      refuse(`${empty.key} has no ${member[0].toLowerCase()}. Type one, or remove the row.`);
     }
     return items === entries ? object : Object.fromEntries(items.map(({ key, value }) => [key, value]));
   }

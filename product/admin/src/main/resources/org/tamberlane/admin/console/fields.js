@@ -1,12 +1,29 @@
 /** The fields of campaigns, orders and advertisers. */
 import { el } from "./dom.js";
-import { choice, json, keyed, lines, longText, money, record, rows, text, time, whole } from "./editors.js";
+import {
+  choice,
+  codes,
+  identifier,
+  json,
+  keyed,
+  lines,
+  longText,
+  money,
+  names,
+  price,
+  record,
+  rows,
+  segments,
+  text,
+  time,
+  whole,
+} from "./editors.js";
 import { preview } from "./preview.js";
 
 /** @typedef {import("./editors.js").Kind} Kind */
 
-const names = lines();
-const codes = lines(JSON.parse);
+/** Text that may hold commas, or that the API splits itself. */
+const texts = lines();
 
 const targeting = record({
   countries: ["Countries", names],
@@ -15,12 +32,12 @@ const targeting = record({
   cities: ["Cities", names],
   device_types: ["Device types", names],
   operating_systems: ["Operating systems", names],
-  properties: ["Sites and apps", names],
-  blocked_properties: ["Blocked sites and apps", names],
-  categories: ["Categories", names],
-  blocked_categories: ["Blocked categories", names],
-  segments: ["Segments", names],
-  blocked_segments: ["Blocked segments", names],
+  properties: ["Sites and apps", texts],
+  blocked_properties: ["Blocked sites and apps", texts],
+  categories: ["Categories", texts],
+  blocked_categories: ["Blocked categories", texts],
+  segments: ["Segments", segments],
+  blocked_segments: ["Blocked segments", segments],
   audiences: ["Audiences", names],
   blocked_audiences: ["Blocked audiences", names],
   exchanges: ["Exchanges", names],
@@ -57,7 +74,7 @@ const BY_TYPE = {
     skippable: ["Skippable", choice(false, true)],
   },
   audio: media,
-  native: { assets: ["Assets, in JSON", json], link: ["Link", text], impression_trackers: ["Trackers", names] },
+  native: { assets: ["Assets, in JSON", json], link: ["Link", text], impression_trackers: ["Trackers", texts] },
 };
 
 const approval = record({
@@ -73,7 +90,7 @@ function creative(value) {
     domain: ["Advertiser's domain", text],
     ...BY_TYPE[value.type],
     click_url: ["Where a click leads", text],
-    categories: ["Categories", names],
+    categories: ["Categories", texts],
     category_taxonomy: ["Their taxonomy's code", whole],
     attributes: ["Attribute codes", codes],
     secure: ["Secure", choice(true, false)],
@@ -97,17 +114,17 @@ function creative(value) {
   return { element: el("div.stack", element, preview(read)), read };
 }
 
-/** The form for one object of a collection, which is new if it is undefined. @type {(collection: string, stored: any) => Kind} */
-export function formOf(collection, stored) {
-  const inZone = time(stored?.time_zone ?? "UTC");
+/** The form for one object of a collection, which is new if it is undefined. Times are shown in `zone`. @type {(collection: string, stored: any, zone?: string) => Kind} */
+export function formOf(collection, stored, zone = "UTC") {
+  const inZone = time(zone);
   const isAdvertiser = collection === "advertisers";
   const isCampaign = collection === "campaigns";
   return record({
-    ...(!stored && { id: ["Id", text] }),
+    ...(!stored && { id: ["Id", isAdvertiser ? text : identifier] }),
     ...(!stored && !isAdvertiser && { advertiser: ["Advertiser", text] }),
     ...(isCampaign && !stored?.order && { order: ["Order, which can be set once", text] }),
     name: ["Name", text],
-    labels: ["Labels, one a line", names],
+    labels: ["Labels, one a line", texts],
     status: ["Status", choice("active", "paused", "archived")],
     daily_budget: ["Daily budget, $", money],
     total_budget: ["Total budget, $", money],
@@ -115,9 +132,9 @@ export function formOf(collection, stored) {
     ...(!isAdvertiser && { start_time: ["Start, in that zone", inZone], end_time: ["End, in that zone", inZone] }),
     ...(isCampaign && {
       pacing: ["Pacing", choice("even", "asap", "flight")],
-      bid_cpm: ["Highest bid, $ CPM", money],
+      bid_cpm: ["Highest bid, $ CPM", price],
       bid_strategy: ["Strategy", choice("fixed", "lowest_cost")],
-      min_bid_cpm: ["Lowest bid, $ CPM", money],
+      min_bid_cpm: ["Lowest bid, $ CPM", price],
       bid_model: ["Model", text],
       bid_modifiers: [
         "Modifiers",

@@ -37,7 +37,7 @@ export function fleetPage(root) {
   const part = el("div.stack", el("div.row.apart", el("h1", "Fleet"), live), switches.banner, body);
   fill(root, part, switches.controls);
   async function refreshTraffic() {
-    const [traffic, status] = await Promise.all([call("traffic"), call("nodes")]);
+    const [traffic, status] = await Promise.all([call("traffic", {}, JSON.parse), call("nodes")]);
     live.textContent = `Live from ${status.seen_from}, with the last two minutes`;
     showTraffic(body, traffic, status);
   }

@@ -1,6 +1,7 @@
 /** The lists of orders and of advertisers, and the page of one. */
 import { call, isReader } from "./api.js";
-import { el, figure, fill, link, pill, table } from "./dom.js";
+import { checkAdvertiser, warningOfCaps } from "./consequences.js";
+import { el, figure, fill, link, statusPill, table } from "./dom.js";
 import { button } from "./editors.js";
 import { dollars } from "./format.js";
 import { pastDays } from "./history.js";
@@ -9,6 +10,23 @@ const PAGE_ROWS = 50;
 
 /** @type {(amount?: string | null) => string} */
 const limit = (amount) => (amount ? dollars(amount) : "None");
+
+/** Bidding stops when a budget has no room for a bid, so most are never spent to the last digit. */
+const CRUMB_DOLLARS = 0.01;
+
+/** @type {(budget: string | undefined, charged: string) => boolean} */
+const isSpent = (budget, charged) => Number(budget) - Number(charged) <= Math.min(CRUMB_DOLLARS, Number(charged));
+
+/** @type {(group: any, spend?: any) => HTMLElement} */
+function stateOf(group, spend) {
+  const hasEnded = Date.parse(group.end_time) <= Date.now();
+  const hasSpent =
+    spend &&
+    (isSpent(group.total_budget, spend.total_charged)
+      ? "spent"
+      : isSpent(group.daily_budget, spend.charged) && "spent for today");
+  return statusPill(group.status, hasEnded ? "ended" : hasSpent);
+}
 
 /** @type {(root: HTMLElement, collection: string, report: (work: Promise<void>) => void) => import("./main.js").Page} */
 export function groupsPage(root, collection, report) {
@@ -43,7 +61,7 @@ export function groupsPage(root, collection, report) {
             link(group.id, collection, group.id),
             group.name ?? "",
             group.advertiser ?? group.id,
-            pill(group.status, group.status),
+            stateOf(group),
             limit(group.daily_budget),
             limit(group.total_budget),
           ]),
@@ -67,18 +85,26 @@ export function groupPage(root, collection, id) {
   const path = `${collection}/${encodeURIComponent(id)}`;
   const part = el("div.stack");
   async function run() {
-    const [group, spend, days] = await Promise.all([call(path), call(`${path}/spend`), pastDays(path)]);
+    const group = await call(path);
+    const [spend, days, ...warnings] = await Promise.all([
+      call(`${path}/spend`),
+      // For a group with no daily budget, the API gives the sum of its members'.
+      pastDays(path, Boolean(group.daily_budget)),
+      warningOfCaps(group),
+      collection === "advertisers" && checkAdvertiser(group.id).then((found) => found.warning),
+    ]);
     fill(
       part,
       el(
         "div.row.apart",
         el(
           "div",
-          el("div.row", el("h1", id), pill(group.status, group.status)),
+          el("div.row", el("h1", id), stateOf(group, spend)),
           el("p.muted", [group.name, group.advertiser, group.time_zone].filter(Boolean).join("  ·  ")),
         ),
         el("div.row.actions", link("Settings", collection, id, "settings")),
       ),
+      ...warnings.map((warning) => warning && el("p.banner.amber", warning)),
       el(
         "div.columns",
         el("div.card", figure("Daily budget", limit(group.daily_budget))),

@@ -6,11 +6,14 @@ import { count, daysBefore, dollars, percent } from "./format.js";
 import { localTime } from "./zones.js";
 
 const DAYS = 14;
-const MOST_CHANGES = 100_000;
+export const MOST_CHANGES = 100_000;
 const SHOWN_CHANGES = 200;
 
-/** Of a campaign, order or advertiser, with the days on which it had no budget left out. @type {(path: string) => Promise<HTMLElement>} */
-export async function pastDays(path) {
+/**
+ * Of a campaign, order or advertiser, with the days of which it has no record left out.
+ * @type {(path: string, withBudgets?: boolean) => Promise<HTMLElement>}
+ */
+export async function pastDays(path, withBudgets = true) {
   const today = await call(`${path}/spend`);
   const earlier = await Promise.all(
     Array.from({ length: DAYS - 1 }, (_, i) =>
@@ -25,16 +28,20 @@ export async function pastDays(path) {
     el(
       "div.row.apart",
       el("h2", `The last ${DAYS} days`),
-      el("div.row.muted", el("span.key.amber", "Charged"), el("span.key.blue", "Budget")),
+      el("div.row.muted", el("span.key.amber", "Charged"), withBudgets && el("span.key.blue", "Budget")),
     ),
-    dayChart(days.toReversed()),
+    dayChart(days.toReversed().map((day) => (withBudgets ? day : { ...day, budget: null }))),
     table(
-      ["Day", "Budget", "Charged", "Share of budget", "Held", "Written off", "Wins"],
+      ["Day", ...(withBudgets ? ["Budget", "Charged", "Share of budget"] : ["Charged"]), "Held", "Written off", "Wins"],
       days.map((day) => [
         day.day,
-        day.budget === null ? "None" : dollars(day.budget),
-        dollars(day.charged),
-        percent(Number(day.charged), Number(day.budget)),
+        ...(withBudgets
+          ? [
+              day.budget === null ? "None" : dollars(day.budget),
+              dollars(day.charged),
+              percent(Number(day.charged), Number(day.budget)),
+            ]
+          : [dollars(day.charged)]),
         dollars(day.held),
         dollars(day.written_off),
         count(day.wins),

@@ -6,6 +6,7 @@ import { fleetPage } from "./fleet.js";
 import { groupPage, groupsPage } from "./groups.js";
 import { historyPage } from "./history.js";
 import { importPage } from "./import.js";
+import { keepUnsettledInView } from "./notices.js";
 import { reportsPage } from "./reports.js";
 import { settingsPage } from "./settings.js";
 
@@ -14,7 +15,7 @@ import { settingsPage } from "./settings.js";
  * whatever it has marked as a `claim` about the present is hidden.
  * @typedef {{about: string, part: HTMLElement, everyMillis: number, run: () => Promise<void>}} Refresh
  */
-/** @typedef {{refreshes: Refresh[]}} Page */
+/** @typedef {{refreshes: Refresh[], hasUnsavedEdits?: () => boolean}} Page */
 
 const OVERDUE_MILLIS = 3000;
 const COLLECTIONS = ["campaigns", "orders", "advertisers"];
@@ -27,6 +28,11 @@ const tokenField = document.getElementById("token");
 /** Counts the pages shown, so that an earlier page's refreshes end. */
 let visit = 0;
 
+/** @type {Page | undefined} */
+let page;
+
+const mayLeave = () => !page?.hasUnsavedEdits?.() || confirm("Leave this page? Your changes are not saved.");
+
 /** What is wrong now, by the work that found it. @type {Map<unknown, string>} */
 const troubles = new Map();
 
@@ -38,7 +44,9 @@ function show() {
   visit++;
   troubles.clear();
   showTrouble(undefined, undefined);
+  page = undefined;
   main.replaceChildren();
+  keepUnsettledInView();
   signInForm.hidden = isSignedIn();
   document.querySelector("nav").hidden = !isSignedIn();
   if (!isSignedIn()) {
@@ -51,7 +59,8 @@ function show() {
     document.getElementById(`nav-${{ new: id, import: "campaigns" }[section] ?? section}`) ??
     document.getElementById("nav-fleet");
   for (const tab of document.querySelectorAll("nav a")) tab.ariaCurrent = tab === current ? "page" : null;
-  pageAt(section, id, view).refreshes.forEach(keepFresh);
+  page = pageAt(section, id, view);
+  page.refreshes.forEach(keepFresh);
 }
 
 /** @type {(section?: string, id?: string, view?: string) => Page} */
@@ -154,8 +163,11 @@ signInForm.onsubmit = (event) => {
   show();
 };
 document.getElementById("sign-out").onclick = () => {
-  signOut();
-  show();
+  if (mayLeave()) {
+    signOut();
+    show();
+  }
 };
-addEventListener("hashchange", show);
+addEventListener("hashchange", (event) => (mayLeave() ? show() : history.pushState(null, "", event.oldURL)));
+addEventListener("beforeunload", (event) => page?.hasUnsavedEdits?.() && event.preventDefault());
 show();

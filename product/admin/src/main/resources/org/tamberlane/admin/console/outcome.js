@@ -1,7 +1,6 @@
 /** Sends one edit at a time for a form, and says what came of it. */
 import { Refusal } from "./api.js";
-import { el, set } from "./dom.js";
-import { notice } from "./notices.js";
+import { banner } from "./notices.js";
 
 /** An edit that has had no answer for this long is reported as not in force. */
 export const UNCONFIRMED_MILLIS = 2500;
@@ -19,37 +18,33 @@ export async function keepingTabOpen(work) {
   await work().finally(() => removeEventListener("beforeunload", askFirst));
 }
 
-/** An edit resolves to what should be said of it. @type {(subject: string) => {element: HTMLElement, say: (tone: string, text: string) => void, send: (edit: () => Promise<string>) => Promise<void>}} */
+/** An edit resolves to what should be said of it. @type {(subject: string) => ReturnType<typeof banner> & {send: (edit: () => Promise<string>) => Promise<void>, isConfirming: () => boolean, withdraw: () => void}} */
 export function outcomeOf(subject) {
-  const element = set(el("p"), { id: "outcome", role: "status", hidden: "" });
-  const sayElsewhere = notice(subject);
+  const { element, say } = banner(subject);
   let sending = false;
-
-  /** @type {(tone: string, text: string) => void} */
-  function say(tone, text) {
-    Object.assign(element, { className: `banner ${tone}`, textContent: text, hidden: false });
-    if (!element.isConnected) {
-      sayElsewhere(tone, text);
-    }
-  }
 
   /** @type {(edit: () => Promise<string>) => Promise<void>} */
   async function send(edit) {
     if (sending) {
-      say("bad", "Not sent: the last edit has yet to be answered.");
+      say("bad", "Not sent: the last edit has yet to be answered.", true);
       return;
     }
     sending = true;
-    say("blue", "Saving…");
-    const warning = setTimeout(() => say("bad", "Not confirmed yet. Still trying…"), UNCONFIRMED_MILLIS);
-    await keepingTabOpen(async () => say("green", await edit())).catch((error) =>
-      say(
-        "bad",
-        `${isRefused(error) && !error.problem.rows_done ? "Not saved" : "It may not have been saved"}: ${error.message}`,
-      ),
-    );
+    say("blue", "Saving…", true);
+    const warning = setTimeout(() => say("bad", "Not confirmed yet. Still trying…", true), UNCONFIRMED_MILLIS);
+    await keepingTabOpen(async () => say("green", await edit())).catch((error) => {
+      const isUnsettled = !isRefused(error) || error.problem.rows_done > 0;
+      say("bad", `${isUnsettled ? "It may not have been saved" : "Not saved"}: ${error.message}`, isUnsettled);
+    });
     clearTimeout(warning);
     sending = false;
   }
-  return { element, say, send };
+
+  const isConfirming = () => !element.hidden && element.classList.contains("green");
+
+  /** For when the user edits again. A fault stays in view while it is mended. */
+  function withdraw() {
+    element.hidden ||= !element.classList.contains("bad");
+  }
+  return { element, say, send, isConfirming, withdraw };
 }

@@ -1,23 +1,15 @@
 /** Creates a campaign, order or advertiser, or edits all of one. */
-import { call, isReader, positionOf } from "./api.js";
+import { call, callLines, isReader, positionOf, Refusal } from "./api.js";
+import { checkAdvertiser, effectsOfSave, warningOfCaps } from "./consequences.js";
 import { el, fill, link } from "./dom.js";
 import { formOf } from "./fields.js";
 import { dollars } from "./format.js";
+import { MOST_CHANGES } from "./history.js";
 import { outcomeOf, STEEP_FACTOR } from "./outcome.js";
+import { fieldsOf, patched, patchOf } from "./patches.js";
 
 const LIMITS = { daily_budget: "daily budget", total_budget: "total budget", bid_cpm: "highest bid" };
-
-/** @type {(value: any) => boolean} */
-const isObject = (value) => value instanceof Object && !Array.isArray(value);
-
-/** The merge patch from one to the other. @type {(before: any, after: any) => any} */
-function patchOf(before, after) {
-  if (!isObject(before) || !isObject(after)) {
-    return after ?? null;
-  }
-  const changed = Object.keys({ ...before, ...after }).filter((name) => before[name] !== after[name]);
-  return Object.fromEntries(changed.map((name) => [name, patchOf(before[name], after[name])]));
-}
+const MOST_QUOTED_CHARS = 80;
 
 /** @type {(stored: any, patch: any) => string[]} */
 function questionsAbout(stored, patch) {
@@ -32,70 +24,165 @@ function questionsAbout(stored, patch) {
   return revives ? [...raises, `${stored.id} is archived. Let it bid again?`] : raises;
 }
 
+/** Reads on from "changed". @type {(changes: [string, any][]) => string} */
+const described = (changes) =>
+  changes
+    .map(([field, value]) => {
+      const name = `the ${LIMITS[field] ?? field.replace("targeting.", "").replace(/[_.]/g, " ")}`;
+      const text = [value]
+        .flat()
+        .map((each) => (each instanceof Object ? JSON.stringify(each) : each))
+        .join(", ");
+      const shown = text === "" ? "none" : field in LIMITS ? dollars(text) : `“${text}”`;
+      return text.length > MOST_QUOTED_CHARS ? name : `${name} to ${shown}`;
+    })
+    .join(", ");
+
 /** With no id, it creates one. @type {(root: HTMLElement, collection: string, id?: string) => import("./main.js").Page} */
 export function settingsPage(root, collection, id) {
   const noun = collection.slice(0, -1);
   const pathOf = (/** @type {string} */ name) => `${collection}/${encodeURIComponent(name)}`;
   const outcome = outcomeOf(id ?? `The new ${noun}`);
+  const warning = Object.assign(el("p.banner.amber"), { hidden: true });
   const fields = el("fieldset.card");
   const save = Object.assign(el("button.primary", id ? "Save" : "Create"), { id: "save" });
-  const form = Object.assign(el("form.stack", fields, el("div.row.foot", save, outcome.element)), { hidden: true });
+  const foot = el("div.row.foot", save, outcome.element, warning);
+  const form = Object.assign(el("form.stack", fields, foot), { hidden: true });
   /** @type {any} */
   let stored;
   /** @type {import("./editors.js").Editor} */
   let editor;
+  /** Others' changes of fields in which the form shows the user's own. @type {Map<string, any>} */
+  const covered = new Map();
 
-  /** @type {(fresh?: any) => void} */
-  function show(fresh) {
+  /** @type {(fresh?: any, shown?: any) => void} */
+  function show(fresh, shown = fresh) {
     stored = fresh;
-    editor = formOf(collection, stored)(stored);
+    editor = formOf(collection, stored, shown?.time_zone)(shown);
     fill(fields, editor.element);
     save.hidden = isReader();
     form.hidden = false;
   }
 
+  async function warn() {
+    const text = await warningOfCaps(stored);
+    Object.assign(warning, { textContent: text, hidden: !text });
+  }
+
   /** @type {(entered: any) => Promise<string>} */
   async function create(entered) {
-    await call(pathOf(entered.id), { method: "PUT", headers: { "If-None-Match": "*" }, body: JSON.stringify(entered) });
+    const request = { method: "PUT", headers: { "If-None-Match": "*" }, body: JSON.stringify(entered) };
+    await call(pathOf(entered.id), request).catch((error) => {
+      throw error.status === 412 ? new Refusal({ status: 412, detail: `Id: “${entered.id}” is taken.` }) : error;
+    });
+    stored = entered;
     if (form.isConnected) {
       location.hash = `#/${pathOf(entered.id)}`;
     }
     return "Created.";
   }
 
-  /** @type {(patch: any) => Promise<string>} */
-  async function change(patch) {
-    const fence = positionOf(stored);
-    const body = JSON.stringify(fence ? patch : { ...patch, version: stored.version });
-    show(await call(pathOf(id), { method: "PATCH", headers: fence ? { "Tamberlane-Fence": fence } : {}, body }));
-    return ["Saved.", ...(stored.warnings ?? []).map((/** @type {any} */ warning) => warning.detail)].join(" ");
+  /** @type {(entered: any, patch: any) => Promise<string>} */
+  async function change(entered, patch) {
+    const before = stored;
+    const fence = positionOf(before);
+    const body = JSON.stringify(fence ? patch : { ...patch, version: before.version });
+    const request = { method: "PATCH", headers: fence ? { "Tamberlane-Fence": fence } : {}, body };
+    // A fence would let in a raise of what was shown that is a cut of what is stored.
+    const amounts = Object.keys(LIMITS).filter((field) => field in patch);
+    const conditions = new URLSearchParams(amounts.map((field) => [`if_${field}`, before[field] ?? "none"]));
+    try {
+      show(await call(`${pathOf(id)}?${conditions}`, request));
+    } catch (error) {
+      if (error.status === 400 && conditions.has(error.problem.field)) {
+        // Another node may have taken it.
+        throw new Error("a node of an older release answered. Reload this page.");
+      }
+      throw error.status === 412 ? await catchUp(patch).catch(() => error) : error;
+    }
+    covered.clear();
+    return ["Saved.", ...effectsOfSave(before, entered, stored)].join(" ");
+  }
+
+  /** Shows the refused edit on top of what is stored now, and says who changed what. @type {(patch: any) => Promise<Refusal>} */
+  async function catchUp(patch) {
+    const campaign = collection === "campaigns" ? id : `${collection}/${id}`;
+    const fresh = await call(pathOf(id));
+    const { lines } = await callLines(`changes?${new URLSearchParams({ campaign })}`, MOST_CHANGES).catch(() => ({
+      lines: [],
+    }));
+    const actors = new Set(lines.filter((line) => line.version > stored.version).map((line) => line.actor));
+    const theirs = fieldsOf(patchOf(stored, fresh)).filter(([field]) => !["version", "warnings"].includes(field));
+    const mine = new Map(fieldsOf(patch));
+    for (const [field, value] of theirs) {
+      if (mine.has(field)) covered.set(field, value);
+    }
+    show(fresh, patched(fresh, patch));
+    const who = [...actors].join(" and ") || "someone else";
+    const what = theirs.length > 0 ? `changed ${described(theirs)}` : `saved this ${noun}`;
+    const detail = `since this page read it, ${who} ${what}. The form now has that, with your edits on top. Check it, and save again.`;
+    return new Refusal({ status: 412, detail });
+  }
+
+  /** Throws if a field is wrong. */
+  const isEdited = () => Object.keys(patchOf(stored ?? {}, editor.read() ?? {})).length > 0;
+
+  function hasUnsavedEdits() {
+    try {
+      return Boolean(editor) && !save.hidden && !fields.disabled && isEdited();
+    } catch {
+      return true;
+    }
+  }
+
+  /** @type {(entered: any) => Promise<string[]>} */
+  async function questionsAboutNew(entered) {
+    if (!entered?.id) {
+      throw new Error("it needs an id.");
+    }
+    const found = collection === "advertisers" ? await checkAdvertiser(entered.id) : {};
+    return found.lookalike ? [`${found.warning} It can't be deleted. Create it?`] : [];
   }
 
   async function submit() {
-    const entered = editor.read();
-    if (!id && !entered?.id) {
-      throw new Error("it needs an id.");
-    }
-    const patch = patchOf(stored, entered);
-    if (id && (entered === stored || !questionsAbout(stored, patch).every((question) => confirm(question)))) {
-      outcome.say("blue", entered === stored ? "Nothing has changed." : "Not saved.");
+    if (stored && !isEdited()) {
+      if (!outcome.isConfirming()) outcome.say("blue", "Nothing has changed.");
       return;
     }
-    // What was typed meanwhile would be lost when the answer is shown.
-    fields.disabled = true;
-    await outcome.send(() => (id ? change(patch) : create(entered)));
-    fields.disabled = false;
+    const entered = editor.read();
+    const patch = patchOf(stored, entered);
+    const questions = id ? questionsAbout(stored, patch) : await questionsAboutNew(entered);
+    const mine = new Map(fieldsOf(patch));
+    const replaced = [...covered].filter(([field]) => mine.has(field));
+    if (replaced.length > 0) {
+      questions.unshift(`Someone else changed ${described(replaced)}. Replace that with yours?`);
+    }
+    if (questions.every((question) => confirm(question))) {
+      await outcome.send(() => (id ? change(entered, patch) : create(entered)));
+    } else {
+      outcome.say("blue", "Not saved.");
+    }
   }
 
-  form.onsubmit = (event) => {
+  form.onsubmit = async (event) => {
     event.preventDefault();
-    submit().catch((error) => outcome.say("bad", `Not saved: ${error.message}`));
+    if (!fields.disabled) {
+      // What was typed meanwhile would be lost when the answer is shown.
+      fields.disabled = true;
+      await submit().catch((error) => outcome.say("bad", `Not saved: ${error.message}`));
+      fields.disabled = false;
+    }
   };
+  form.oninput = outcome.withdraw;
   fill(root, el("h1", ...(id ? [link(id, collection, id), ": settings"] : [`New ${noun}`])), form);
   if (!id) {
     show();
   }
-  // A form is read once, so that nothing changes under the user's hands.
-  const run = async () => (editor ? undefined : show(await call(pathOf(id))));
-  return { refreshes: [{ about: `this ${noun}`, part: form, everyMillis: 2000, run }] };
+
+  async function run() {
+    // A form is read once, so that nothing changes under the user's hands.
+    if (!editor) show(await call(pathOf(id)));
+    if (id) await warn();
+  }
+  return { refreshes: [{ about: `this ${noun}`, part: form, everyMillis: 2000, run }], hasUnsavedEdits };
 }

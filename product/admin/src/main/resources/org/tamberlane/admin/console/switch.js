@@ -2,6 +2,7 @@
 import { call, isOperator, positionOf } from "./api.js";
 import { el, fill, set } from "./dom.js";
 import { button } from "./editors.js";
+import { keepUnsettledInView } from "./notices.js";
 import { outcomeOf } from "./outcome.js";
 
 /** @typedef {{region?: string, exchange?: string}} Scope */
@@ -49,6 +50,7 @@ export function stopSwitch() {
     // Each has its own, so that no stop waits for an earlier turn's answer.
     const outcome = outcomeOf(`The switch ${where(scope)}`);
     fill(outcomes, outcome.element);
+    keepUnsettledInView();
     outcome.send(async () => {
       const headers = fence ? { "Tamberlane-Fence": fence } : {};
       show(await call("bidding", { method: "PUT", headers, body: JSON.stringify({ enabled, ...scope }) }));

@@ -17,3 +17,9 @@ export function instantOf(local, timeZone) {
   }
   return new Date(instant).toISOString();
 }
+
+/** When the clocks of one zone show what another's show at that time, to the second. @type {(time: string, from: string, to: string) => string} */
+export function sameClockTime(time, from, to) {
+  const seconds = new Date(time).toISOString().slice(-":00.000Z".length);
+  return instantOf(localTime(time, from), to).replace(":00.000Z", seconds);
+}

@@ -1,0 +1,256 @@
+package org.tamberlane.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.openqa.selenium.support.ui.ExpectedConditions.alertIsPresent;
+import static org.tamberlane.admin.TestApi.campaign;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.tamberlane.campaign.json.Json;
+
+/** The settings forms save what they show, and say truly what came of it. */
+@Tag("slow")
+class ConsoleFormsTest extends BrowserTest {
+    private static final String SALE = "/v1/campaigns/sale";
+    private static final String SETTINGS = "campaigns/sale/settings";
+
+    @ParameterizedTest
+    @CsvSource({
+        "campaigns/sale, daily_budget, daily budget",
+        "campaigns/sale, total_budget, total budget",
+        "campaigns/sale, bid_cpm, highest bid",
+        "orders/spring, daily_budget, daily budget",
+        "advertisers/acme, total_budget, total budget"
+    })
+    void anAmountIsSavedOnlyOverTheOneThatWasShown(String path, String field, String label) {
+        api.call("PUT", "/v1/orders/spring", "{\"advertiser\": \"acme\"}").expect(201);
+        api.call("PUT", "/v1/advertisers/acme", "{}").expect(201);
+        api.call("PATCH", "/v1/" + path, "{\"" + field + "\": 100}").expect(200);
+        open("write", path + "/settings");
+        type(field, "120");
+        api.call("PATCH", "/v1/" + path, "{\"" + field + "\": 900}").expect(200);
+
+        assertThat(save()).startsWith("Not saved").contains("on-call", label + " to $900.00");
+        assertThat(api.get("/v1/" + path).text(field)).isEqualTo("900.00");
+
+        click("#save");
+        accept("Someone else changed the " + label + " to $900.00. Replace that with yours?");
+        awaitText("#outcome", "Saved.");
+        assertThat(api.get("/v1/" + path).text(field)).isEqualTo("120.00");
+    }
+
+    @Test
+    void aFirstTotalBudgetDoesNotOverwriteOneThatIsSetWhileItIsOnItsWay() {
+        open("write", SETTINGS);
+        type("total_budget", "120");
+        api.shardOf("sale").beforeSubmit = _ -> {
+            api.shardOf("sale").beforeSubmit = _ -> {};
+            api.patch("sale", "{\"total_budget\": 900}");
+        };
+
+        assertThat(save()).startsWith("Not saved").contains("$900.00");
+        assertThat(api.get(SALE).text("total_budget")).isEqualTo("900.00");
+    }
+
+    @Test
+    void anOlderTabIsToldWhoChangedWhatAndKeepsBothEdits() {
+        open("write", SETTINGS);
+        type("countries", "DEU");
+        api.patch("sale", "{\"name\": \"Theirs\", \"targeting\": {\"cities\": [\"Bonn\"]}}");
+
+        assertThat(save()).startsWith("Not saved").contains("on-call", "name to “Theirs”", "cities");
+        assertThat(value("name")).isEqualTo("Theirs");
+        assertThat(value("countries")).isEqualTo("DEU");
+
+        assertThat(save()).startsWith("Saved.");
+        assertThat(api.get(SALE).body()).contains("Theirs", "Bonn", "DEU");
+    }
+
+    @Test
+    void bothTimesAreSavedInTheZoneOnTheScreen() {
+        api.patch("sale", "{\"end_time\": \"2027-03-01T00:00:30Z\"}");
+        open("write", SETTINGS);
+        type("time_zone", "America/New_York");
+        browser.executeScript("document.querySelector('[name=start_time]').value = '2027-02-01T00:00'");
+
+        String said = save();
+
+        assertThat(said).startsWith("Saved.");
+        assertThat(api.get(SALE).text("start_time")).isEqualTo("2027-02-01T05:00:00Z");
+        assertThat(api.get(SALE).text("end_time")).isEqualTo("2027-03-01T05:00:30Z");
+        assertThat(value("end_time")).isEqualTo("2027-03-01T00:00");
+        assertThat(said).contains("America/New_York", "current day ends");
+    }
+
+    @Test
+    void entriesBetweenCommasAreRefusedUnlessTheyAreQuotedAsOne() {
+        api.patch("sale", "{\"targeting\": {\"cities\": [\"Washington, D.C.\"]}}");
+        open("write", SETTINGS);
+        for (String list : new String[] {"operating_systems", "regions", "deals", "cities"}) {
+            type(list, "AB, CD");
+            assertThat(save()).startsWith("Not saved").contains("“AB, CD”", "a line of its own");
+            type(list, "AB\nCD");
+        }
+
+        type("cities", "Washington, D.C.\n\"Frankfurt, Oder\"");
+        assertThat(save()).startsWith("Saved.");
+        assertThat(api.get(SALE).json().at("/targeting/cities"))
+                .hasToString("[\"Washington, D.C.\",\"Frankfurt, Oder\"]");
+    }
+
+    @Test
+    void aBidMayHaveThreeDecimals() {
+        open("write", SETTINGS);
+        type("bid_cpm", "2.125");
+        assertThat(save()).startsWith("Saved.");
+        assertThat(api.get(SALE).text("bid_cpm")).isEqualTo("2.125");
+    }
+
+    @Test
+    void anEditOfOneAdLeavesAnothersNumbers() {
+        ObjectNode two = campaign("two");
+        var first = (ObjectNode) two.at("/creatives/0");
+        first.set("exchanges", Json.parseObject("{\"one\": {\"status\": \"approved\"}}"));
+        two.withArray("creatives")
+                .add(first.deepCopy().put("id", "other").<ObjectNode>set("exchanges", Json.parseObject("""
+                {"two": {"status": "approved", "ext": {"a": 0.1234567890123456789, "b": 1.0, "c": 1e-400}}}""")));
+        String before = api.put(two).expect(201).json().at("/creatives/1").toString();
+        open("write", "campaigns/two/settings");
+        type("markup", "<i>New</i>");
+
+        String said = save();
+
+        assertThat(api.get("/v1/campaigns/two").json().at("/creatives/1")).hasToString(before);
+        assertThat(said).doesNotContain("The ad other");
+    }
+
+    @Test
+    void aSaveSaysWhichApprovalsItReset() {
+        ObjectNode approved = campaign("approved");
+        approved.withObject("/creatives/0/exchanges/one").put("status", "approved");
+        api.put(approved).expect(201);
+        open("write", "campaigns/approved/settings");
+        type("markup", "<i>New</i>");
+
+        assertThat(save()).contains("The ad c has changed, so its review is pending again at one.");
+    }
+
+    @Test
+    void unsavedEditsAreNotCalledSavedAndAreNotLeftUnasked() {
+        open("write", SETTINGS);
+        type("name", "Spring");
+        assertThat(save()).startsWith("Saved.");
+        control("[name=status]").sendKeys("paused");
+        assertThat(text("main")).doesNotContain("Saved.");
+
+        click("#nav-campaigns");
+        wait.until(alertIsPresent()).dismiss();
+        wait.until(_ -> String.valueOf(browser.getCurrentUrl()).endsWith(SETTINGS));
+        assertThat(value("status")).isEqualTo("paused");
+        assertThat(browser.executeScript("return dispatchEvent(new Event('beforeunload', {cancelable: true}))"))
+                .isEqualTo(false);
+
+        click("#nav-campaigns");
+        accept("Leave this page? Your changes are not saved.");
+        awaitText("main h1", "Campaigns");
+    }
+
+    @Test
+    void moreClicksOnSaveLeaveItsAnswerInView() {
+        open("write", SETTINGS);
+        type("bid_cpm", "3");
+        var answered = new CompletableFuture<Boolean>();
+        api.shardOf("sale").beforeSubmit = _ -> answered.join();
+        boolean couldType;
+        try {
+            press("Save");
+            press("Save");
+            couldType = browser.findElement(By.name("name")).isEnabled();
+        } finally {
+            answered.complete(true);
+        }
+        awaitText("#outcome", "Saved.");
+
+        assertThat(save()).startsWith("Saved.").contains("categor");
+        assertThat(couldType).isFalse();
+    }
+
+    @Test
+    void aSeatWithNoValueIsRefused() {
+        open("write", SETTINGS);
+        press("Add a seat");
+        type("key", "one");
+        assertThat(save()).startsWith("Not saved: Seats: one has no seat.");
+    }
+
+    @Test
+    void aTakenIdAndABadIdAreCalledThat() {
+        open("write", "new/campaigns");
+        type("id", "sale", "advertiser", "acme", "daily_budget", "5", "bid_cpm", "2");
+        press("Add banner");
+        browser.switchTo().activeElement().sendKeys("b", Keys.TAB, "acme.example", Keys.TAB, "ad", Keys.TAB, "300x250");
+        assertThat(save()).startsWith("Not saved: Id: “sale” is taken.");
+
+        for (String id : new String[] {"a/b", ".."}) {
+            type("id", id);
+            assertThat(save()).startsWith("Not saved: Id: use up to 64 letters");
+        }
+    }
+
+    @Test
+    void aRangeOfHoursIsExplainedAndALabelIsOnlyText() {
+        open("write", SETTINGS);
+        type("hours_of_week", "9-17");
+        assertThat(save()).contains("“9-17” is not a whole number");
+
+        type("hours_of_week", "9", "labels", "{Q1} push", "segments", "{\"provider\": \"a.example\", \"id\": \"7\"}");
+        assertThat(save()).startsWith("Saved.");
+        assertThat(api.get(SALE).text("labels/0")).isEqualTo("{Q1} push");
+        assertThat(api.get(SALE).text("targeting/segments/0/provider")).isEqualTo("a.example");
+    }
+
+    @Test
+    void aCapOnAFleetWithNoProfilesNodeHasAWarning() {
+        api.call("PUT", "/v1/orders/spring", "{\"advertiser\": \"acme\"}").expect(201);
+        open("write", "orders/spring/settings");
+        press("Add a cap");
+        assertThat(save()).startsWith("Saved.");
+        awaitText("main", "the fleet has no profiles node");
+
+        press("spring");
+        awaitText("main", "Charged on all days");
+        awaitText("main", "the fleet has no profiles node");
+    }
+
+    @Test
+    void anAdvertiserThatNoCampaignHasIsAskedAboutAndMarked() {
+        api.put(campaign("shoes")).expect(201);
+        open("write", "new/advertisers");
+        type("id", "Acme", "daily_budget", "5");
+        click("#save");
+        accept("No campaign has the advertiser “Acme”, so this record limits nothing yet. Some have “acme”."
+                + " It can't be deleted. Create it?");
+
+        awaitText("main", "Charged on all days");
+        awaitText("main", "No campaign has the advertiser “Acme”");
+    }
+
+    /** Returns what the form says of it. */
+    private String save() {
+        control("#save").sendKeys(Keys.ENTER);
+        return wait.until(_ -> {
+            String said = text("#outcome");
+            return said.matches("|Saving…|Not confirmed yet.*") ? null : said;
+        });
+    }
+
+    private String value(String name) {
+        return String.valueOf(control("[name=" + name + "]").getDomProperty("value"));
+    }
+}
