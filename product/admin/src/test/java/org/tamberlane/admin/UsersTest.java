@@ -75,7 +75,7 @@ class UsersTest {
         api = TestUsers.api(dir, Format.NEWEST);
         assertThat(erase("Idempotency-Key", "k").expect(503).text("detail")).contains("a restore would undo");
 
-        TestUsers.copy(api, 1);
+        TestUsers.copy(api, new UserHasher(TestUsers.KEY).erasedWith("bob").count());
         erase("Idempotency-Key", "k").expect(200);
     }
 
@@ -105,6 +105,30 @@ class UsersTest {
         TestUsers.vote(api, TestUsers.KEY);
         api.shards.forEach(MemoryShard::restart);
         assertThat(upload("a", "cat").expect(200).text("version")).isNotIn(first, second);
+    }
+
+    @Test
+    void anErasureChangesTheVersionOfEachAudienceThatLosesAMember() throws IOException {
+        api = TestUsers.api(dir);
+        String before = upload("a", "ann\nbob").text("version");
+        String ofOther = upload("b", "ann").text("version");
+        erase().expect(200);
+        api.shards.forEach(MemoryShard::restart);
+
+        String after =
+                upload("a", "ann\nbob\ncat", "If-Match", before).expect(412).text("current_version");
+        assertThat(members()).isEqualTo("1");
+        assertThat(api.get("/v1/audiences/a").text("version")).isEqualTo(after);
+        upload("a", "cat", "If-Match", after).expect(200);
+        upload("b", "cat", "If-Match", ofOther).expect(200);
+    }
+
+    @Test
+    void anErasureSparesTheIdThatDiffersInCase() throws IOException {
+        api = TestUsers.api(dir);
+        assertThat(upload("a", "Kx7Qa\nkx7qa").text("members")).isEqualTo("2");
+        api.call("DELETE", "/v1/users/Kx7Qa", "").expect(200);
+        assertThat(members()).isEqualTo("1");
     }
 
     @Test

@@ -23,7 +23,9 @@ class ProfileRulesTest {
     private final Market market = new Market().add("plain", "1", "", Market.BANNER);
     private final List<String> askedIds = new ArrayList<>();
     private final ByteBuffer profile = ByteBuffer.allocate(Profile.MOST_ENTRIES * Profile.ENTRY_BYTES);
+    private final ByteBuffer ofOtherSpelling = ByteBuffer.allocate(Profile.ENTRY_BYTES);
     private User.Status status = User.Status.KNOWN;
+    private int idOfOtherSpelling;
     private long booksMillis;
 
     @BeforeEach
@@ -41,11 +43,13 @@ class ProfileRulesTest {
                 return list;
             }
         };
-        market.auctioneer.useProfiles((id, _, user) -> {
-            askedIds.add(id.toString());
-            if (!id.is("0")) {
+        market.auctioneer.useProfiles((ids, _, user) -> {
+            askedIds.add(ids.stream().map(Object::toString).collect(Collectors.joining("+")));
+            if (!ids.getFirst().is("0")) {
                 user.identify(7, status);
-                user.setProfile(Arrays.copyOf(profile.array(), profile.position()), audiences, booksMillis);
+                user.setSeal(audiences, booksMillis);
+                user.addProfile(0, Arrays.copyOf(profile.array(), profile.position()));
+                user.addProfile(idOfOtherSpelling, Arrays.copyOf(ofOtherSpelling.array(), ofOtherSpelling.position()));
             }
         });
     }
@@ -154,7 +158,47 @@ class ProfileRulesTest {
                 "'device':7,'user':[]")) {
             assertThat(answer(ids)).isEqualTo("plain");
         }
-        assertThat(askedIds).containsExactly("ann", "0", "b", "one", "one");
+        assertThat(askedIds).containsExactly("ann", "0", "b", "one+x", "one+x");
+    }
+
+    @Test
+    void allOfASourcesIdsAreTakenAndOneThatNamesNobodyHidesNoOtherSource() {
+        market.add("c", "2", TWICE, Market.BANNER);
+        String eids = Stream.of("second a", "first 0", "third z", "second b")
+                .map(eid -> "{'source':'%s.example','uids':[{'id':'%s'}]}".formatted((Object[]) eid.split(" ", -1)))
+                .collect(Collectors.joining(","));
+        assertThat(answer("'user':{'eids':[" + eids + "]}")).isEqualTo("c");
+        assertThat(askedIds).containsExactly("0", "a+b");
+    }
+
+    @Test
+    void theErasureOfOneSpellingHidesWhatAnotherHadBefore() {
+        market.add("c", "2", TWICE, Market.BANNER).add("for", "3", "'targeting':{'audiences':['a']}", Market.BANNER);
+        booksMillis = market.now.toEpochMilli();
+        profile.putLong(Profile.keyOf("a")).putLong(0);
+        won("c", 62);
+        won("c", 61);
+        won("c", 59);
+        assertThat(answer(ANN)).isEqualTo("for");
+
+        ofOtherSpelling.putLong(Profile.ERASED).putLong(Profile.tail(booksMillis - 60_000, 0));
+        assertThat(answer(ANN)).isEqualTo("c");
+        won("c", 58);
+        assertThat(answer(ANN)).isEqualTo("plain");
+        ofOtherSpelling.putLong(Long.BYTES, Profile.tail(booksMillis + 60_000, 0));
+        assertThat(answer(ANN)).as("under an erasure from a false date").isEqualTo("plain");
+        idOfOtherSpelling = 1;
+        assertThat(answer(ANN)).as("under the erasure of another id").isEqualTo("for");
+    }
+
+    @Test
+    void droppedWinsHoldBackOnlyTheCapsThatCouldCountThem() {
+        market.add("c", "3", TWICE, Market.BANNER).add("other", "2", TWICE, Market.BANNER);
+        won("c", 86_000);
+        profile.putLong(0, Profile.afterDroppedWins(profile.getLong(0)));
+        assertThat(answer(ANN)).isEqualTo("other");
+        booksMillis = market.now.plusSeconds(400).toEpochMilli();
+        assertThat(answer(ANN)).isEqualTo("c");
     }
 
     private void won(String campaign, int secondsAgo) {

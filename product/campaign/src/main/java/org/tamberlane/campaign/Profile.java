@@ -8,20 +8,25 @@ import java.nio.ByteOrder;
 import java.util.UUID;
 
 /**
- * The layout of what a store keeps of one user: an entry of two words for each counted win, and for each list that has the user.
+ * The layout of what a store keeps of one user: an entry of two words for each counted win, for each list that has the user,
+ * and for an erasure.
  *
  * <pre>
- * head: 52 bits of key, a cap's or a list's | 12 bits of hours for which it is kept, or 0 for a list
+ * head: 52 bits of key, a cap's or a list's | 1 bit: earlier wins were dropped | 11 bits of hours for which a win is kept, or 0
  * tail: 42 bits of wall time, the win's or the upload's | 22 bits that tell the wins of one millisecond apart
  * </pre>
  */
 public final class Profile {
     public static final int ENTRY_BYTES = 2 * Long.BYTES;
 
-    /** A profile this long may have lost entries, so it passes no rule. No person gets near it. */
+    /** A profile this long may have lost entries without a trace, so it passes no rule. */
     public static final int MOST_ENTRIES = 4_096;
 
-    private static final int HOURS_MASK = (1 << 12) - 1;
+    /** The head of an erasure. It hides the older entries of the id's other spellings. */
+    public static final long ERASED = keyOf(" erased");
+
+    private static final int DROPPED_BIT = 1 << 11;
+    private static final int HOURS_MASK = DROPPED_BIT - 1;
     private static final int SERIAL_BITS = 22;
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
@@ -40,7 +45,16 @@ public final class Profile {
     }
 
     public static long key(long head) {
-        return head & ~HOURS_MASK;
+        return head & ~(DROPPED_BIT | HOURS_MASK);
+    }
+
+    /** The head of a win that also stands for an unknown number of earlier ones. */
+    public static long afterDroppedWins(long head) {
+        return head | DROPPED_BIT;
+    }
+
+    public static boolean followsDroppedWins(long head) {
+        return (head & DROPPED_BIT) != 0;
     }
 
     public static int keptHours(long head) {

@@ -2,12 +2,14 @@ package org.tamberlane.profiles;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -43,7 +45,7 @@ final class Changes {
         wallMillis = batch.wallMillis();
         LongStream.of(others).forEach(this::touch);
         for (Erasure erasure : batch.erasures()) {
-            touch(erasure.user());
+            touch(erasure.user()).add(new Entry(Profile.ERASED, Profile.tail(erasure.wallMillis(), 0)));
             erasedUntilByUser.merge(erasure.user(), erasure.wallMillis(), Math::max);
         }
         for (Batch.Impression each : batch.impressions()) {
@@ -82,9 +84,9 @@ final class Changes {
         }
         entries.removeIf(this::hasExpired);
         entries.sort(NEWEST_FIRST);
-        ByteBuffer out = ByteBuffer.allocate(Math.min(entries.size(), Profile.MOST_ENTRIES) * Profile.ENTRY_BYTES);
+        List<Entry> needed = new ArrayList<>(entries.size());
         Map<Long, Integer> countByKey = new HashMap<>();
-        for (int i = 0; i < entries.size() && out.hasRemaining(); i++) {
+        for (int i = 0; i < entries.size(); i++) {
             Entry entry = entries.get(i);
             long key = Profile.key(entry.head);
             // A repeat is kept longer if its cap has grown meanwhile.
@@ -95,15 +97,52 @@ final class Changes {
                     && (Profile.keptHours(entry.head) == 0
                             || countByKey.merge(key, 1, Integer::sum)
                                     <= mostByKey.getOrDefault(key, Integer.MAX_VALUE))) {
-                out.putLong(entry.head).putLong(entry.tail);
+                needed.add(entry);
             }
         }
-        return out.hasRemaining() ? Arrays.copyOf(out.array(), out.position()) : out.array();
+        List<Entry> kept = needed.size() < Profile.MOST_ENTRIES ? needed : shortened(needed);
+        ByteBuffer out = ByteBuffer.allocate(kept.size() * Profile.ENTRY_BYTES);
+        kept.forEach(entry -> out.putLong(entry.head).putLong(entry.tail));
+        return out.array();
+    }
+
+    /** Drops the oldest wins of the keys that have most, and marks the oldest that each of them keeps. No list is dropped. */
+    private static List<Entry> shortened(List<Entry> newestFirst) {
+        List<Entry> kept = new ArrayList<>();
+        Map<Long, Deque<Entry>> winsByKey = new HashMap<>();
+        for (Entry entry : newestFirst) {
+            if (Profile.keptHours(entry.head) == 0) {
+                kept.add(entry);
+            } else {
+                winsByKey
+                        .computeIfAbsent(Profile.key(entry.head), _ -> new ArrayDeque<>())
+                        .add(entry);
+            }
+        }
+        var longestFirst = new PriorityQueue<>(Comparator.<Deque<Entry>>comparingInt(Deque::size)
+                .thenComparing(Deque::getLast, NEWEST_FIRST)
+                .reversed());
+        longestFirst.addAll(winsByKey.values());
+        for (int size = newestFirst.size(); size >= Profile.MOST_ENTRIES && !longestFirst.isEmpty(); size--) {
+            Deque<Entry> wins = longestFirst.remove();
+            if (wins.size() > 1) {
+                wins.removeLast();
+                Entry oldest = wins.removeLast();
+                wins.add(new Entry(Profile.afterDroppedWins(oldest.head), oldest.tail));
+                longestFirst.add(wins);
+            } else if (size > Profile.MOST_ENTRIES) {
+                wins.clear(); // This leaves no mark, so the profile stays too long to pass a rule.
+            }
+        }
+        winsByKey.values().forEach(kept::addAll);
+        kept.sort(NEWEST_FIRST);
+        return kept;
     }
 
     /** Whether the entry is for the same bid, under the date of a notice that a restore lost. */
     private static boolean isOfEarlierNotice(Entry stored, Batch.Impression resent) {
         return Profile.key(stored.head) == Profile.key(resent.head())
+                && !Profile.followsDroppedWins(stored.head)
                 && stored.tail != resent.tail()
                 && Profile.serial(stored.tail) == Profile.serial(resent.tail())
                 && Profile.wallMillis(stored.tail) >= resent.lostFromMillis();
@@ -112,7 +151,7 @@ final class Changes {
     private boolean hasExpired(Entry entry) {
         int hours = Profile.keptHours(entry.head);
         return hours == 0
-                ? !isListInUse.test(entry.head)
+                ? entry.head != Profile.ERASED && !isListInUse.test(entry.head)
                 : Profile.wallMillis(entry.tail) + TimeUnit.HOURS.toMillis(hours) < wallMillis;
     }
 

@@ -52,6 +52,8 @@ class ChangesTest {
         feed(List.of(new Erasure(USER, NOW - 5 * 60_000)), List.of());
 
         assertThat(agesInMinutes()).containsExactly(4);
+        feed(List.of(), List.of());
+        assertThat(Profile.headAt(profile, Profile.ENTRY_BYTES)).isEqualTo(Profile.ERASED);
     }
 
     @Test
@@ -70,6 +72,25 @@ class ChangesTest {
         feed(List.of(), List.of(), win(-10, 0, 24));
         feed(List.of(new Erasure(USER, NOW)), List.of(), win(-1, 0, 24));
         assertThat(agesInMinutes()).containsExactly(-1);
+    }
+
+    @Test
+    void aFullProfileDropsOnlyTheOldestWinsOfItsBusiestKeyAndSaysSo() {
+        feed(List.of(), List.of(page(LIST, 9_000)), win(600, 0, 24));
+        long busy = Profile.head(Profile.keyOf("busy"), 24);
+        Batch.Impression[] wins = IntStream.range(0, 5_000)
+                .mapToObj(age -> new Batch.Impression(USER, busy, Profile.tail(NOW - age, 0), 5_000, 0))
+                .toArray(Batch.Impression[]::new);
+        feed(List.of(), List.of(), wins);
+        byte[] once = profile;
+        feed(List.of(), List.of(), wins);
+
+        assertThat(agesInMinutes()).hasSize(Profile.MOST_ENTRIES - 1).endsWith(0, 600, 9_000);
+        assertThat(Profile.headAt(profile, profile.length - 3 * Profile.ENTRY_BYTES))
+                .isEqualTo(Profile.afterDroppedWins(busy));
+        assertThat(Profile.headAt(profile, profile.length - 4 * Profile.ENTRY_BYTES))
+                .isEqualTo(busy);
+        assertThat(profile).isEqualTo(once);
     }
 
     @Test
@@ -110,6 +131,7 @@ class ChangesTest {
 
     private long[] agesInMinutes() {
         return IntStream.range(0, profile.length / Profile.ENTRY_BYTES)
+                .filter(entry -> Profile.headAt(profile, entry * Profile.ENTRY_BYTES) != Profile.ERASED)
                 .mapToLong(entry ->
                         (NOW - Profile.wallMillis(Profile.tailAt(profile, entry * Profile.ENTRY_BYTES))) / 60_000)
                 .toArray();

@@ -45,8 +45,9 @@ record ErasureRoute(UserShard home, Stalls stalls) {
     private void erase(Call call) throws IOException {
         var fence = new Fence(call, stalls);
         home.beginWrite(call);
-        List<Long> users = usersOf(call.id(), home.hasher());
-        long key = EditKeys.of(call, TextNode.valueOf("user " + users));
+        UserHasher hasher = home.hasher();
+        List<Long> users = usersOf(call.id(), hasher);
+        long key = EditKeys.of(call, TextNode.valueOf("user " + users.getFirst()));
         long nowMillis = home.nowMillis();
         long readNanos = System.nanoTime();
         // This node's clock only narrows down a time that the books bear out.
@@ -54,10 +55,12 @@ record ErasureRoute(UserShard home, Stalls stalls) {
         boolean agrees = leadMillis >= -MOST_LEAD_MILLIS && leadMillis < MOST_LAG_MILLIS;
         long lagMillis = agrees ? Math.max(leadMillis, 0) : MOST_LAG_MILLIS;
         long doubtMillis = (agrees ? Math.abs(leadMillis) : MOST_LAG_MILLIS) + MARGIN_MILLIS;
-        List<Erasure> erasures = users.stream()
-                .map(user ->
-                        new Erasure(user, home.read(state -> pastListsOf(user, nowMillis + lagMillis, state.users()))))
-                .toList();
+        long erasedMillis = LongStream.concat(users.stream().mapToLong(user -> user), hasher.spellings(call.id(), true))
+                .map(user -> home.read(state -> pastListsOf(user, nowMillis + lagMillis, state.users())))
+                .max()
+                .orElseThrow();
+        List<Erasure> erasures =
+                users.stream().map(user -> new Erasure(user, erasedMillis)).toList();
 
         call.ticket().moveTo(Lane.EDIT, 0);
         home.commit(
@@ -71,16 +74,19 @@ record ErasureRoute(UserShard home, Stalls stalls) {
         call.reply().json(200, Json.MAPPER.createObjectNode().put("erased", true));
     }
 
-    /** It may be a device's id, whose case does not matter. */
-    private static List<Long> usersOf(String id, UserHasher hasher) {
-        List<Long> users = LongStream.of(hasher.hash(id), hasher.hash(id.toLowerCase(Locale.ROOT)))
+    private List<Long> usersOf(String id, UserHasher hasher) {
+        // It may be a device's id, which a bidder of format 7 seeks only in lower case.
+        long ofOlderBidders =
+                home.hasFormat(Format.FENCED_USERS) ? UserHasher.NO_USER : hasher.hash(id.toLowerCase(Locale.ROOT));
+        List<Long> users = LongStream.concat(hasher.erasedWith(id), LongStream.of(ofOlderBidders))
                 .distinct()
                 .filter(user -> user != UserHasher.NO_USER)
                 .boxed()
                 .toList();
         if (users.isEmpty()) {
             throw Problem.invalid(
-                    "id", "must have at most " + UserHasher.MOST_ID_BYTES + " bytes, and not be all zeros");
+                    "id",
+                    "must have at most " + UserHasher.MOST_ID_BYTES + " bytes, and not be all zeros or a placeholder");
         }
         return users;
     }

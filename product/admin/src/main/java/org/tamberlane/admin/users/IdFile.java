@@ -34,7 +34,7 @@ final class IdFile {
         this.mostIds = mostIds;
     }
 
-    /** Their hashes, sorted and each once. Ids that are all zeros are left out. */
+    /** Their hashes, sorted and each once. Ids that name nobody are left out. */
     static LongArrayList read(InputStream body, UserHasher hasher, int mostIds) throws IOException {
         var file = new IdFile(hasher, mostIds);
         Reader text = decode(new BufferedInputStream(body));

@@ -220,7 +220,7 @@ public final class UserRoutes {
     }
 
     private void send(Call call, Audience audience) throws IOException {
-        call.reply().header("ETag", "\"" + audience.serial() + "\"");
+        call.reply().header("ETag", "\"" + audience.version() + "\"");
         call.reply().json(200, describe(audience));
     }
 
@@ -244,7 +244,7 @@ public final class UserRoutes {
             ObjectNode json = Json.MAPPER
                     .createObjectNode()
                     .put("id", audience.id())
-                    .put("version", audience.serial())
+                    .put("version", audience.version())
                     .put("members", books.state().users().membersOf(audience.listInForce()))
                     .put(
                             "ready",

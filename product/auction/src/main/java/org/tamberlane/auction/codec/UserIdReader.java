@@ -1,5 +1,6 @@
 package org.tamberlane.auction.codec;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.request.User;
@@ -11,11 +12,17 @@ import org.tamberlane.auction.text.Values;
 final class UserIdReader implements User.Ids {
     private static final int ABSENT = -1;
 
+    /** More than any store is asked for. */
+    private static final int MOST_IDS = 128;
+
     private final Values in;
-    private final Text id = new Text();
-    private final Text candidate = new Text();
+    private final List<Text> ids = new ArrayList<>();
+    private final List<Text> spare = new ArrayList<>();
     private int device = ABSENT;
     private int user = ABSENT;
+
+    // Places in the exchange's list of sources.
+    private int firstSource;
     private int bestSource;
 
     UserIdReader(Values in) {
@@ -36,29 +43,31 @@ final class UserIdReader implements User.Ids {
     }
 
     @Override
-    public Text read(User.IdKind kind, List<String> eidSources) {
-        id.clear();
+    public List<Text> read(User.IdKind kind, List<String> eidSources) {
+        drop(0, ids.size());
+        firstSource = kind == User.IdKind.NEXT_EXTENDED ? bestSource + 1 : 0;
         bestSource = eidSources.size();
         int object = kind == User.IdKind.DEVICE ? device : user;
-        if (object != ABSENT && (kind != User.IdKind.EXTENDED || !eidSources.isEmpty())) {
+        if (object != ABSENT && (kind.compareTo(User.IdKind.EXTENDED) < 0 || firstSource < bestSource)) {
             try {
                 in.returnTo(object);
                 switch (kind) {
-                    case DEVICE -> readField(Field.IFA, id);
-                    case BUYER -> readField(Field.BUYERUID, id);
-                    case EXTENDED -> readExtended(eidSources, true);
+                    case DEVICE -> readField(Field.IFA);
+                    case BUYER -> readField(Field.BUYERUID);
+                    case EXTENDED, NEXT_EXTENDED -> readExtended(eidSources, true);
                 }
             } catch (MalformedRequest _) {
-                id.clear(); // It is past the limit of effort.
+                drop(0, ids.size()); // It is past the limit of effort.
             }
         }
-        return id;
+        return ids;
     }
 
-    private void readField(int wanted, Text into) {
+    private void readField(int wanted) {
+        int before = ids.size();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            if (field == wanted && into.isEmpty()) {
-                into.copy(in.text());
+            if (field == wanted && ids.size() == before) {
+                add(in.text());
             } else {
                 in.skip();
             }
@@ -81,26 +90,43 @@ final class UserIdReader implements User.Ids {
     }
 
     private void readEid(List<String> sources) {
-        int source = bestSource;
-        candidate.clear();
+        int source = sources.size();
+        int before = ids.size();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             if (field == Field.SOURCE) {
                 Text name = in.text();
-                source = 0;
-                while (source < bestSource && !name.is(sources.get(source))) {
+                source = firstSource;
+                while (source < sources.size() && !name.is(sources.get(source))) {
                     source++;
                 }
             } else if (field == Field.UIDS) {
                 for (boolean more = in.firstItem(); more; more = in.nextItem()) {
-                    readField(Field.ID, candidate);
+                    readField(Field.ID);
+                    drop(before + MOST_IDS, ids.size());
                 }
             } else {
                 in.skip();
             }
         }
-        if (source < bestSource && !candidate.isEmpty()) {
+        if (source == sources.size() || source > bestSource) {
+            drop(before, ids.size());
+        } else if (source < bestSource && ids.size() > before) {
             bestSource = source;
-            id.copy(candidate);
+            drop(0, before);
+        }
+        drop(MOST_IDS, ids.size());
+    }
+
+    private void add(Text id) {
+        if (!id.isEmpty()) {
+            ids.add(spare.isEmpty() ? new Text() : spare.removeLast());
+            ids.getLast().copy(id);
+        }
+    }
+
+    private void drop(int from, int to) {
+        for (int place = to - 1; place >= from; place--) {
+            spare.add(ids.remove(place));
         }
     }
 }

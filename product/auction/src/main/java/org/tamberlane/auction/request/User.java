@@ -1,6 +1,8 @@
 package org.tamberlane.auction.request;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,20 +19,23 @@ public final class User {
     public enum IdKind {
         DEVICE,
         BUYER,
-        EXTENDED
+        /** All those of the first source that the request has. */
+        EXTENDED,
+        /** Those of the source after the one last read. */
+        NEXT_EXTENDED
     }
 
     /** Reads the request's ids. */
     public interface Ids {
         /** Empty if it has none. Valid until the next call. */
-        Text read(IdKind kind, List<String> eidSources);
+        List<Text> read(IdKind kind, List<String> eidSources);
     }
 
     /** The region's store, as far as it can be asked without waiting. */
     @FunctionalInterface
     public interface Profiles {
-        /** Calls {@link #identify}, unless the id names nobody. */
-        void find(Text id, boolean ofDevice, User user);
+        /** Calls {@link #identify}, unless the ids name nobody. */
+        void find(List<Text> ids, boolean ofDevice, User user);
     }
 
     /** The audiences that are in force. */
@@ -51,7 +56,9 @@ public final class User {
     }
 
     private static final IdKind[] ID_KINDS = IdKind.values();
-    private static final byte[] NO_ENTRIES = {};
+
+    /** An erasure is dated up to 3 s ahead of the books, and a seal's time is up to 2 s old. */
+    private static final long MOST_ERASURE_LEAD_MILLIS = 5_000;
 
     public Profiles profiles = (_, _, user) -> user.identify(0, Status.UNAVAILABLE);
 
@@ -61,12 +68,21 @@ public final class User {
     /** A key for each cap that each of this response's earlier bids would count against. */
     private final LongArrayList ofThisResponse = new LongArrayList();
 
+    /** The profiles of the ids' spellings. */
+    private final List<byte[]> found = new ArrayList<>();
+
+    private final IntArrayList idOfFound = new IntArrayList();
+    private final LongArrayList erasedUntilMillis = new LongArrayList();
+
+    /** For each, the time up to which only another spelling's erasure covers it. */
+    private final LongArrayList hiddenUntilMillis = new LongArrayList();
+
     private @Nullable Ids ids;
     private boolean resolved;
     private Status status = Status.NO_ID;
     private long hash;
     private long profileMillis;
-    private byte[] profile = NO_ENTRIES;
+    private int entries;
     private @Nullable Audiences audiences;
 
     User(Context context) {
@@ -89,10 +105,18 @@ public final class User {
      * @param inForce null if they can't be told
      * @param booksMillis the ledger's time as the store has it, or zero
      */
-    public void setProfile(byte[] entries, @Nullable Audiences inForce, long booksMillis) {
+    public void setSeal(@Nullable Audiences inForce, long booksMillis) {
         profileMillis = booksMillis;
-        profile = entries;
         audiences = inForce;
+    }
+
+    /** @param id the place of the id that it is a spelling of */
+    public void addProfile(int id, byte[] profile) {
+        if (profile.length > 0) {
+            found.add(profile);
+            idOfFound.add(id);
+            erasedUntilMillis.add(erasedMillis(profile));
+        }
     }
 
     public Status status() {
@@ -135,13 +159,17 @@ public final class User {
         return profileMillis == 0 ? ownMillis : profileMillis;
     }
 
-    /** The wins under a cap's key after a time, and this response's bids. */
+    /** The wins under a cap's key after a time, and this response's bids. If some were dropped, it is more than any cap. */
     public int impressions(long key, long afterMillis) {
         int count = 0;
-        for (int at = 0; at < profile.length; at += Profile.ENTRY_BYTES) {
-            if (Profile.key(Profile.headAt(profile, at)) == key
-                    && Profile.wallMillis(Profile.tailAt(profile, at)) > afterMillis) {
-                count++;
+        for (int i = 0; i < found.size(); i++) {
+            byte[] profile = found.get(i);
+            long fromMillis = Math.max(afterMillis, hiddenUntilMillis.getLong(i));
+            for (int at = 0; at < profile.length; at += Profile.ENTRY_BYTES) {
+                long head = Profile.headAt(profile, at);
+                if (Profile.key(head) == key && millisAt(profile, at) > fromMillis) {
+                    count += Profile.followsDroppedWins(head) ? Profile.MOST_ENTRIES : 1;
+                }
             }
         }
         for (int i = 0; i < ofThisResponse.size(); i++) {
@@ -156,7 +184,7 @@ public final class User {
 
     /** Of the profile, if one has been read. */
     public int entries() {
-        return resolved ? profile.length / Profile.ENTRY_BYTES : 0;
+        return resolved ? entries : 0;
     }
 
     void forget() {
@@ -165,24 +193,74 @@ public final class User {
 
     private void resolve() {
         status = Status.NO_ID;
-        setProfile(NO_ENTRIES, null, 0);
+        setSeal(null, 0);
+        found.clear();
+        idOfFound.clear();
+        erasedUntilMillis.clear();
+        hiddenUntilMillis.clear();
+        entries = 0;
         memberships.clear();
         ofThisResponse.clear();
-        for (int kind = 0; ids != null && kind < ID_KINDS.length && status == Status.NO_ID; kind++) {
-            Text id = ids.read(ID_KINDS[kind], context.terms.eidSources());
-            if (!id.isEmpty() && context.allowsPersonalData()) {
-                profiles.find(id, ID_KINDS[kind] == IdKind.DEVICE, this);
+        for (int choice = 0; ids != null && status == Status.NO_ID; choice++) {
+            IdKind kind = ID_KINDS[Math.min(choice, ID_KINDS.length - 1)];
+            List<Text> read = ids.read(kind, context.terms.eidSources());
+            if (!read.isEmpty() && context.allowsPersonalData()) {
+                profiles.find(read, kind == IdKind.DEVICE, this);
+            } else if (kind.compareTo(IdKind.EXTENDED) >= 0) {
+                break;
             }
         }
-        if (entries() >= Profile.MOST_ENTRIES) {
-            status = Status.UNAVAILABLE;
-        } else if (status == Status.NOT_ASKED) {
+        if (status == Status.NOT_ASKED) {
             memberships.add(ANY_AUDIENCE);
+        } else if (status == Status.KNOWN && !readProfiles()) {
+            status = Status.UNAVAILABLE;
+            memberships.clear();
         }
-        for (int at = 0;
-                status == Status.KNOWN && audiences != null && at < profile.length;
-                at += Profile.ENTRY_BYTES) {
-            memberships.add(audiences.audienceOf(Profile.headAt(profile, at)));
+    }
+
+    /** False if they can't be believed. */
+    private boolean readProfiles() {
+        for (int i = 0; i < found.size(); i++) {
+            byte[] profile = found.get(i);
+            long hiddenMillis = hiddenMillis(i);
+            hiddenUntilMillis.add(hiddenMillis);
+            entries += profile.length / Profile.ENTRY_BYTES;
+            // An erasure from a false date would hide later wins too.
+            if (profile.length >= Profile.MOST_ENTRIES * Profile.ENTRY_BYTES
+                    || hiddenMillis > profileMillis + MOST_ERASURE_LEAD_MILLIS) {
+                return false;
+            }
+            for (int at = 0; audiences != null && at < profile.length; at += Profile.ENTRY_BYTES) {
+                if (millisAt(profile, at) > hiddenMillis) {
+                    memberships.add(audiences.audienceOf(Profile.headAt(profile, at)));
+                }
+            }
         }
+        return true;
+    }
+
+    private long hiddenMillis(int place) {
+        long latest = -1;
+        for (int i = 0; i < found.size(); i++) {
+            if (idOfFound.getInt(i) == idOfFound.getInt(place)) {
+                latest = Math.max(latest, erasedUntilMillis.getLong(i));
+            }
+        }
+        return latest > erasedUntilMillis.getLong(place) ? latest : -1;
+    }
+
+    /** Or -1. */
+    private static long erasedMillis(byte[] profile) {
+        long millis = -1;
+        for (int at = 0; at < profile.length; at += Profile.ENTRY_BYTES) {
+            if (Profile.headAt(profile, at) == Profile.ERASED) {
+                millis = Math.max(millis, millisAt(profile, at));
+            }
+        }
+        return millis;
+    }
+
+    private static long millisAt(byte[] profile, int at) {
+        return Profile.wallMillis(Profile.tailAt(profile, at));
     }
 }

@@ -1,6 +1,10 @@
 package org.tamberlane.bidder.user;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
@@ -25,7 +29,10 @@ public final class LookUps implements User.Profiles {
     /** What a request needs after its wait, for other campaigns to bid in time. */
     private static final long MARGIN_NANOS = 1_000_000;
 
-    private static final int USERS_PER_QUESTION = 128;
+    private static final int USERS_PER_QUESTION = 256;
+
+    /** The spellings of all its ids. A request with more gets no profile. */
+    private static final int USERS_PER_REQUEST = 48;
 
     /** More are under way only if the store has stopped answering. */
     static final int MOST_QUESTIONS = 256;
@@ -43,11 +50,21 @@ public final class LookUps implements User.Profiles {
     private @Nullable String key;
     private @Nullable UserHasher hasher;
     private long deadlineNanos;
-    private long lastUser;
+
+    private final long[] spellings = new long[UserHasher.MOST_SPELLINGS];
+
+    /** The hashes of the last request, each once. */
+    private final LongArrayList sought = new LongArrayList();
+
+    private final IntArrayList idOfSought = new IntArrayList();
 
     private final class Question implements Runnable, StoreReader.Finds {
         final long[] users = new long[USERS_PER_QUESTION];
         final int[] tickets = new int[USERS_PER_QUESTION];
+
+        /** Where each request's users start, and so where those of the one before end. */
+        final int[] starts = new int[USERS_PER_QUESTION + 1];
+
         final byte[][] profiles = new byte[USERS_PER_QUESTION][];
 
         /** Each publishes its profile, so the servers of a cluster that answer in time are of use without the rest. */
@@ -59,14 +76,16 @@ public final class LookUps implements User.Profiles {
         @Nullable
         Seal lastSeal;
 
-        int size;
+        int requests;
         long dueNanos;
         volatile boolean finished = true;
 
         @Override
         public void run() {
             try {
-                var _ = Objects.requireNonNull(reader).lookUp(users, size, this).whenComplete((_, _) -> finish());
+                var _ = Objects.requireNonNull(reader)
+                        .lookUp(users, starts[requests], this)
+                        .whenComplete((_, _) -> finish());
             } catch (RuntimeException _) {
                 finish(); // The reader is being closed.
             }
@@ -104,27 +123,60 @@ public final class LookUps implements User.Profiles {
     }
 
     @Override
-    public void find(Text id, boolean ofDevice, User user) {
+    public void find(List<Text> ids, boolean ofDevice, User user) {
         UserHasher keyed = hasher();
         if (keyed == null) {
             user.identify(UserHasher.NO_USER, User.Status.UNAVAILABLE);
             return;
         }
-        lastUser = keyed.hash(id.bytes(), id.offset(), id.length(), ofDevice);
-        if (lastUser == UserHasher.NO_USER) {
+        hash(ids, ofDevice, keyed);
+        if (sought.isEmpty()) {
             return;
         }
-        if (resumed == null || resumed.users[resumedPlace] != lastUser) {
-            user.identify(lastUser, mayAsk() ? User.Status.NOT_ASKED : User.Status.UNAVAILABLE);
-            return;
-        }
-        Seal seal = resumed.seals.getAcquire(resumedPlace);
-        if (seal == null || seal.fingerprint() != keyed.fingerprint()) {
-            user.identify(lastUser, User.Status.UNAVAILABLE);
+        User.Status status;
+        if (resumed != null
+                && Arrays.equals(
+                        sought.elements(),
+                        0,
+                        sought.size(),
+                        resumed.users,
+                        resumed.starts[resumedPlace],
+                        resumed.starts[resumedPlace + 1])) {
+            status = answer(resumed, keyed.fingerprint(), user);
         } else {
-            user.identify(lastUser, User.Status.KNOWN);
-            user.setProfile(resumed.profiles[resumedPlace], store.audiencesUnder(seal), seal.wallMillis());
+            status = sought.size() <= USERS_PER_REQUEST && mayAsk() ? User.Status.NOT_ASKED : User.Status.UNAVAILABLE;
         }
+        user.identify(sought.getLong(0), status);
+    }
+
+    private void hash(List<Text> ids, boolean ofDevice, UserHasher keyed) {
+        sought.clear();
+        idOfSought.clear();
+        for (int i = 0; i < ids.size() && sought.size() <= USERS_PER_REQUEST; i++) {
+            Text id = ids.get(i);
+            int count = keyed.spellings(id.bytes(), id.offset(), id.length(), ofDevice, spellings);
+            for (int each = 0; each < count; each++) {
+                if (!sought.contains(spellings[each])) {
+                    sought.add(spellings[each]);
+                    idOfSought.add(i);
+                }
+            }
+        }
+    }
+
+    /** In a cluster each profile has its own seal, and the least that they say holds. */
+    private User.Status answer(Question question, long fingerprint, User user) {
+        Seal common = question.seals.getAcquire(question.starts[resumedPlace]);
+        for (int place = question.starts[resumedPlace]; place < question.starts[resumedPlace + 1]; place++) {
+            Seal seal = question.seals.getAcquire(place);
+            if (common == null || seal == null || seal.fingerprint() != fingerprint) {
+                return User.Status.UNAVAILABLE;
+            }
+            common = common.and(seal);
+            user.addProfile(idOfSought.getInt(place - question.starts[resumedPlace]), question.profiles[place]);
+        }
+        user.setSeal(store.audiencesUnder(Objects.requireNonNull(common)), common.wallMillis());
+        return User.Status.KNOWN;
     }
 
     /** Has the request wait for the user that was last {@link #find found} not to have been asked for. False if it can't. */
@@ -134,10 +186,14 @@ public final class LookUps implements User.Profiles {
             return false;
         }
         Question question = Objects.requireNonNull(open);
-        question.seals.setPlain(question.size, null);
-        question.tickets[question.size] = ticket;
-        question.users[question.size++] = lastUser;
-        if (question.size == USERS_PER_QUESTION) {
+        int place = question.starts[question.requests];
+        for (int i = 0; i < sought.size(); i++, place++) {
+            question.seals.setPlain(place, null);
+            question.users[place] = sought.getLong(i);
+        }
+        question.tickets[question.requests++] = ticket;
+        question.starts[question.requests] = place;
+        if (place + USERS_PER_REQUEST > USERS_PER_QUESTION) {
             ask();
         }
         return true;
@@ -156,7 +212,7 @@ public final class LookUps implements User.Profiles {
                 break;
             }
             resumed = awaited.remove();
-            for (resumedPlace = 0; resumedPlace < first.size; resumedPlace++) {
+            for (resumedPlace = 0; resumedPlace < first.requests; resumedPlace++) {
                 postponed.resume(first.tickets[resumedPlace]);
             }
             resumed = null;
@@ -174,7 +230,7 @@ public final class LookUps implements User.Profiles {
             Question next = used.remove();
             if (next.finished) {
                 open = next;
-                open.size = 0;
+                open.requests = 0;
             } else if (System.nanoTime() - next.dueNanos < StoreConnection.LOST_NANOS) {
                 used.add(next);
             }
@@ -187,7 +243,7 @@ public final class LookUps implements User.Profiles {
 
     private void ask() {
         Question question = open;
-        if (question == null || question.size == 0) {
+        if (question == null || question.requests == 0) {
             return;
         }
         open = null;

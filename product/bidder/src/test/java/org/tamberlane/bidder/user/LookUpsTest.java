@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -19,6 +22,7 @@ import org.tamberlane.auction.privacy.PrivacyTerms;
 import org.tamberlane.auction.request.Context;
 import org.tamberlane.auction.request.User;
 import org.tamberlane.auction.text.Text;
+import org.tamberlane.campaign.Profile;
 import org.tamberlane.escrow.token.UserHasher;
 import org.tamberlane.http.Postponed;
 import org.tamberlane.http.Responder;
@@ -30,7 +34,9 @@ import org.tamberlane.profiles.store.StoreReader;
 class LookUpsTest implements StoreReader, Postponed {
     private static final PrivacyTerms TERMS = new PrivacyTerms(0, true);
 
-    private final Seal sound = new Seal(new UserHasher("key").fingerprint(), Catalog.EMPTY.digest(), 0);
+    private static final UserHasher HASHER = new UserHasher("key");
+
+    private final Seal sound = new Seal(HASHER.fingerprint(), Catalog.EMPTY.digest(), 0);
     private final StoreConnection store = new StoreConnection("key", this);
     private final LookUps lookUps = new LookUps(store);
     private final Context context = new Context();
@@ -51,6 +57,9 @@ class LookUpsTest implements StoreReader, Postponed {
         }
     };
 
+    private final Map<Long, byte[]> stored = new HashMap<>();
+    private List<Text> ids = List.of(Text.of("ann"));
+    private long unsealed;
     private Seal seal = sound;
     private boolean frozen;
     private boolean closed;
@@ -58,8 +67,7 @@ class LookUpsTest implements StoreReader, Postponed {
 
     @BeforeEach
     void connect() {
-        Text id = Text.of("ann");
-        context.user.setIds((_, _) -> id);
+        context.user.setIds((_, _) -> ids);
         context.user.profiles = lookUps;
         context.privacy.clear();
     }
@@ -70,8 +78,29 @@ class LookUpsTest implements StoreReader, Postponed {
         assertThat(questions).isEmpty();
 
         assertThat(lookUps.tend(this)).isEqualTo(Long.MAX_VALUE);
-        assertThat(questions).containsExactly(3);
+        assertThat(questions)
+                .containsExactly(
+                        3 * (int) HASHER.spellings("ann", true).distinct().count());
         assertThat(resumed).hasSize(3).containsOnly(User.Status.KNOWN);
+    }
+
+    @Test
+    void theWinsOfEveryIdAndSpellingCountOnceAndEachNeedsItsSeal() {
+        String uuid = "6d92078a-8246-4ba4-ae5b-76104861e7dc";
+        long cap = Profile.keyOf("cap");
+        byte[] win = ByteBuffer.allocate(Profile.ENTRY_BYTES)
+                .putLong(Profile.head(cap, 24))
+                .putLong(Profile.tail(5, 0))
+                .array();
+        List.of(uuid, uuid.replace("-", ""), "bob").forEach(id -> stored.put(HASHER.hash(id), win));
+        ids = List.of(Text.of("null"), Text.of(uuid), Text.of("bob"), Text.of(uuid));
+        askAndWait();
+        assertThat(context.user.hash()).isEqualTo(HASHER.hash(uuid));
+        assertThat(context.user.impressions(cap, 0)).isEqualTo(3);
+
+        unsealed = HASHER.hash("bob");
+        askAndWait();
+        assertThat(resumed).containsExactly(User.Status.KNOWN, User.Status.UNAVAILABLE);
     }
 
     @Test
@@ -197,7 +226,9 @@ class LookUpsTest implements StoreReader, Postponed {
         if (frozen) {
             return new CompletableFuture<>();
         }
-        IntStream.range(0, count).forEach(place -> finds.found(place, new byte[0], seal));
+        IntStream.range(0, count)
+                .forEach(place -> finds.found(
+                        place, stored.getOrDefault(users[place], new byte[0]), users[place] == unsealed ? null : seal));
         return CompletableFuture.completedFuture(true);
     }
 

@@ -1,7 +1,9 @@
 package org.tamberlane.books.state;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
@@ -109,13 +111,26 @@ public final class UserEdits {
 
     /** Taking a user out of a list lifts that list's blocks. */
     private Result erase(UserCommand.Erase erase) {
-        if (users.audiences().stream()
-                .filter(audience -> isSetAfter(audience.id(), erase.conditions().fence()))
-                .anyMatch(audience -> erase.erasures().stream().anyMatch(each -> users.lists(audience, each.user())))) {
+        Map<String, Long> membersById = new TreeMap<>();
+        users.audiences().stream()
+                .filter(audience -> erase.erasures().stream().anyMatch(each -> users.lists(audience, each.user())))
+                .forEach(audience -> membersById.put(audience.id(), membersOf(audience.id())));
+        if (membersById.keySet().stream()
+                .anyMatch(id -> isSetAfter(id, erase.conditions().fence()))) {
             return fenced();
         }
         erasureMark = order.nextMark();
-        return make(erase);
+        Result result = make(erase);
+        membersById.forEach((id, before) -> {
+            if (membersOf(id) < before) {
+                users.raiseVersion(id);
+            }
+        });
+        return result;
+    }
+
+    private long membersOf(String audience) {
+        return users.membersOf(users.audience(audience).orElseThrow().list());
     }
 
     private @Nullable Result refusal(String id, Conditions conditions) {

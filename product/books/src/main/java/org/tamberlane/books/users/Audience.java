@@ -13,6 +13,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param fingerprint of the key under which its ids were hashed
  * @param endsWallMillis when it expires by the books' wall time, which runs on through outages and restores. Zero if never
  * @param hasEnded that time has come. The list is kept until ledger time agrees, since a wall clock may destroy nothing
+ * @param version its serial, or a later one if a member has been erased since
  */
 public record Audience(
         String id,
@@ -23,14 +24,15 @@ public record Audience(
         long expiresMillis,
         long fingerprint,
         long endsWallMillis,
-        boolean hasEnded) {
+        boolean hasEnded,
+        long version) {
     public static final long NEVER = Long.MAX_VALUE;
 
     /** The list of an audience that has expired. It has no members. */
     public static final long EXPIRED = 0;
 
     Audience(String id, long list, long serial, long uploadedWallMillis, long expiresMillis, long fingerprint) {
-        this(id, Profile.keyOf(id), list, serial, uploadedWallMillis, expiresMillis, fingerprint, 0, false);
+        this(id, Profile.keyOf(id), list, serial, uploadedWallMillis, expiresMillis, fingerprint, 0, false, serial);
     }
 
     public long listInForce() {
@@ -39,7 +41,30 @@ public record Audience(
 
     Audience ending(long wallMillis, boolean ended, long newSerial) {
         return new Audience(
-                id, key, list, newSerial, uploadedWallMillis, expiresMillis, fingerprint, wallMillis, ended);
+                id,
+                key,
+                list,
+                newSerial,
+                uploadedWallMillis,
+                expiresMillis,
+                fingerprint,
+                wallMillis,
+                ended,
+                Math.max(version, newSerial));
+    }
+
+    Audience withVersion(long newVersion) {
+        return new Audience(
+                id,
+                key,
+                list,
+                serial,
+                uploadedWallMillis,
+                expiresMillis,
+                fingerprint,
+                endsWallMillis,
+                hasEnded,
+                newVersion);
     }
 
     void write(WireWriter out) {
@@ -49,13 +74,14 @@ public record Audience(
                 .number(uploadedWallMillis)
                 .number(expiresMillis)
                 .number(fingerprint);
-        if (endsWallMillis != 0) {
-            out.number(endsWallMillis).flag(hasEnded);
+        if (endsWallMillis != 0 || version != serial) {
+            out.number(endsWallMillis).flag(hasEnded).number(version);
         }
     }
 
     static Audience read(WireReader in) {
         var audience = new Audience(in.text(), in.number(), in.amount(), in.amount(), in.amount(), in.number());
-        return in.more() ? audience.ending(in.amount(), in.flag(), audience.serial) : audience;
+        Audience ending = in.more() ? audience.ending(in.amount(), in.flag(), audience.serial) : audience;
+        return in.more() ? ending.withVersion(in.amount()) : ending;
     }
 }

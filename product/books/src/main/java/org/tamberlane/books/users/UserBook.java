@@ -163,9 +163,14 @@ public final class UserBook {
         return Optional.ofNullable(audiences.get(id));
     }
 
-    /** Its list's serial, or {@link CampaignWrite#ABSENT}. */
+    /** Or {@link CampaignWrite#ABSENT}. */
     public long versionOf(String id) {
-        return audience(id).map(Audience::serial).orElse(CampaignWrite.ABSENT);
+        return audience(id).map(Audience::version).orElse(CampaignWrite.ABSENT);
+    }
+
+    /** Its serial stays, so no store loads it again. */
+    public void raiseVersion(String id) {
+        audiences.computeIfPresent(id, (_, audience) -> audience.withVersion(++serial));
     }
 
     public boolean lists(Audience audience, long user) {

@@ -3,26 +3,39 @@ package org.tamberlane.escrow.token;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
-import java.util.HexFormat;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import org.tamberlane.escrow.token.UserId.Kind;
+import org.tamberlane.escrow.token.UserId.Spelling;
 
-/** Turns a user's id into the keyed hash that stands for it everywhere, without garbage. For one thread. */
+/**
+ * Turns a user's id into keyed hashes, without garbage. For one thread.
+ *
+ * <p>A list does not say what kind its ids are, and a stored hash can't be made again. So an id is <em>filed</em> under one hash,
+ * and <em>sought</em> under those of all its spellings.
+ */
 public final class UserHasher {
     /** No id's hash. */
     public static final long NO_USER = 0;
 
     public static final int MOST_ID_BYTES = 256;
 
-    private static final int UUID_DIGITS = 32;
+    public static final int MOST_SPELLINGS = 5;
+
+    /** No text has this byte. */
+    private static final byte DEVICE_TAG = (byte) 0xFF;
 
     private final Hmac hmac;
-    private final byte[] id = new byte[MOST_ID_BYTES];
+    private final UserId id = new UserId();
+    private final byte[] spelt = new byte[MOST_ID_BYTES + 1];
+    private final byte[] released = new byte[MOST_ID_BYTES];
     private final byte[] digest = new byte[Hmac.BYTES];
     private final ByteBuffer view = ByteBuffer.wrap(digest);
     private final long fingerprint;
 
     public UserHasher(String key) {
         hmac = new Hmac(key.getBytes(UTF_8));
-        fingerprint = hash(0);
+        fingerprint = hash(spelt, 0);
     }
 
     /** Tells keys apart, and gives none away. */
@@ -30,37 +43,84 @@ public final class UserHasher {
         return fingerprint;
     }
 
-    /**
-     * {@link #NO_USER} for an id that is empty, too long or all zeros. Letter case matters neither in a device's id nor in any
-     * UUID, since a list does not say what kind its ids are.
-     */
-    public long hash(byte[] bytes, int from, int length, boolean ofDevice) {
-        if (length > MOST_ID_BYTES) {
-            return NO_USER;
-        }
-        int dashes = 0;
-        int zeros = 0;
-        int hexDigits = 0;
-        for (int i = 0; i < length; i++) {
-            byte each = bytes[from + i];
-            dashes += each == '-' ? 1 : 0;
-            zeros += each == '0' || each == ' ' ? 1 : 0;
-            hexDigits += HexFormat.isHexDigit(each) ? 1 : 0;
-            id[i] = each >= 'A' && each <= 'Z' ? (byte) (each - 'A' + 'a') : each;
-        }
-        if (!ofDevice && (hexDigits != UUID_DIGITS || hexDigits + dashes != length)) {
-            System.arraycopy(bytes, from, id, 0, length);
-        }
-        return zeros + dashes == length ? NO_USER : hash(length);
-    }
-
+    /** What a list files it under, or {@link #NO_USER} if it names nobody. */
     public long hash(String text) {
         byte[] bytes = text.getBytes(UTF_8);
-        return hash(bytes, 0, bytes.length, false);
+        Kind kind = id.read(bytes, 0, bytes.length);
+        return kind == Kind.NOBODY ? NO_USER : hash(filedAs(kind, false));
     }
 
-    private long hash(int length) {
-        hmac.sign(id, length, digest, 0);
+    /**
+     * Writes the hashes under which a request's id is sought, and returns their number, which is zero if it names nobody. Its wins
+     * are filed under the first. They may repeat.
+     */
+    public int spellings(byte[] bytes, int from, int length, boolean ofDevice, long[] into) {
+        Kind kind = id.read(bytes, from, length);
+        if (kind == Kind.NOBODY) {
+            return 0;
+        }
+        int count = 0;
+        int filedLength = id.write(filedAs(kind, ofDevice), spelt);
+        into[count++] = hash(spelt, filedLength);
+        UserId.writeAsReleased(bytes, from, length, ofDevice, released);
+        if (!Arrays.equals(spelt, 0, filedLength, released, 0, length)) {
+            into[count++] = hash(released, length);
+        }
+        if (kind == Kind.UUID || kind == Kind.BARE_UUID) {
+            into[count++] = hash(kind == Kind.UUID ? Spelling.BARE : Spelling.HYPHENATED);
+        } else if (kind == Kind.HEX || ofDevice) {
+            into[count++] = hash(ofDevice ? Spelling.AS_SENT : Spelling.LOWER);
+            into[count++] = hash(Spelling.UPPER);
+            if (kind == Kind.TEXT) {
+                into[count++] = hashOfDevice();
+            }
+        }
+        return count;
+    }
+
+    public LongStream spellings(String text, boolean ofDevice) {
+        byte[] bytes = text.getBytes(UTF_8);
+        var hashes = new long[MOST_SPELLINGS];
+        return Arrays.stream(hashes, 0, spellings(bytes, 0, bytes.length, ofDevice, hashes));
+    }
+
+    /** The hashes that an erasure of this id names: those that can be no other user's. None if it names nobody. */
+    public LongStream erasedWith(String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        // A URL may end in a slash by mistake, and base64 on purpose.
+        if (text.endsWith("/")) {
+            Kind before = id.read(bytes, 0, bytes.length - 1);
+            if (before != Kind.NOBODY && before != Kind.TEXT) {
+                return LongStream.concat(LongStream.of(hash(text)), erasedWith(text.substring(0, text.length() - 1)));
+            }
+        }
+        LongStream ofDevice =
+                id.read(bytes, 0, bytes.length) == Kind.TEXT ? LongStream.of(hashOfDevice()) : spellings(text, true);
+        return LongStream.concat(spellings(text, false), ofDevice).distinct();
+    }
+
+    /** Stands for a device in every letter case, and for no {@code buyeruid}. Only erasures are filed under it. */
+    private long hashOfDevice() {
+        int length = id.write(Spelling.LOWER, spelt);
+        spelt[length] = DEVICE_TAG;
+        return hash(spelt, length + 1);
+    }
+
+    /** A usual spelling keeps the hash that 0.3.0-beta.2 gave it, whose nodes seek no other. */
+    private static Spelling filedAs(Kind kind, boolean ofDevice) {
+        return switch (kind) {
+            case BARE_UUID -> Spelling.BARE;
+            case UUID -> Spelling.HYPHENATED;
+            default -> ofDevice ? Spelling.LOWER : Spelling.AS_SENT;
+        };
+    }
+
+    private long hash(Spelling spelling) {
+        return hash(spelt, id.write(spelling, spelt));
+    }
+
+    private long hash(byte[] bytes, int length) {
+        hmac.sign(bytes, length, digest, 0);
         return view.getLong(0) == NO_USER ? 1 : view.getLong(0);
     }
 }

@@ -36,8 +36,72 @@ class UserHasherTest {
     @Test
     void caseMattersOnlyOutsideDevicesIdsAndUuids() {
         assertThat(hasher.hash(UUID_ID)).isEqualTo(hasher.hash(UUID_ID.toLowerCase(Locale.ROOT)));
-        assertThat(hasher.hash("Roku-X".getBytes(UTF_8), 0, 6, true)).isEqualTo(hasher.hash("roku-x"));
+        assertThat(hasher.spellings("Roku-X", true))
+                .contains(hasher.hash("roku-x"), hasher.hash("Roku-X"), hasher.hash("ROKU-X"));
+        assertThat(hasher.spellings("Roku-X", false)).containsExactly(hasher.hash("Roku-X"));
         assertThat(hasher.hash("Roku-X")).isNotEqualTo(hasher.hash("roku-x"));
+    }
+
+    @Test
+    void everySpellingFindsAndErasesEveryOther() {
+        for (List<String> spellings : List.of(
+                List.of(
+                        UUID_ID,
+                        UUID_ID.replace("-", ""),
+                        UUID_ID.replaceFirst("-", ""),
+                        "{" + UUID_ID + "}",
+                        " '" + UUID_ID + "'\t"),
+                List.of("9774D56D682E549C", "9774d56d682e549c", "9774d56d682e549c "))) {
+            List<Long> filed = spellings.stream().map(hasher::hash).toList();
+            for (String id : spellings) {
+                assertThat(hasher.spellings(id, true))
+                        .containsAll(filed)
+                        .first()
+                        .isIn(filed);
+                assertThat(hasher.spellings(id, false))
+                        .containsAll(filed)
+                        .first()
+                        .isIn(filed);
+                assertThat(hasher.erasedWith(id)).containsAll(filed);
+                assertThat(hasher.erasedWith(id + "/")).containsAll(filed);
+            }
+        }
+    }
+
+    @Test
+    void whatTheLastReleaseFiledIsStillSoughtAndErased() throws Exception {
+        Mac mac = Mac.getInstance("HmacSHA256");
+        mac.init(new SecretKeySpec("one key".getBytes(UTF_8), "HmacSHA256"));
+        for (String id : List.of("{" + UUID_ID + "}", UUID_ID + " ", "'Cookie'", " Cookie")) {
+            long ofBuyer = ByteBuffer.wrap(mac.doFinal(id.getBytes(UTF_8))).getLong();
+            long ofDevice = ByteBuffer.wrap(
+                            mac.doFinal(id.toLowerCase(Locale.ROOT).getBytes(UTF_8)))
+                    .getLong();
+            assertThat(hasher.spellings(id, false)).contains(ofBuyer);
+            assertThat(hasher.spellings(id, true)).contains(ofDevice);
+            assertThat(hasher.erasedWith(id)).contains(ofBuyer);
+        }
+    }
+
+    @Test
+    void anErasureReachesADeviceInAnyCaseAndNoOtherBuyerId() {
+        List<Long> erased = hasher.erasedWith("Kx7Qa").boxed().toList();
+        assertThat(hasher.spellings("kx7qA", true)).containsAnyElementsOf(erased);
+        assertThat(hasher.spellings("kx7qa", false)).doesNotContainAnyElementsOf(erased);
+    }
+
+    @Test
+    void placeholdersNameNobodyAndOddIdsDo() {
+        for (String id :
+                "[IFA] ${DEVICE_ID} {{ifa}} %%IDFA%% __IDFA__ %5BIFA%5D %24%7Bidfa%7D $IFA {ID_MD5} NULL (null) unknown -1 false {0000-0000}"
+                        .split(" ", -1)) {
+            assertThat(hasher.spellings(id, true)).as(id).isEmpty();
+            assertThat(hasher.erasedWith(id)).as(id).isEmpty();
+            assertThat(hasher.hash(id)).as(id).isEqualTo(UserHasher.NO_USER);
+        }
+        for (String id : List.of("-12", "nullable", "{\"id\":\"x\"}", "{a1b2c3}", "__x9Kq2__", "ID5*abc", "%3D%3D")) {
+            assertThat(hasher.hash(id)).as(id).isNotEqualTo(UserHasher.NO_USER);
+        }
     }
 
     @Test

@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param wallMillis the books' time when it was made, or zero if an older release made it
  */
 public record Seal(long fingerprint, long catalogDigest, long wallMillis) {
+    /** What holds for the profiles under both. If they name different lists, it names none. */
+    public Seal and(Seal other) {
+        Seal earlier = wallMillis <= other.wallMillis ? this : other;
+        return catalogDigest == other.catalogDigest ? earlier : new Seal(fingerprint, 0, earlier.wallMillis);
+    }
+
     byte[] encode() {
         return ByteBuffer.allocate(3 * Long.BYTES)
                 .putLong(fingerprint)

@@ -110,9 +110,16 @@ public final class ValkeyStore implements Store {
         List<Progress> each = new ArrayList<>();
         for (Bucket bucket : buckets) {
             byte[] bytes = await(valkey.get(bucket.number, Valkey.PROGRESS));
-            each.add(bytes.length == 0 ? Progress.NONE : Progress.read(new WireReader(bytes)));
+            each.add(bytes.length == 0 ? Progress.NONE : decode(bytes));
         }
         return each.stream().reduce(Progress::least).orElseThrow();
+    }
+
+    /** 0.3.0-beta.2 wrote no flag and left no entry for an erasure, so its store is given them all again. */
+    private static Progress decode(byte[] bytes) {
+        var in = new WireReader(bytes);
+        Progress stored = Progress.read(in);
+        return in.atEnd() ? new Progress(stored.epoch(), stored.winRows(), 0, stored.serial(), stored.page()) : stored;
     }
 
     @Override
@@ -186,7 +193,7 @@ public final class ValkeyStore implements Store {
         var keys = new ArrayList<>(
                 List.of(valkey.key(bucket.number, Valkey.PROGRESS), valkey.key(bucket.number, Valkey.SEAL)));
         var values = new ArrayList<>(List.of(
-                progress.toBytes(),
+                progress.flag(true).toBytes(),
                 state.seal().encode(),
                 Long.toString(expiryMillis).getBytes(US_ASCII)));
         if (bucket.number == 0 && !state.catalog().equals(written)) {
