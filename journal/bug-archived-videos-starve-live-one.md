@@ -8,8 +8,10 @@
 
 **Cause.** `Auctioneer.bid` takes its bitmap of funded slots from the request's shortest window, the banner's. `Reservations.noteRefusal` unmarks a refused campaign in the window of its bid, the video's. So the archived campaigns, which `FundedSlots.untried` marked, are tried again on every request, and use up the `MissAllowance`. Then only slots that are funded in the banner's window are looked at, and the live campaign is funded in the video's.
 
-**Relatives.** From reading, campaigns that were paused or have spent their budgets do the same, as does a request with several imps whose `exp` differ.
+**Fix.** `BillingWindows` gives a request the union of its windows' bitmaps, and each format of an imp its own window's. The index passes over a campaign that has no format left, before it reads its rules. That also mends a request whose imps differ in `exp`.
 
-**Suggested fix.** Use the union of the bitmaps of the windows that a request needs, and skip a creative whose own window's bitmap lacks the slot. A campaign that is not active should leave every window's bitmap at its first refusal.
+**Rejected.** Unmarking an archived campaign in every window would not help one that is active and has spent only its long window's share. Skipping its creatives after the match would still cost thousands of matches a request.
 
-**State.** Open.
+**Tests.** `BillingWindowsTest.aCampaignIsAskedOnlyInAWindowWhereItMayHaveMoney` and `eachImpHasTheCampaignsOfItsOwnWindow`, which failed first.
+
+**Cost.** A request with several windows unites their bitmaps, of 5 KB each for 40,000 campaigns. That was not timed.

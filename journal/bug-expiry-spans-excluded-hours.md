@@ -8,8 +8,10 @@
 
 **Cause.** `Schedule.hasHours` looks only at the present hour and that of the latest showing.
 
-**Relatives.** Pacing leaves out the time before the end of a campaign's hours by the same delay, and would have to follow a change.
+**Fix.** Every hour until `exp` must be the campaign's. It steps by half hours, as one zone moves its clocks by that much. A `dt` names one moment, so only that hour counts beside the bid's.
 
-**Suggested fix.** For `exp`, require every hour up to the latest showing, which is at most 25 bits. For `dt`, the two ends are enough. Otherwise make the two pages agree.
+Pacing follows in `BiddingHours`. It hears one delay, and can't tell `dt` from `exp`, so it plans as for `exp`. The two differ only for a `dt` that lies beyond a whole excluded hour. The plan then leaves out some time in which the campaign could bid.
 
-**State.** Open.
+**Tests.** `BillingWindowsTest.noAdMayBeShownInAnExcludedHour`, which failed first, and `PlanTest.noBidIsPlannedWhoseAdMayBeShownInAnExcludedHour`.
+
+**Cost.** A campaign whose hours come in runs shorter than an imp's `exp` never buys it. Up to 48 look-ups for a campaign with hours.

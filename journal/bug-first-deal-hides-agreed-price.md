@@ -8,8 +8,8 @@
 
 **Cause.** `CampaignRules.meetsTerms` returns at the first of the request's deals that fits.
 
-**Relatives.** From reading, of two fixed deals it also takes the first, and so may rank below a rival that its other deal would beat.
+**Fix.** It tries them all, and keeps the highest agreed price, or else the highest of its own. So the request's order no longer decides between two fixed deals or two auctions either.
 
-**Suggested fix.** Try all of the campaign's deals, and keep an agreed price if there is one, and else the highest.
+**Test.** `PricingTest.anAgreedPriceAndThenTheHighestPrevailsInAnyOrder`, of whose six cases four failed first. An older assertion there expected the first of two auctions. It is about which modifier applies, and now gives the second a floor that is out of reach.
 
-**State.** Open.
+**Cost.** A campaign without modifiers still stops pricing auctions at the first that fits, but looks through the rest for fixed deals.

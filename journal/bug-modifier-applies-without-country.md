@@ -8,8 +8,10 @@
 
 **Cause.** `Pricer.modified` uses `Audience.includes`, in which a value that is not stated passes a block list.
 
-**Relatives.** From reading, `blocked_categories` in a modifier does the same on a page with no categories.
+**Fix.** In a modifier, a block list of countries, categories or properties holds only if the request states one.
 
-**Suggested fix.** In a modifier, let a block list hold only if the request states that value.
+**Left as it was.** `blocked_segments` holds for a user with no segments, where privacy rules show them all. That is how a request says that the user is in none, and most users are.
 
-**State.** Open.
+**Test.** `PricingTest.aModifiersBlockListNeedsAStatedValue` in the auction module, which failed first for all three lists.
+
+**Cost.** Such requests now get the higher price that the manual promised.

@@ -8,8 +8,8 @@
 
 **Cause.** `Pods.admit` and `Pods.take` compare the key of each code as it is written. `bcat` is judged by the public category that a code stands for, and by its parents.
 
-**Relatives.** From reading, one number that means different things in two taxonomies may keep unrelated ads apart.
+**Fix.** Public categories are compared by the relation that `bcat` uses, and only other codes by their spelling. If an earlier imp of the pod asked for this and got a bid, it holds for the later ones too.
 
-**Suggested fix.** Compare the public categories, by the relation that `bcat` uses.
+**Test.** `PodTest.categoriesAreComparedByWhatTheyMean`, of whose seven cases four failed first.
 
-**State.** Open.
+**Cost.** Across taxonomies the relation errs toward keeping ads apart.

@@ -8,8 +8,10 @@
 
 **Cause.** `Pods.admit` refuses a domain only if it is equal to, above or below one that is taken.
 
-**Relatives.** `bug-pod-shares-a-category.md`.
+**Fix.** An ad's own domain in a pod is now its registered one, which `RegisteredDomains` finds when the campaign is indexed. So `acme.co.uk` and `rival.co.uk` stay two advertisers, as do two shops under `myshopify.com`.
 
-**Suggested fix.** Compare registrable domains, which needs the list of public suffixes, or also keep the campaigns of one `advertiser` apart.
+**Rejected.** Keeping the campaigns of one `advertiser` apart. An agency's account has many brands, and one brand may have two accounts. A rule of thumb such as "two labels, or three under a country" would merge the shops.
 
-**State.** Open.
+**Test.** `PodTest.subdomainsAreOneAdvertiserUnlessThePublicMayHaveThem`, of whose seven cases four failed first.
+
+**Cost.** A new library, Guava, of 3 MB, for its copy of the Public Suffix List.

@@ -6,7 +6,6 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.Candidates;
-import org.tamberlane.auction.index.Work;
 import org.tamberlane.auction.privacy.DsaTerms;
 import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.Feedback;
@@ -15,9 +14,10 @@ import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.request.RequestDecoder;
 import org.tamberlane.auction.request.User;
 import org.tamberlane.auction.response.AdView;
-import org.tamberlane.auction.rules.Ad;
+import org.tamberlane.auction.rules.Fit;
 import org.tamberlane.auction.rules.Opportunity;
 import org.tamberlane.auction.rules.ProfileRules;
+import org.tamberlane.auction.rules.Work;
 import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.auction.text.MalformedRequest;
 import org.tamberlane.auction.text.Output;
@@ -43,13 +43,14 @@ public final class Auctioneer {
     private static final int MOST_AD_BYTES = 1 << 20;
 
     private final BidRequest request = new BidRequest();
-    private final Opportunity opportunity = new Opportunity(request);
+    private final Opportunity opportunity;
     private final Bid[] bids = new Bid[Limits.IMPS];
 
     private final AdView ad = new AdView();
     private final Buyer buyer;
 
     private final Work work;
+    private final BillingWindows windows;
     private final Candidates candidates;
     private final Ranking ranking;
     private final Losers losers;
@@ -67,7 +68,9 @@ public final class Auctioneer {
 
         var random = new SplittableRandom(seed);
         work = new Work(buyer::isOutOfTime);
-        candidates = new Candidates(opportunity, buyer::fetch, random, work);
+        opportunity = new Opportunity(request, work);
+        windows = new BillingWindows(opportunity, buyer);
+        candidates = new Candidates(opportunity, buyer::fetch, windows::formatsOf, random, work);
         ranking = new Ranking(candidates, random, work);
         losers = new Losers(opportunity, buyer, random, work);
         Arrays.setAll(bids, _ -> new Bid(opportunity, candidates, ad));
@@ -133,11 +136,7 @@ public final class Auctioneer {
             return 0;
         }
         noBidReason = NoBidReason.CURRENCY;
-        int windowSeconds = buyer.longestWindowSeconds();
-        for (int i = 0; i < request.imps.size(); i++) {
-            windowSeconds = Math.min(windowSeconds, shortestWindowSeconds(request.imps.get(i)));
-        }
-        long[] fundedSlots = buyer.fundedSlots(windowSeconds);
+        long[] fundedSlots = windows.start();
         work.start();
         losers.start();
         long postings = candidates.start(index, fundedSlots);
@@ -207,7 +206,7 @@ public final class Auctioneer {
         if (!imp.understood) {
             return NoBidReason.UNREADABLE_RESTRICTION;
         }
-        if (shortestWindowSeconds(imp) > buyer.longestWindowSeconds()) {
+        if (!windows.allows(windows.shortestSeconds(imp))) {
             return NoBidReason.EXPIRY;
         }
         if (!imp.offersAnyFormat()) {
@@ -222,21 +221,13 @@ public final class Auctioneer {
         return imp.floor.inDollars() ? NoBidReason.BILLING_ID : NoBidReason.CURRENCY;
     }
 
-    /** Of the billing windows that the imp's formats need. */
-    private int shortestWindowSeconds(Imp imp) {
-        int seconds = imp.offersAnyFormat() ? Integer.MAX_VALUE : 0;
-        for (int format = 0; format < Ad.FORMATS && seconds > 0; format++) {
-            seconds = Ad.slot(format, imp).offered ? Math.min(seconds, buyer.billingWindowSeconds(format)) : seconds;
-        }
-        return Math.max(seconds, imp.billingDelaySeconds(opportunity.wallMillis));
-    }
-
     /** Bids on the selected imp and returns null, or says why not. */
     private @Nullable NoBidReason auction(int imp, Bid bid) {
         NoBidReason reason = NoBidReason.NO_FUNDED_MATCH;
         work.add(opportunity.listed / 4);
+        windows.startImp();
         ranking.startImp();
-        while (ranking.next(bid.fit)) {
+        for (boolean found = ranking.next(bid.fit); found; found = ranking.nextAfterRefusal(bid.fit)) {
             User user = request.context.user;
             ProfileRules.Verdict verdict = ProfileRules.judge(bid.page(), bid.row(), opportunity);
             if (verdict == ProfileRules.Verdict.NEEDS_PROFILE) {
@@ -244,6 +235,7 @@ public final class Auctioneer {
                 return NoBidReason.NO_PROFILE;
             }
             if (verdict != ProfileRules.Verdict.PASSES && verdict != ProfileRules.Verdict.COUNTS) {
+                bid.fit.ruleOutFormats(Fit.ALL_FORMATS);
                 work.add(user.entries() / 4);
                 NoBidReason refusal =
                         verdict == ProfileRules.Verdict.NO_PROFILE ? NoBidReason.NO_PROFILE : NoBidReason.USER;
@@ -252,13 +244,15 @@ public final class Auctioneer {
             }
             bid.setUser(verdict == ProfileRules.Verdict.COUNTS ? user.hash() : 0);
             bid.workOutCost(imp);
-            bid.workOutWindow(buyer);
-            if (bid.windowSeconds() > buyer.longestWindowSeconds()) {
+            bid.workOutWindow(windows);
+            if (!windows.allows(bid.windowSeconds())) {
+                bid.fit.ruleOutFormats(windows.formatsRefusedWith(bid));
                 reason = NoBidReason.EXPIRY;
                 continue;
             }
             long bytes = bid.adBytes();
             if (adBytes + bytes > MOST_AD_BYTES) {
+                bid.fit.ruleOutCreative();
                 work.add(bytes / MOST_AD_BYTES * BYTES_PER_WORK);
                 reason = NoBidReason.TOO_COSTLY;
                 continue;
@@ -275,6 +269,7 @@ public final class Auctioneer {
                 losers.noteAuction(imp, bid.slot());
                 return null;
             }
+            bid.fit.ruleOutFormats(windows.formatsRefusedWith(bid));
             losers.noteRefusal(bid.slot());
             reason = NoBidReason.NO_MONEY;
         }

@@ -4,7 +4,6 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.Candidates;
-import org.tamberlane.auction.privacy.DsaTerms;
 import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.BillingIds;
 import org.tamberlane.auction.request.Context;
@@ -61,8 +60,8 @@ public final class Bid {
         costNanoUsd = opportunity.conversion.mostCostNanoUsd(fit.cpmNanoUsd, multiplierMillionths);
     }
 
-    void workOutWindow(Buyer buyer) {
-        windowSeconds = Math.max(billingDelaySeconds(), buyer.billingWindowSeconds(Ad.format(page(), fit.ad)));
+    void workOutWindow(BillingWindows windows) {
+        windowSeconds = windows.seconds(imp(), Ad.format(page(), fit.ad));
     }
 
     /** How long its money must be held, by its imp and its exchange. It is held for the win window in any case. */
@@ -164,13 +163,15 @@ public final class Bid {
         return request.context;
     }
 
-    public DsaTerms dsa() {
-        return request.context.privacy.dsa;
+    /** Whether it says who paid for its ad. */
+    public boolean discloses() {
+        return context().privacy.dsa.takesDisclosure() && ServingRules.canDisclose(page(), fit.ad, opportunity);
     }
 
     /** Its {@code adrender}. An exchange refuses a bid that claims it where the publisher renders. */
     public boolean rendersDisclosure() {
-        return ServingRules.rendersDisclosure(page(), fit.ad) && !dsa().publisherWillRender();
+        return ServingRules.rendersDisclosure(page(), fit.ad)
+                && !context().privacy.dsa.publisherWillRender();
     }
 
     /** The most that a win can cost. */

@@ -25,6 +25,11 @@ public interface Buyer {
         return winWindowSeconds();
     }
 
+    /** A number that is the same for the billing windows that share their money. */
+    default int windowFor(int seconds) {
+        return Math.max(seconds, winWindowSeconds());
+    }
+
     /** How late the exchange may bill an ad of a format, whatever its requests say. The formats are banner, video, audio and native. */
     default int billingWindowSeconds(int format) {
         return 0;

@@ -7,12 +7,12 @@ import java.util.SplittableRandom;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.Candidates;
 import org.tamberlane.auction.index.Slots;
-import org.tamberlane.auction.index.Work;
 import org.tamberlane.auction.rules.Audience;
 import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Fit;
 import org.tamberlane.auction.rules.Opportunity;
 import org.tamberlane.auction.rules.ProfileRules;
+import org.tamberlane.auction.rules.Work;
 
 /**
  * Counts for the funnel the campaigns that matched an imp and did not bid. It does so for a sample of the imps, after
@@ -45,7 +45,7 @@ final class Losers {
         this.buyer = buyer;
         this.random = random;
         sampler = new FunnelSampler(random);
-        candidates = new Candidates(opportunity, buyer::fetch, random, work);
+        candidates = new Candidates(opportunity, buyer::fetch, _ -> Fit.ALL_FORMATS, random, work);
     }
 
     void start() {

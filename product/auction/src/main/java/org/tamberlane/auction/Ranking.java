@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import org.tamberlane.auction.index.Candidates;
-import org.tamberlane.auction.index.Work;
 import org.tamberlane.auction.rules.Fit;
+import org.tamberlane.auction.rules.Work;
 
 /**
  * Gives an imp's matches by the prices that they would bid: highest first, and equal ones in random order. They arrive in the
@@ -52,7 +52,7 @@ final class Ranking {
     /** Puts the next match in the fit, with its price. False if there is none, or the time is up. */
     boolean next(Fit fit) {
         while (matches.next(fit, bestWaitingCpmNanoUsd())) {
-            if (fit.cpmNanoUsd == matches.ceilingCpmNanoUsd() && fit.cpmNanoUsd > bestWaitingCpmNanoUsd()) {
+            if (fit.cpmNanoUsd == fit.ceilingCpmNanoUsd() && fit.cpmNanoUsd > bestWaitingCpmNanoUsd()) {
                 return true;
             }
             keep(fit);
@@ -65,6 +65,18 @@ final class Ranking {
         return true;
     }
 
+    /** The same, once the fit has ruled out what was refused. Its campaign keeps its turn if another creative bids as much. */
+    boolean nextAfterRefusal(Fit fit) {
+        long refusedCpmNanoUsd = fit.cpmNanoUsd;
+        if (fit.hasFormatsLeft() && matches.match(fit)) {
+            if (fit.cpmNanoUsd >= refusedCpmNanoUsd) {
+                return true;
+            }
+            keep(fit);
+        }
+        return next(fit);
+    }
+
     private long bestWaitingCpmNanoUsd() {
         return waiting.isEmpty() ? 0 : waiting.peek().fit.cpmNanoUsd;
     }
@@ -75,7 +87,7 @@ final class Ranking {
         }
         Waiting kept = pool.get(taken++);
         kept.fit.copy(fit);
-        kept.precedence = fit.priceIsAgreed ? matches.ceilingCpmNanoUsd() : fit.cpmNanoUsd;
+        kept.precedence = fit.priceIsAgreed ? fit.ceilingCpmNanoUsd() : fit.cpmNanoUsd;
         kept.lot = random.nextInt();
         waiting.add(kept);
     }

@@ -54,6 +54,47 @@ class CostlyCampaignsTest {
                 .isEqualTo("TOO_COSTLY");
     }
 
+    @Test
+    void anAdThatDoesNotFitLeavesItsTurnToASmallerOneOfItsCampaign() {
+        Market market = Market.withCreative(BANNER.replace("<img src=x>", "x".repeat(60_000))
+                + "},{'id':'small','domain':'acme.example'," + BANNER);
+        assertThat(market.answer(imps(BANNER_IMP)).split(" ")).hasSize(128);
+    }
+
+    @Test
+    void modifiersAreJudgedOnceForAllCreativesAndDeals() {
+        Market market = withModifiersOfDeals(30);
+        market.looksLeft = 100;
+        assertThat(market.answer(dealsAtFloor(30), "")).isEqualTo("NO_FUNDED_MATCH");
+    }
+
+    @Test
+    void theClockIsWatchedWithinOneCampaign() {
+        Market market = withModifiersOfDeals(1_000);
+        market.looksLeft = 20;
+        assertThat(market.answer(dealsAtFloor(1_000), "")).isEqualTo("TOO_COSTLY");
+    }
+
+    /** With 100 creatives, and 999 modifiers that each name the first 30 of its deals. */
+    private static Market withModifiersOfDeals(int deals) {
+        String modifiers = list(999, "{'targeting':{'deals':[" + list(30, "'d%d'") + "]},'factor':'0.999'}");
+        return new Market()
+                .add(
+                        "c",
+                        "2",
+                        "'targeting':{'deals':[" + list(deals, "'d%d'") + "]},'bid_modifiers':[" + modifiers
+                                + ",{'targeting':{},'factor':'0.5'}]",
+                        list(99, BANNER + "},{'id':'c%d','domain':'acme.example'") + "," + BANNER);
+    }
+
+    private static String dealsAtFloor(int count) {
+        return PricingTest.deals(list(count, "{'id':'d%d','bidfloor':1.5}"));
+    }
+
+    private static String list(int count, String item) {
+        return IntStream.range(0, count).mapToObj(item::formatted).collect(joining(","));
+    }
+
     private static String imps(String fields) {
         return IntStream.range(0, 128)
                 .mapToObj(id -> "{'id':'" + id + "'," + fields + "}")

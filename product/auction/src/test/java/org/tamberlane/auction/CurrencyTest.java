@@ -113,7 +113,14 @@ class CurrencyTest {
                 Currencies.of("JPY"), 6_250_000_000L,
                 Currencies.of("IDR"), 61_234_567L));
         market.exchange = market.exchange.withRules(new ExchangeRules(
-                Currencies.of(currency), stepNanos, List.of(), false, ExchangeRules.BillingNotice.BURL, "", false));
+                Currencies.of(currency),
+                stepNanos,
+                List.of(),
+                false,
+                ExchangeRules.BillingNotice.BURL,
+                "",
+                false,
+                false));
         return market;
     }
 }

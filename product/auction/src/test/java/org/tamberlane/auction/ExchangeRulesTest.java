@@ -40,7 +40,7 @@ class ExchangeRulesTest {
                 PrivacyTerms.DEFAULT,
                 OwnCodes.NONE,
                 new ExchangeRules(
-                        Currencies.USD, Conversion.USUAL_STEP, billingIds, requiresApproval, notice, "", false));
+                        Currencies.USD, Conversion.USUAL_STEP, billingIds, requiresApproval, notice, "", false, false));
         return market;
     }
 
@@ -88,6 +88,8 @@ class ExchangeRulesTest {
             'ext':{'billing_id':[98765432101,456]}                                              | c          | 456
             'ext':{'billing_id':'456'}                                                          | c          | 456
             'ext':{'billing_id':[1]}                                                            | BILLING_ID |
+            'ext':{'billing_id':''}                                                             | c          | 9
+            'ext':{'billing_id':[455.5]}                                                        | BILLING_ID |
             'ext':{'billing_id':['x',0,{}]}                                                     | BILLING_ID |
             'ext':{'billing_id':[1]},'pmp':{'deals':[{'id':'d','ext':{'billing_id':[456]}}]}    | deal       | 456
             'ext':{'billing_id':[456]},'pmp':{'deals':[{'id':'d','ext':{'billing_id':[1]}}]}    | c          | 456
@@ -172,6 +174,59 @@ class ExchangeRulesTest {
                 .isEqualTo(Market.json("{'behalf':'Acme','paid':'Acme','adrender':0}"));
         market.answer(BANNER_IMP, "");
         assertThat(market.firstBid().has("ext")).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{'':7}", "{' ':1,'a':2}", "{' a':1,'a':2,'a ':3}", "{'é':1,'e\u0301':2}"})
+    void anyNameInAnExtIsSentAsItIs(String ext) {
+        Market market = Market.withCreative(BANNER + ",'exchanges':{'default':{'ext':" + ext + "}}");
+        market.answer(BANNER_IMP, "");
+        assertThat(market.firstBid().get("ext")).isEqualTo(Market.json(ext));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'a,b'", "'a b'", "['a;b']", "'[\\'a\\']'", "'{\\'id\\':1}'", "[{'buyerCreativeId':'a'}]"})
+    void excludedCreativesThatCannotBeToldApartStopTheImp(String list) {
+        assertThat(Market.withCreative(BANNER).answer(BANNER_IMP + ",'ext':{'excluded_creatives':" + list + "}", ""))
+                .isEqualTo("UNREADABLE_RESTRICTION");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'regs':{'ext':'{\\'dsa\\':{\\'dsarequired\\':2}}'}    | DISCLOSURE
+            'regs':{'ext':' [{\\'dsa\\':{\\'dsarequired\\':2}}]'} | DISCLOSURE
+            'regs':{'ext':[null,{'dsa':{'dsarequired':2}}]}       | DISCLOSURE
+            'regs':[{'ext':{'dsa':{'dsarequired':2}}}]            | DISCLOSURE
+            'regs':{'ext':{'dsa':{'dsarequired':-1}}}             | DISCLOSURE
+            'regs':{'ext':{'dsa':{'dsarequired':1.5}}}            | DISCLOSURE
+            'regs':{'ext':[],'gdpr':'maybe'}                      | c
+            'bseat':'[\\'house\\']'                               | UNREADABLE_RESTRICTION
+            """)
+    void aMisshapenRestrictionIsNotPassedOver(String request, String answer) {
+        assertThat(usual(Market.withCreative(BANNER)).answer(BANNER_IMP, request))
+                .isEqualTo(answer);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOptionalDisclosureIsSentOnlyIfSomeoneCanShowIt(boolean renders) {
+        Market market = Market.withCreative(BANNER + ",'dsa':{'paid':'Acme','renders':" + renders + "}");
+        assertThat(market.bids(BANNER_IMP, "'regs':{'ext':{'dsa':{'dsarequired':1,'pubrender':0}}}"))
+                .isTrue();
+        assertThat(market.firstBid().has("ext")).isEqualTo(renders);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, true, true", "51, true, false", "100, false, true"})
+    void noNameIsSentThatTheExchangeWouldFindTooLong(int letters, boolean countsBytes, boolean sent) {
+        Market market = Market.withCreative(BANNER + ",'dsa':{'paid':'Acme','behalf':'" + "λ".repeat(letters) + "'}");
+        market.exchange = market.exchange.withRules(new ExchangeRules(
+                Currencies.USD, Conversion.USUAL_STEP, List.of(), false, BillingNotice.BURL, "", false, countsBytes));
+        assertThat(market.bids(BANNER_IMP, "'regs':{'ext':{'dsa':{'dsarequired':2}}}"))
+                .isEqualTo(sent);
+        assertThat(market.bids(BANNER_IMP, "'regs':{'ext':{'dsa':{'dsarequired':1}}}"))
+                .isTrue();
+        assertThat(market.firstBid().has("ext")).isEqualTo(sent);
     }
 
     @Test

@@ -55,6 +55,14 @@ final class Market implements Buyer, Reservation {
     final Map<String, Integer> funnel = new TreeMap<>();
     ExchangeSettings exchange = ExchangeSettings.standard("default", false);
     long leastCpmNanoUsd;
+    /** By format. */
+    final int[] billingWindowSeconds = new int[4];
+
+    int longestWindowSeconds = 300;
+    /** In place of the usual hints. */
+    final Map<Integer, long[]> fundedByWindowSeconds = new HashMap<>();
+
+    final Set<Integer> refusedWindowSeconds = new HashSet<>();
     Rates rates = Rates.NONE;
     long looksLeft = Long.MAX_VALUE;
     Instant now = Instant.parse("2027-01-04T12:00:00Z");
@@ -225,11 +233,27 @@ final class Market implements Buyer, Reservation {
     }
 
     @Override
+    public long[] fundedSlots(int windowSeconds) {
+        return fundedByWindowSeconds.getOrDefault(windowSeconds, fundedWords);
+    }
+
+    @Override
+    public int longestWindowSeconds() {
+        return longestWindowSeconds;
+    }
+
+    @Override
+    public int billingWindowSeconds(int format) {
+        return billingWindowSeconds[format];
+    }
+
+    @Override
     public Reservation reserve(Bid bid) {
         asked.add(ids.get(bid.slot()));
         askedCpmNanoUsd.add(bid.cpmNanoUsd());
         leastCpmNanoUsd = bid.leastCpmNanoUsd();
-        return !refusing.contains(ids.get(bid.slot())) && reservedNanoUsd.add(bid.costNanoUsd()) ? this : null;
+        boolean refused = refusing.contains(ids.get(bid.slot())) || refusedWindowSeconds.contains(bid.windowSeconds());
+        return !refused && reservedNanoUsd.add(bid.costNanoUsd()) ? this : null;
     }
 
     @Override

@@ -36,10 +36,53 @@ class PodTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "shop.acme.example, cars.acme.example, first",
+        "a.eu.acme.com, WWW.b.acme.com, first",
+        "shop.acme.co.uk, cars.acme.co.uk, first",
+        "a.bücher.de, b.xn--bcher-kva.de, first",
+        "myshopify.com, acme.myshopify.com, first",
+        "acme.co.uk, rival.co.uk, first second",
+        "acme.myshopify.com, rival.myshopify.com, first second"
+    })
+    void subdomainsAreOneAdvertiserUnlessThePublicMayHaveThem(String first, String second, String winners) {
+        add("first", 9, first, "IAB2");
+        add("second", 8, second, "IAB3");
+        assertThat(market.answer(pod("1", "1"))).isEqualTo(winners);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "IAB2, 1, 1, 2, first",
+        "IAB2, 1, IAB2-2, 1, first",
+        "IAB2-2, 1, IAB2, 1, first",
+        "x7, 500, x7, 500, first",
+        "x7, 500, x8, 500, first second",
+        "IAB2-2, 1, IAB2-3, 1, first second",
+        "IAB8, 1, 1, 2, first second"
+    })
+    void categoriesAreComparedByWhatTheyMean(String first, int ofFirst, String second, int ofSecond, String winners) {
+        String fields = "'domain':'%s.example','categories':['%s'],'category_taxonomy':%d,%s";
+        add("first", 9, fields.formatted("acme", first, ofFirst, Market.VIDEO));
+        add("second", 8, fields.formatted("rival", second, ofSecond, Market.VIDEO));
+        assertThat(market.answer(pod("2", "2"))).isEqualTo(winners);
+        assertThat(market.answer(pod("2", ""))).isEqualTo(winners);
+        assertThat(market.answer(pod("1", "1"))).isEqualTo("first second");
+    }
+
+    private static String pod(String firstDedupe, String secondDedupe) {
+        String imp = "{'id':%d,'video':{'mimes':['video/mp4'],'podid':'p','poddedupe':[%s]}}";
+        return "{'id':'r','imp':[" + imp.formatted(1, firstDedupe) + "," + imp.formatted(2, secondDedupe) + "]}";
+    }
+
     private void add(String id, int cpm, String domain, String category) {
-        String json =
-                "{'id':'%s','advertiser':'a','daily_budget':9,'bid_cpm':%d,'creatives':[{'id':'v','domain':'%s','categories':['%s'],%s}]}"
-                        .formatted(id, cpm, domain, category, Market.VIDEO);
+        add(id, cpm, "'domain':'%s','categories':['%s'],%s".formatted(domain, category, Market.VIDEO));
+    }
+
+    private void add(String id, int cpm, String creative) {
+        String json = "{'id':'%s','advertiser':'a','daily_budget':9,'bid_cpm':%d,'creatives':[{'id':'v',%s}]}"
+                .formatted(id, cpm, creative);
         market.put(List.of(CampaignJson.parse(json.replace('\'', '"')).offer()));
     }
 }

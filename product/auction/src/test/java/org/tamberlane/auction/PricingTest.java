@@ -113,12 +113,56 @@ class PricingTest {
                         "8",
                         "'targeting':{'deals':['a','b']}," + modifiers("'deals':['a']", "0.25", "", "0.5"),
                         BANNER);
-        assertThat(price(market, deals("{'id':'a'},{'id':'b'}"), "")).isEqualTo("1");
+        assertThat(price(market, deals("{'id':'a'},{'id':'b','bidfloor':5}"), ""))
+                .isEqualTo("1");
         assertThat(price(market, deals("{'id':'a','bidfloor':2},{'id':'b'}"), ""))
                 .isEqualTo("4");
         assertThat(market.firstBid().get("dealid").asText()).isEqualTo("b");
         var open = new Market().add("c", "8", modifiers("'deals':['a']", "0.25"), BANNER);
         assertThat(price(open, deals("{'id':'a'}"), "")).isEqualTo("8");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'at':1                | 'at':1                | 4
+            'at':1                | 'at':3,'bidfloor':1.5 | 1.5
+            'at':3,'bidfloor':1.5 | 'at':1                | 1.5
+            'at':3,'bidfloor':1.5 | 'at':3,'bidfloor':8   | 8
+            'at':3,'bidfloor':1.5 | 'at':3,'bidfloor':9   | 1.5
+            'at':1                | 'at':3,'bidfloor':9   | 1
+            """)
+    void anAgreedPriceAndThenTheHighestPrevailsInAnyOrder(String a, String b, String price) {
+        var market = new Market()
+                .add(
+                        "c",
+                        "8",
+                        "'targeting':{'deals':['a','b']}," + modifiers("'deals':['a']", "0.25", "", "0.5"),
+                        BANNER);
+        assertThat(price(market, deals("{'id':'a',%s},{'id':'b',%s}".formatted(a, b)), ""))
+                .isEqualTo(price);
+        assertThat(price(market, deals("{'id':'b',%s},{'id':'a',%s}".formatted(b, a)), ""))
+                .isEqualTo(price);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"exp, 120", "dt, 1799067660"})
+    void aModifiersHourIsThatOfTheBid(String field, long value) {
+        var market = new Market()
+                .add("c", "4", modifiers("'hours_of_week':[12]", "0.5", "'hours_of_week':[13]", "0.1"), BANNER);
+        market.now = market.now.plusSeconds(3_540);
+        assertThat(price(market, BANNER_IMP + ",'" + field + "':" + value, "")).isEqualTo("2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'blocked_countries':['USA']          | 'device':{'geo':{'country':'DEU'}}
+            'blocked_categories':['IAB7']        | 'site':{'cat':['IAB2']}
+            'blocked_properties':['top.example'] | 'site':{'page':'https://other.example/'}
+            """)
+    void aModifiersBlockListNeedsAStatedValue(String targeting, String request) {
+        var market = new Market().add("c", "4", modifiers(targeting, "0.5"), BANNER);
+        assertThat(price(market, BANNER_IMP, request)).isEqualTo("2");
+        assertThat(price(market, BANNER_IMP, "")).isEqualTo("4");
     }
 
     @Test

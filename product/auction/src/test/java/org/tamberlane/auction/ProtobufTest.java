@@ -174,6 +174,20 @@ class ProtobufTest {
         assertThat(requireSame(costly, costly.toByteArray())).isEqualTo("UNREADABLE_RESTRICTION");
     }
 
+    @Test
+    void aRequestWithBothKindsOfExtensionGetsBoth() throws IOException {
+        Market market = Market.withCreative(Market.BANNER
+                + ",'exchanges':{'default':{'ext':{'':1,'billing_id':456,'scid':'s','attribute':[true,'x',7]}}}");
+        var body = new ByteArrayOutputStream();
+        request(Market.request(Market.BANNER_IMP + ",'ext':{'billing_id':[456]}", ""))
+                .writeTo(body);
+        body.write(HexFormat.of().parseHex("72059a06020800")); // The IAB's regs.ext.gdpr
+        assertThat(market.answerProtobuf(body.toByteArray())).isEqualTo(Market.BID);
+        assertThat(HexFormat.of().formatHex(market.response.toByteArray()))
+                .contains("9a06031a0173") // The IAB's, with scid
+                .contains("b23f072801280750c803"); // Google's, with the attributes 1 and 7, and the billing id
+    }
+
     /** Returns the answer to the JSON. */
     private String requireSame(Message request, byte[] bytes) throws IOException {
         JsonNode asJson = Protos.toJson(request);

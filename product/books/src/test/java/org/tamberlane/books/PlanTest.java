@@ -20,6 +20,14 @@ class PlanTest {
     private static final long HOLD = 322_000;
 
     @Test
+    void noBidIsPlannedWhoseAdMayBeShownInAnExcludedHour() {
+        long end = MONDAY + 86_400_000;
+        var schedule = new BiddingHours.Schedule(MONDAY, end, end, ZoneOffset.UTC.getRules(), List.of(0, 1, 2, 4, 5));
+        assertThat(new BiddingHours(schedule.delayedBy(7_200, Long.MAX_VALUE)).millisLeftAt(MONDAY))
+                .isEqualTo(3_600_000);
+    }
+
+    @Test
     void theLessItWinsTheEarlierItSpends() {
         assertThat(day(1).shareSpentBy(MONDAY + DAY)).isEqualTo(1);
         assertThat(day(0.05).shareSpentBy(MONDAY + DAY)).isGreaterThan(0.99);

@@ -11,6 +11,7 @@ import java.util.List;
  * @param requiresApproval whether only creatives that it has approved may bid
  * @param clickMacro what goes before a click's address, or nothing
  * @param reportsLosses whether bids ask for loss notices even though those are not final
+ * @param countsDisclosedBytes whether it limits the names of a DSA disclosure by their bytes, and not by their characters
  */
 public record ExchangeRules(
         int currency,
@@ -19,9 +20,10 @@ public record ExchangeRules(
         boolean requiresApproval,
         BillingNotice billingNotice,
         String clickMacro,
-        boolean reportsLosses) {
-    public static final ExchangeRules STANDARD =
-            new ExchangeRules(Currencies.USD, Conversion.USUAL_STEP, List.of(), false, BillingNotice.BURL, "", false);
+        boolean reportsLosses,
+        boolean countsDisclosedBytes) {
+    public static final ExchangeRules STANDARD = new ExchangeRules(
+            Currencies.USD, Conversion.USUAL_STEP, List.of(), false, BillingNotice.BURL, "", false, false);
 
     /** Where a bid needs its billing URL. It always has it in {@code burl} too. */
     public enum BillingNotice {

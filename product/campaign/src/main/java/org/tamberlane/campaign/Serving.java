@@ -1,5 +1,7 @@
 package org.tamberlane.campaign;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 
 /**
@@ -41,7 +43,15 @@ public record Serving(
      * @param renders whether the ad can show this itself
      */
     public record Disclosure(String behalf, String paid, boolean renders) {
+        /** The limit of the IAB's extension. */
+        public static final int MAX_NAME_LENGTH = 100;
+
         public static final Disclosure NONE = new Disclosure("", "", false);
+
+        /** Whether a name is too long for an exchange that counts its bytes against the limit. */
+        public boolean passesByteLimit() {
+            return Math.max(behalf.getBytes(UTF_8).length, paid.getBytes(UTF_8).length) > MAX_NAME_LENGTH;
+        }
 
         public boolean isStated() {
             return !paid.isEmpty();

@@ -249,6 +249,35 @@ class FlawsTest {
         assertThat(refusal != null && refusal.getMessage().contains("misspelt")).isEqualTo(refused);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "click_url, ${AUCTION_ID}",
+        "click_url, %%CACHEBUSTER%%",
+        "click_url, %7BTAMBERLANE_BILING_URL%7D",
+        "preview_url, ${TAMBERLANE_CLICK_URL}"
+    })
+    void aMacroThatIsNeverFilledIsRefused(String field, String macro) {
+        ObjectNode json = with("cities", "Bonn");
+        ((ObjectNode) json.at("/creatives/0")).put(field, "https://acme.example/?id=" + macro);
+        assertThat(catchThrowable(() -> CampaignJson.read(json))).hasMessageContaining("has a macro");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cb=[CACHEBUSTING], 1", "id={gclid}, 1", "filter[SIZE]=%C3%A9&price=$5, 0"})
+    void whatMayBeOneHasAWarning(String query, int warnings) {
+        ObjectNode json = with("cities", "Bonn");
+        ((ObjectNode) json.at("/creatives/0")).put("click_url", "https://acme.example/?" + query);
+        assertThat(Flaws.of(CampaignJson.read(json))).hasSize(warnings);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, 0", "51, 1"})
+    void soHasADisclosedNameOfOverAHundredBytes(int letters, int warnings) {
+        ObjectNode json = with("cities", "Bonn");
+        ((ObjectNode) json.at("/creatives/0")).putObject("dsa").put("paid", "λ".repeat(letters));
+        assertThat(Flaws.of(CampaignJson.read(json))).hasSize(warnings);
+    }
+
     private static ObjectNode with(String list, String entry) {
         ObjectNode json = Json.parseObject("""
                 {"id": "a", "advertiser": "acme", "daily_budget": 1, "bid_cpm": 1, "creatives": [

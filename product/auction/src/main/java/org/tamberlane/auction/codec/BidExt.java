@@ -3,7 +3,6 @@ package org.tamberlane.auction.codec;
 import org.tamberlane.auction.Bid;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.key.KeySet;
-import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.BillingIds;
 import org.tamberlane.auction.response.AdView;
 import org.tamberlane.auction.settings.ExchangeSettings;
@@ -11,10 +10,10 @@ import org.tamberlane.auction.settings.ExtMember;
 
 /** Writes a bid's {@code ext}. No name comes twice: the bid's own members prevail over the creative's, and those over the exchange's. */
 final class BidExt {
-    private static final long BILLING_ID = Kind.EXT_NAME.key("billing_id");
-    private static final long DSA = Kind.EXT_NAME.key("dsa");
+    private static final long BILLING_ID = ExtMember.keyOf("billing_id");
+    private static final long DSA = ExtMember.keyOf("dsa");
 
-    private static final long TOKEN = Kind.EXT_NAME.key("event_notification_token");
+    private static final long TOKEN = ExtMember.keyOf("event_notification_token");
 
     private final KeySet written = new KeySet();
     private final JsonOutput out;
@@ -36,7 +35,7 @@ final class BidExt {
                     .raw('"')
                     .raw('}');
         }
-        if (bid.dsa().takesDisclosure() && ad.disclosure() != AdView.NONE && start(DSA)) {
+        if (bid.discloses() && start(DSA)) {
             ad.write(ad.disclosure(), out.raw("\"dsa\":{"));
             out.raw(",\"adrender\":").number(bid.rendersDisclosure() ? 1 : 0).raw('}');
         }

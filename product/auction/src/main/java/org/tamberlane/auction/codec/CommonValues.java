@@ -15,7 +15,7 @@ final class CommonValues {
         boolean loneValue = in.atScalar();
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {
             Text value = readName(in, kind);
-            if (loneValue && value.find(',', 0) < value.length()) {
+            if (loneValue && (value.hasAnyOf(",") || value.hasAt(0, "["))) {
                 in.raiseDoubt(); // perhaps several values, of which a block list would then block none
             }
             keys.add(kind.key(value));

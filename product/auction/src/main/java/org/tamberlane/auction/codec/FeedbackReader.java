@@ -11,6 +11,27 @@ final class FeedbackReader {
 
     private final Text payload = new Text();
 
+    /** Passes over the rest of the request. */
+    void readRequest(Values in, Feedback feedback) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
+            if (field == Field.EXT) {
+                readExt(in, feedback);
+            } else {
+                in.skip();
+            }
+        }
+    }
+
+    private void readExt(Values in, Feedback feedback) {
+        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
+            if (field == Field.BID_FEEDBACK) {
+                read(in, feedback);
+            } else {
+                in.skip();
+            }
+        }
+    }
+
     void read(Values in, Feedback feedback) {
         boolean outer = in.beginPart();
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {

@@ -6,10 +6,16 @@ import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.text.Effort;
+import org.tamberlane.auction.text.Text;
 import org.tamberlane.auction.text.Values;
 
 /** Reads an imp. */
 final class ImpReader {
+    /** No crid of ours has these, so a string that does may be several. */
+    private static final String SEPARATORS = ",;|[{\"";
+
+    private static final String LONE_SEPARATORS = SEPARATORS + " \t\n";
+
     private final NativeReader natives;
 
     ImpReader(Effort effort) {
@@ -43,8 +49,9 @@ final class ImpReader {
                 case Field.BIDFLOOR, Field.BIDFLOORCUR -> TermsReader.readFloor(field, in, imp.extFloor);
                 case Field.BILLING_ID -> TermsReader.readBillingIds(in, imp.billingIds);
                 case Field.EXCLUDED_CREATIVES -> {
+                    String separators = in.atScalar() ? LONE_SEPARATORS : SEPARATORS;
                     for (boolean more = in.firstItem(); more; more = in.nextItem()) {
-                        readExcludedCreative(in, imp.excludedCreatives);
+                        readExcludedCreative(in, separators, imp.excludedCreatives);
                     }
                 }
                 default -> readBillingTerm(field, in, imp);
@@ -52,17 +59,24 @@ final class ImpReader {
         }
     }
 
-    private static void readExcludedCreative(Values in, KeySet crids) {
-        if (!in.atObject()) {
-            crids.add(CommonValues.readKey(in, Kind.CRID));
-            return;
-        }
-        for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
-            if (field == Field.BUYER_CREATIVE_ID) {
-                crids.add(CommonValues.readKey(in, Kind.CRID));
-            } else {
-                in.skip();
+    private static void readExcludedCreative(Values in, String separators, KeySet crids) {
+        boolean understood = false;
+        if (in.atObject()) {
+            for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
+                if (field == Field.BUYER_CREATIVE_ID) {
+                    crids.add(CommonValues.readKey(in, Kind.CRID));
+                    understood = true;
+                } else {
+                    in.skip();
+                }
             }
+        } else {
+            Text crid = CommonValues.readName(in, Kind.CRID);
+            crids.add(Kind.CRID.key(crid));
+            understood = !crid.hasAnyOf(separators);
+        }
+        if (!understood) {
+            in.raiseDoubt();
         }
     }
 

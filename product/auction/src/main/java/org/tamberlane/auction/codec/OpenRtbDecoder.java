@@ -6,6 +6,7 @@ import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.CreativeLimits;
 import org.tamberlane.auction.request.CreativeLimits.Listing;
+import org.tamberlane.auction.request.Feedback;
 import org.tamberlane.auction.request.Limits;
 import org.tamberlane.auction.request.RequestDecoder;
 import org.tamberlane.auction.text.Effort;
@@ -38,10 +39,10 @@ public final class OpenRtbDecoder implements RequestDecoder {
 
     @Override
     public void decode(byte[] body, int offset, int length, BidRequest request) {
+        request.clear();
         if (length > Limits.BODY_BYTES) {
             throw new MalformedRequest("the body is longer than " + Limits.BODY_BYTES + " bytes");
         }
-        request.clear();
         page.clear();
         request.context.page.setSource(page);
         userIds.clear();
@@ -54,8 +55,24 @@ public final class OpenRtbDecoder implements RequestDecoder {
         } catch (Effort.Exhausted e) {
             page.clear();
             request.abandon();
+            decodeFeedback(body, offset, length, request.feedback);
+        } catch (MalformedRequest e) {
+            decodeFeedback(body, offset, length, request.feedback);
+            throw e;
         }
         effort.allow(Long.MAX_VALUE); // What is left to decode is short.
+    }
+
+    @Override
+    public void decodeFeedback(byte[] body, int offset, int length, Feedback losses) {
+        losses.clear();
+        effort.allow(Feedback.EFFORT);
+        try {
+            in.openFeedback(body, offset, length);
+            feedback.readRequest(in, losses);
+        } catch (Effort.Exhausted | MalformedRequest _) {
+            // Those that were read still count, since each is signed.
+        }
     }
 
     private void read(BidRequest request) {

@@ -39,6 +39,7 @@ final class PrivacyReader {
 
     /** Before OpenRTB 2.6, most signals stood in {@code regs.ext}. */
     private static void readSignals(Values in, PrivacySignals signals, boolean inExt) {
+        signals.dsa.unreadable |= in.atHiddenObject();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
                 case Field.COPPA, Field.GPC -> signals.forbidIf(in.flag());
@@ -70,7 +71,7 @@ final class PrivacyReader {
         boolean outer = in.beginPart();
         for (int field = in.firstField(); field != Field.NONE; field = in.nextField()) {
             switch (field) {
-                case Field.DSAREQUIRED, Field.REQUIRED -> dsa.addRequirement(in.integer(0));
+                case Field.DSAREQUIRED, Field.REQUIRED -> dsa.addRequirement(in.natural(0));
                 case Field.PUBRENDER -> dsa.publisherRendering = in.integer(DsaTerms.UNSTATED);
                 default -> in.skip();
             }

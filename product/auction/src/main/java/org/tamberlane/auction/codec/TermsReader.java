@@ -12,6 +12,7 @@ import org.tamberlane.auction.text.Values;
 /** Reads the terms of a sale: floors and deals. */
 final class TermsReader {
     private static final int NANO_DECIMALS = 9;
+    private static final long NO_ID = -1;
 
     private TermsReader() {}
 
@@ -97,10 +98,14 @@ final class TermsReader {
 
     /** They raise no doubt, since they matter only at an exchange where we have billing ids. */
     static void readBillingIds(Values in, BillingIds ids) {
-        boolean outer = in.beginPart();
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {
-            ids.add(in.decimal(0, 0));
+            boolean outer = in.beginPart();
+            long id = in.natural(NO_ID);
+            if (!in.endPart(outer)) {
+                ids.add(0);
+            } else if (id != NO_ID) {
+                ids.add(id);
+            }
         }
-        in.endPart(outer);
     }
 }

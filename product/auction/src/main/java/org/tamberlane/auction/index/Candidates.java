@@ -3,11 +3,13 @@ package org.tamberlane.auction.index;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Fit;
 import org.tamberlane.auction.rules.Models;
 import org.tamberlane.auction.rules.Opportunity;
+import org.tamberlane.auction.rules.Work;
 
 /** Walks the campaigns that match an imp: each once, from the highest ceiling down, and equal ones in random order. Reused by one thread. */
 public final class Candidates {
@@ -17,6 +19,7 @@ public final class Candidates {
     private static final int USUAL_ROW_WORDS = 128;
 
     private final IntToLongFunction fetchMoney;
+    private final IntUnaryOperator formatsOfSlot;
     private final Opportunity opportunity;
     private final SplittableRandom random;
     private final Work work;
@@ -35,15 +38,24 @@ public final class Candidates {
     @SuppressWarnings("UnusedVariable")
     private long fetched;
 
-    /** {@code fetchMoney} reads the memory that a bid of the campaign in a slot would need. */
-    public Candidates(Opportunity opportunity, IntToLongFunction fetchMoney, SplittableRandom random, Work work) {
+    /**
+     * @param fetchMoney reads the memory that a bid of the campaign in a slot would need
+     * @param formatsOfSlot gives a bit for each format in which that campaign is to be tried
+     */
+    public Candidates(
+            Opportunity opportunity,
+            IntToLongFunction fetchMoney,
+            IntUnaryOperator formatsOfSlot,
+            SplittableRandom random,
+            Work work) {
+        this.formatsOfSlot = formatsOfSlot;
         this.fetchMoney = fetchMoney;
         this.opportunity = opportunity;
         this.random = random;
         this.work = work;
         keys = new RequestKeys(opportunity);
         sieve = new Sieve(opportunity, work);
-        lists = new Lists(keys, sieve, work);
+        lists = new Lists(keys, sieve, formatsOfSlot, work);
     }
 
     /** Starts on a request, among the campaigns in a bitmap of slots. Returns how many postings its keys have in all. */
@@ -73,11 +85,6 @@ public final class Candidates {
         lists.startImp();
     }
 
-    /** The ceiling of the last match, which no later one passes. */
-    public long ceilingCpmNanoUsd() {
-        return tiedPrice * NANO_USD_PER_MICRO_USD;
-    }
-
     /** Puts the next campaign that matches in the fit. False if there is none, or the time is up. */
     public boolean next(Fit fit) {
         return next(fit, 0);
@@ -91,19 +98,26 @@ public final class Candidates {
             tied.popLong();
             fit.slot = (int) (drawn >>> Integer.SIZE);
             fit.address = (int) drawn;
-            long[] page = index().page(fit.address);
-            int row = CampaignIndex.row(fit.address);
-            fetched = fetchMoney.applyAsLong(fit.slot) + fetch(page, row);
-            work.add(CampaignRules.cost(page, row, opportunity));
+            fit.start(tiedPrice * NANO_USD_PER_MICRO_USD, formatsOfSlot.applyAsInt(fit.slot));
+            fetched =
+                    fetchMoney.applyAsLong(fit.slot) + fetch(index().page(fit.address), CampaignIndex.row(fit.address));
+            if (match(fit)) {
+                return true;
+            }
             if (work.isOutOfTime()) { // Then a dearer one, or one as dear, may have been missed.
                 return false;
-            }
-            if (CampaignRules.match(page, row, opportunity, ceilingCpmNanoUsd(), random, fit)) {
-                return true;
             }
             sieve.countRejected();
         }
         return false;
+    }
+
+    /** Matches the fit's campaign, without what the fit has ruled out. */
+    public boolean match(Fit fit) {
+        long[] page = index().page(fit.address);
+        int row = CampaignIndex.row(fit.address);
+        work.add(CampaignRules.cost(page, row, opportunity));
+        return !work.isOutOfTime() && CampaignRules.match(page, row, opportunity, random, fit);
     }
 
     /** Reads a usual row's rules and texts at once, so that their cache misses overlap. */

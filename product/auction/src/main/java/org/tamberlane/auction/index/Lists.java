@@ -2,6 +2,8 @@ package org.tamberlane.auction.index;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeaps;
+import java.util.function.IntUnaryOperator;
+import org.tamberlane.auction.rules.Work;
 
 /**
  * Merges a request's <em>lists</em>, which are the postings of its keys in each layer. They are found once, and each imp
@@ -19,6 +21,7 @@ final class Lists {
 
     private final RequestKeys request;
     private final Sieve sieve;
+    private final IntUnaryOperator formatsOfSlot;
     private final Work work;
 
     // By list.
@@ -41,7 +44,8 @@ final class Lists {
     @SuppressWarnings("UnusedVariable")
     private long fetched;
 
-    Lists(RequestKeys request, Sieve sieve, Work work) {
+    Lists(RequestKeys request, Sieve sieve, IntUnaryOperator formatsOfSlot, Work work) {
+        this.formatsOfSlot = formatsOfSlot;
         this.request = request;
         this.sieve = sieve;
         this.work = work;
@@ -155,6 +159,9 @@ final class Lists {
     private boolean mayFit(Layer layer, int at, long key, long ofImp) {
         long signature = layer.postings().signature(at);
         return Signature.fits(signature, key, ofImp)
+                && Signature.hasAnyFormat(
+                        signature & ofImp,
+                        formatsOfSlot.applyAsInt(layer.postings().slot(at)))
                 && !Slots.has(layer.replaced(), layer.postings().slot(at))
                 && ((signature & Signature.HAS_FINGERPRINTS) == 0
                         || request.pass(layer.postings().fingerprints(at)));

@@ -1,8 +1,10 @@
 package org.tamberlane.auction.index;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import org.tamberlane.auction.rules.ExclusionKeys;
 import org.tamberlane.auction.rules.Opportunity;
+import org.tamberlane.auction.rules.Work;
 
 /**
  * The slots that are worth a look for a request. At first they are all that the caller offers. Once about as much has been
@@ -65,10 +67,11 @@ final class Sieve {
     }
 
     private void sift() {
-        if (sifted.length != slots.length) {
+        if (sifted.length < slots.length) {
             sifted = new long[slots.length];
         }
         System.arraycopy(slots, 0, sifted, 0, slots.length);
+        Arrays.fill(sifted, slots.length, sifted.length, 0);
         slots = sifted;
         ExclusionKeys.ofRequest(opportunity.request, keys);
         Slots.remove(sifted, index.exclusions.timetable.idleSlots(opportunity.wallMillis), index.unsifted);

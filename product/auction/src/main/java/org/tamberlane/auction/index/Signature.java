@@ -49,6 +49,11 @@ final class Signature {
         return (anyEmpty | -((posting ^ tag(key)) >>> TAG_SHIFT)) >= 0;
     }
 
+    /** The formats have a bit each, from the lowest: banner, video, audio and native. */
+    static boolean hasAnyFormat(long signature, int formats) {
+        return (signature & ((formats & 1) * ANY_SIZE | formats >>> 1)) != 0;
+    }
+
     /** A posting fills the word's other bits with some of its key, to tell it from the other keys of its bucket. */
     static long tag(long key) {
         return key >>> 24 << TAG_SHIFT;

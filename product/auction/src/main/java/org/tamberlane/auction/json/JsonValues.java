@@ -144,11 +144,22 @@ public final class JsonValues extends Values {
         if (atObject()) {
             return nextField();
         }
-        doubt |= atArray()
-                ? outline.marks[at + 1] == '{'
-                : outline.marks[at] == '"' && outline.bytes[outline.places[at] + 1] == '{';
+        doubt |= atHiddenObject();
         skip();
         return Field.NONE;
+    }
+
+    @Override
+    public boolean atHiddenObject() {
+        int mark = outline.marks[at];
+        if (mark != '[' && mark != '"') {
+            return false;
+        }
+        int from = outline.places[at];
+        Text value = text.view(outline.bytes, from, outline.places[after(at, mark) - 1] - from);
+        int brace = value.find('{', 0);
+        // A macro that was left unfilled has no colon.
+        return brace < value.length() && value.find(':', brace) < value.length();
     }
 
     @Override

@@ -14,10 +14,10 @@ public final class DsaTerms {
     /** Some of it made no sense. */
     public boolean unreadable;
 
-    private int requirement;
+    private long requirement;
 
     /** Takes {@code dsarequired}. */
-    public void addRequirement(int code) {
+    public void addRequirement(long code) {
         requirement = Math.max(requirement, code);
     }
 

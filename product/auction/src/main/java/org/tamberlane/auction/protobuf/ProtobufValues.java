@@ -10,6 +10,7 @@ import org.tamberlane.auction.text.Values;
 /** A bid request in protobuf, shown to the readers as its JSON would be. Every value has the type that its reader expects. */
 public final class ProtobufValues extends Values {
     private static final int IAB_EXT = 99;
+    private static final int FIRST_GOOGLE_EXT = 1000;
     private static final int REQUEST_NATIVE = 50;
 
     private final Tree tree = new Tree(effort);
@@ -27,19 +28,32 @@ public final class ProtobufValues extends Values {
 
     @Override
     public void open(byte[] bytes, int offset, int length) {
-        returnTo(Tree.ROOT);
-        doubt = false;
-        tree.parse(Shape.BID_REQUEST, bytes, offset, length);
+        parse(Shape.BID_REQUEST, bytes, offset, length);
     }
 
-    /** Whether it has the IAB's {@code ext} messages, and not Google's extensions. */
+    @Override
+    public void openFeedback(byte[] bytes, int offset, int length) {
+        parse(Shape.FEEDBACK_OF_REQUEST, bytes, offset, length);
+    }
+
+    private void parse(Shape shape, byte[] bytes, int offset, int length) {
+        returnTo(Tree.ROOT);
+        doubt = false;
+        tree.parse(shape, bytes, offset, length);
+    }
+
+    /** Whether it has the IAB's {@code ext} messages. */
     public boolean hasIabExts() {
-        return tree.has(Field.EXT, IAB_EXT);
+        return tree.has(Field.EXT, number -> number == IAB_EXT);
+    }
+
+    public boolean hasGoogleExts() {
+        return tree.has(Field.EXT, number -> number >= FIRST_GOOGLE_EXT);
     }
 
     /** Whether it asks for native ads by messages, and not by JSON in a string. */
     public boolean hasNativeMessages() {
-        return tree.has(Field.REQUEST_NATIVE, REQUEST_NATIVE);
+        return tree.has(Field.REQUEST_NATIVE, number -> number == REQUEST_NATIVE);
     }
 
     @Override
@@ -55,6 +69,11 @@ public final class ProtobufValues extends Values {
     @Override
     public boolean atMisshapenObject() {
         return !atObject();
+    }
+
+    @Override
+    public boolean atHiddenObject() {
+        return false;
     }
 
     @Override

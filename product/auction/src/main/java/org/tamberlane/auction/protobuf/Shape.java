@@ -20,6 +20,7 @@ public final class Shape {
     private static final Map<String, Shape> BY_NAME = load();
 
     public static final Shape BID_REQUEST = named("BidRequest");
+    static final Shape FEEDBACK_OF_REQUEST = named("FeedbackOfRequest");
     public static final Shape BID_RESPONSE = named("BidResponse");
 
     Member[] members = {};

@@ -1,7 +1,9 @@
 package org.tamberlane.auction.protobuf;
 
 import java.util.Objects;
+import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.json.JsonValues;
+import org.tamberlane.auction.text.Decimals;
 import org.tamberlane.auction.text.Effort;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.auction.text.Text;
@@ -13,6 +15,7 @@ public final class Transcoder {
     private static final int NATIVE_MARKUP = 4;
     private static final Member MARKUP_TYPE = ofBid("mtype");
     private static final Member MARKUP = ofBid("adm");
+    private static final Member GOOGLE_EXT = ofBid("ext");
     private static final Member NATIVE_MESSAGE = ofBid("adm_native");
 
     private final Effort effort = new Effort();
@@ -20,12 +23,14 @@ public final class Transcoder {
     private final JsonValues markup = new JsonValues(effort);
     private final ProtobufOutput out = new ProtobufOutput();
     private boolean iabExts;
+    private boolean bothExts;
     private boolean nativeMessages;
     private long markupType;
 
     /** Answers in the way that this request was written. */
     public void follow(ProtobufValues request) {
         iabExts = request.hasIabExts();
+        bothExts = iabExts && request.hasGoogleExts();
         nativeMessages = request.hasNativeMessages();
     }
 
@@ -45,6 +50,11 @@ public final class Transcoder {
                 writeFields(shape, in);
             } else if (member == null) {
                 in.skip();
+            } else if (bothExts && member.field() == Field.EXT) {
+                int position = in.position();
+                write(member, in);
+                in.returnTo(position);
+                write(GOOGLE_EXT, in);
             } else if (member.repeated()) {
                 for (boolean more = in.firstItem(); more; more = in.nextItem()) {
                     write(member, in);
@@ -62,11 +72,7 @@ public final class Transcoder {
             return;
         }
         switch (member.type()) {
-            case INT -> {
-                long value = in.decimal(0, 0);
-                markupType = member == MARKUP_TYPE ? value : markupType;
-                out.integer(member, value);
-            }
+            case INT -> writeInteger(member, in.text());
             case DOUBLE -> out.real(member, readDouble(in));
             case TEXT -> {
                 Text text = in.text();
@@ -82,6 +88,16 @@ public final class Transcoder {
                 writeFields(member.shape(), in);
                 out.close(start);
             }
+        }
+    }
+
+    /** A flag is 0 or 1, and any other word is left out. */
+    @SuppressWarnings("ReferenceEquality")
+    private void writeInteger(Member member, Text text) {
+        long value = text.is("true") ? 1 : text.is("false") ? 0 : Decimals.scaled(text, 0, true);
+        if (value != Decimals.NOT_A_NUMBER) {
+            markupType = member == MARKUP_TYPE ? value : markupType;
+            out.integer(member, value);
         }
     }
 

@@ -1,6 +1,7 @@
 package org.tamberlane.auction.protobuf;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.tamberlane.auction.protobuf.Member.ValueType;
 import org.tamberlane.auction.text.Effort;
 import org.tamberlane.auction.text.MalformedRequest;
@@ -88,10 +89,10 @@ final class Tree {
         return get(node, LENGTH);
     }
 
-    /** Whether any message has that field under that number. */
-    boolean has(int field, int number) {
+    /** Whether any message has that field under such a number. */
+    boolean has(int field, IntPredicate number) {
         for (int node = 1; node < count; node++) {
-            if (get(node, NUMBER) == number && get(node, FIELD) == field) {
+            if (get(node, FIELD) == field && number.test(get(node, NUMBER))) {
                 return true;
             }
         }

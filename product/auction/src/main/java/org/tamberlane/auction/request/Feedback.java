@@ -11,6 +11,9 @@ public final class Feedback {
     /** Any more are passed over, and their money waits for its window. */
     private static final int MOST_LOSSES = 4_096;
 
+    /** Of reading them by themselves. It is enough for that many with all their fields. */
+    public static final int EFFORT = 32 * MOST_LOSSES;
+
     private byte[] tokens = new byte[4 * TOKEN_BYTES];
     private final IntArrayList codes = new IntArrayList();
     private int losses;
@@ -39,7 +42,7 @@ public final class Feedback {
         return tokens;
     }
 
-    void clear() {
+    public void clear() {
         losses = 0;
         codes.clear();
     }

@@ -7,4 +7,7 @@ public interface RequestDecoder {
      * Throws {@link MalformedRequest} if the body is not a bid request, or is past one of the {@link Limits}.
      */
     void decode(byte[] body, int offset, int length, BidRequest request);
+
+    /** Reads only the losses that a body reports, as far as it can. */
+    void decodeFeedback(byte[] body, int offset, int length, Feedback losses);
 }

@@ -19,6 +19,7 @@ import org.tamberlane.campaign.meaning.Durations;
 import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.HttpLoads;
 import org.tamberlane.campaign.meaning.PropertyNames;
+import org.tamberlane.campaign.meaning.RegisteredDomains;
 import org.tamberlane.campaign.meaning.TrackerPlaces;
 
 /**
@@ -39,7 +40,7 @@ public final class Ad {
     private static final int APIS = 3;
     static final int APP = 4;
 
-    /** The advertiser's domain and its parents. The operand is the place of its own among them. */
+    /** The advertiser's domain and its parents. The operand is the place of the registered one among them. */
     static final int DOMAINS = 5;
 
     /**
@@ -49,7 +50,7 @@ public final class Ad {
     static final int CATEGORIES = 6;
 
     static final int WORDS_PER_CATEGORY = 3;
-    private static final int NOT_PUBLIC = -1;
+    static final int NOT_PUBLIC = -1;
 
     /** Set in a number. IAB7 alone could be anything under it, but beside IAB7-39 it says nothing more to a {@code bcat}. */
     private static final long BESIDE_NARROWER = 1L << Integer.SIZE;
@@ -178,7 +179,7 @@ public final class Ad {
         if (creative.appBundle() != null) {
             out.keys(APP, Kind.PROPERTY, List.of(creative.appBundle()), PropertyNames::blocked);
         }
-        out.withParents(DOMAINS, Kind.PROPERTY, creative.domain());
+        out.withParents(DOMAINS, Kind.PROPERTY, creative.domain(), RegisteredDomains.of(creative.domain()));
         writeCategories(creative, out);
         if (!Categories.areClear(creative)) {
             out.open(UNCLEAR_CATEGORY, 0);

@@ -107,8 +107,27 @@ public final class Audience {
         return has(words, start + 1, Clauses.end(words, start), deal);
     }
 
-    /** Whether the clauses in a range all hold. */
+    /** Whether a campaign's clauses, in a range, all hold. */
     static boolean includes(long[] words, int start, int end, Opportunity opportunity) {
+        return hold(words, start, end, opportunity, false);
+    }
+
+    /** The same for a modifier's. A value that is not stated passes no block list, and its hours are judged at the bid alone. */
+    static boolean modifierApplies(long[] words, int start, int end, Opportunity opportunity) {
+        return hold(words, start, end, opportunity, true);
+    }
+
+    /** Whether a clause is a block list of something that the request does not state. A user with no segments is in none. */
+    private static boolean blocksUnstated(int code, Context context) {
+        return switch (code) {
+            case BLOCKED_COUNTRIES -> context.place().country == Kind.NO_KEY;
+            case BLOCKED_CATEGORIES -> !context.page.categories().anyStated();
+            case BLOCKED_PROPERTIES -> context.page.blockableProperties().isEmpty();
+            default -> false;
+        };
+    }
+
+    private static boolean hold(long[] words, int start, int end, Opportunity opportunity, boolean ofModifier) {
         Context context = opportunity.request.context;
         for (int clause = start, to; clause < end; clause = to) {
             int from = clause + 1;
@@ -127,7 +146,10 @@ public final class Audience {
                 case OPERATING_SYSTEMS -> has(words, from, to, context.operatingSystem);
                 case EXCHANGES -> has(words, from, to, opportunity.exchange);
                 case DEVICES -> (Clauses.operand(words[clause]) & deviceBit(context.deviceType)) != 0;
-                case HOURS -> Schedule.hasHours(words, clause, opportunity);
+                case HOURS ->
+                    ofModifier
+                            ? Schedule.hasHour(words, clause, opportunity.wallMillis, opportunity.zones)
+                            : Schedule.hasHours(words, clause, opportunity);
                 case BLOCKED_COUNTRIES ->
                     !Countries.isUnclear(context.place().country) && !has(words, from, to, context.place().country);
                 case NO_CATEGORY -> !context.page.categories().anyStated();
@@ -145,7 +167,7 @@ public final class Audience {
                             && !context.page.blockableProperties().containsAny(words, from, to);
                 default -> throw new IllegalStateException("not an audience's clause");
             };
-            if (!holds) {
+            if (!holds || (ofModifier && blocksUnstated(Clauses.code(words[clause]), context))) {
                 return false;
             }
         }

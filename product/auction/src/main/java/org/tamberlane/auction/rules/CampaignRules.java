@@ -76,21 +76,18 @@ public final class CampaignRules {
         return Clauses.find(code, words, audience(row), firstAd(words, row));
     }
 
-    /** Roughly the most that {@link #match} can cost, in tens of nanoseconds, with what the last one's categories did. */
+    /** Roughly what {@link #match} costs, in units of {@link Work}, beside what it counts as it goes. */
     public static long cost(long[] words, int row, Opportunity opportunity) {
         int firstAd = firstAd(words, row);
         long ofAudience = Math.min(firstAd - row, opportunity.request.context.segments.ids.size());
-        long ofCategories = opportunity.comparisons / 2;
-        opportunity.comparisons = 0;
-        return 4
-                + Pricer.cost(words, row)
-                + ofCategories
-                + (ofAudience + (1L + opportunity.listed) * (texts(words, row) - firstAd)) / 64;
+        return 4 + (ofAudience + texts(words, row) - firstAd) / 64;
     }
 
-    /** Whether the campaign may bid, and if so how, at no more than a ceiling. The creatives that fit share by their weights. */
-    public static boolean match(
-            long[] words, int row, Opportunity opportunity, long cpmNanoUsd, SplittableRandom random, Fit fit) {
+    /**
+     * Whether the campaign may bid, and if so how, within the fit's ceiling and with a creative that it has not ruled out. The
+     * creatives that fit share by their weights. False if the time runs out.
+     */
+    public static boolean match(long[] words, int row, Opportunity opportunity, SplittableRandom random, Fit fit) {
         int firstAd = firstAd(words, row);
         fit.revision = (long) WORDS.getAcquire(words, row);
         if (!Schedule.isInFlight(words, flight(row), opportunity.wallMillis, opportunity.latestShowingMillis)
@@ -101,9 +98,15 @@ public final class CampaignRules {
         int weights = 0;
         int index = 0;
         Fit trial = opportunity.trial;
+        trial.ceilingCpmNanoUsd = fit.ceilingCpmNanoUsd;
         opportunity.pricer.startCampaign();
-        for (int ad = firstAd, end = texts(words, row); ad < end; ad = Clauses.end(words, ad), index++) {
-            trial.cpmNanoUsd = cpmNanoUsd;
+        for (int ad = firstAd, end = texts(words, row);
+                ad < end && !opportunity.work.isOutOfTime();
+                ad = Clauses.end(words, ad), index++) {
+            if (!fit.mayUse(index, Ad.format(words, ad))) {
+                continue;
+            }
+            opportunity.work.add((long) opportunity.listed * (Clauses.end(words, ad) - ad) / 64);
             trial.ad = ad;
             if (Ad.fits(words, ad, opportunity, trial)
                     && opportunity.pods.admit(words, ad)
@@ -115,64 +118,66 @@ public final class CampaignRules {
                 }
             }
         }
-        return weights > 0;
+        return weights > 0 && !opportunity.work.isOutOfTime();
     }
 
-    /** A campaign that names deals bids only through them, and one that names none only in the open auction. */
+    /**
+     * A campaign that names deals bids only through them, and one that names none only in the open auction. Of several deals it
+     * takes the highest agreed price, and with none the highest of its own.
+     */
     private static boolean meetsTerms(long[] words, int row, int ad, Opportunity opportunity, Fit fit) {
-        fit.deal = Fit.NO_DEAL;
+        fit.cpmNanoUsd = 0;
         fit.priceIsAgreed = false;
         fit.durationSeconds = Ad.durationSeconds(words, ad);
-
-        if (!namesDeals(words, row)) {
-            return opportunity.hasOpenAuction()
-                    && meets(Ad.openFloorCpmNanoUsd(words, ad, opportunity.imp, fit), words, row, opportunity, fit);
-        }
-        for (int i = 0; i < opportunity.marketplace.deals.size(); i++) {
-            Deal deal = opportunity.marketplace.deals.get(i);
-            fit.deal = i;
-            if (Audience.namesDeal(words, audience(row), deal.key)
-                    && meetsDeal(deal, words, row, ad, opportunity, fit)) {
-                return true;
+        long openFloor = Ad.openFloorCpmNanoUsd(words, ad, opportunity.imp, fit);
+        if (namesDeals(words, row)) {
+            for (int i = 0; i < opportunity.marketplace.deals.size() && !opportunity.work.isOutOfTime(); i++) {
+                tryDeal(i, openFloor, words, row, opportunity, fit);
             }
+        } else if (opportunity.hasOpenAuction()) {
+            tryAuction(Fit.NO_DEAL, openFloor, words, row, opportunity, fit);
         }
-        return false;
+        return fit.cpmNanoUsd > 0;
     }
 
     /** A deal's floor takes the place of the imp's, which still holds for a deal that states none. */
-    private static boolean meetsDeal(Deal deal, long[] words, int row, int ad, Opportunity opportunity, Fit fit) {
-        if (!opportunity.canPay(deal)
+    private static void tryDeal(int place, long openFloor, long[] words, int row, Opportunity opportunity, Fit fit) {
+        Deal deal = opportunity.marketplace.deals.get(place);
+        boolean isFixed = opportunity.request.auctionType(deal) == Deal.FIXED_PRICE;
+        if (!(isFixed || fit.mayRiseInAuction())
+                || !Audience.namesDeal(words, audience(row), deal.key)
+                || !opportunity.canPay(deal)
                 || !deal.allowedSeats.allows(Seats.key(words, row, opportunity))
-                || !Ad.isAmong(words, ad, deal.allowedAdvertisers)) {
-            return false;
+                || !Ad.isAmong(words, fit.ad, deal.allowedAdvertisers)) {
+            return;
         }
+        opportunity.work.add(1 + deal.floor.ranges.size() / 16);
         long floor = deal.floor.cpmNanoUsd(fit.durationSeconds);
         if (floor == Floor.UNSTATED) {
-            return opportunity.imp.floor.inDollars()
-                    && meets(Ad.openFloorCpmNanoUsd(words, ad, opportunity.imp, fit), words, row, opportunity, fit);
+            if (opportunity.imp.floor.inDollars()) {
+                tryAuction(place, openFloor, words, row, opportunity, fit);
+            }
+        } else if (!isFixed) {
+            tryAuction(place, floor, words, row, opportunity, fit);
+        } else {
+            long agreed = opportunity.conversion.roundedUp(floor, opportunity.rules.priceStepNanos());
+            if (agreed <= fit.ceilingCpmNanoUsd
+                    && (!fit.priceIsAgreed || agreed > fit.cpmNanoUsd)
+                    && opportunity.conversion.canBid(agreed)) {
+                fit.setTerms(place, agreed, floor, true);
+            }
         }
-        if (opportunity.request.auctionType(deal) != Deal.FIXED_PRICE) {
-            return meets(floor, words, row, opportunity, fit);
-        }
-        long agreed = opportunity.conversion.roundedUp(floor, opportunity.rules.priceStepNanos());
-        fit.priceIsAgreed = agreed <= fit.cpmNanoUsd && setPrice(agreed, floor, opportunity, fit);
-        return fit.priceIsAgreed;
     }
 
-    /** Whether the campaign's own price meets a floor. Until it does, the fit keeps the ceiling. */
-    private static boolean meets(long floorCpmNanoUsd, long[] words, int row, Opportunity opportunity, Fit fit) {
-        return fit.cpmNanoUsd >= floorCpmNanoUsd
-                && setPrice(opportunity.pricer.cpmNanoUsd(words, row, fit), floorCpmNanoUsd, opportunity, fit);
-    }
-
-    private static boolean setPrice(long mostNanoUsd, long floorCpmNanoUsd, Opportunity opportunity, Fit fit) {
-        long cpmNanoUsd = opportunity.conversion.roundedDown(mostNanoUsd, opportunity.rules.priceStepNanos());
-        // A bid of nothing would reserve nothing, and no budget would limit it.
-        if (!opportunity.conversion.canBid(cpmNanoUsd) || cpmNanoUsd < floorCpmNanoUsd) {
-            return false;
+    /** Takes the campaign's own price, if that meets the floor and is the best so far. */
+    private static void tryAuction(int deal, long floor, long[] words, int row, Opportunity opportunity, Fit fit) {
+        if (floor <= fit.ceilingCpmNanoUsd && fit.mayRiseInAuction()) {
+            long price = opportunity.conversion.roundedDown(
+                    opportunity.pricer.cpmNanoUsd(words, row, fit, deal), opportunity.rules.priceStepNanos());
+            // A bid of nothing would reserve nothing, and no budget would limit it.
+            if (price >= floor && price > fit.cpmNanoUsd && opportunity.conversion.canBid(price)) {
+                fit.setTerms(deal, price, floor, false);
+            }
         }
-        fit.cpmNanoUsd = cpmNanoUsd;
-        fit.floorCpmNanoUsd = floorCpmNanoUsd;
-        return true;
     }
 }

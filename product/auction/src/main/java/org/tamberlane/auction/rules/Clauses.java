@@ -84,8 +84,8 @@ public final class Clauses {
         return kind.key(text.copy(value));
     }
 
-    /** A clause of the keys of a value and its parents, whose operand is the place of the value's own among them. */
-    void withParents(int code, Kind kind, String value) {
+    /** A clause of the keys of a value and its parents, whose operand is the place of the marked one, or else of its own. */
+    void withParents(int code, Kind kind, String value, String marked) {
         keys.clear();
         kind.addWithParents(text.copy(value), keys);
         int clause = open(code, 0);
@@ -94,9 +94,9 @@ public final class Clauses {
         }
         closeSorted(clause);
         if (!keys.isEmpty()) {
-            words.set(
-                    clause,
-                    pack(words.subList(clause + 1, words.size()).indexOf(keys.get(0)), low(words.getLong(clause))));
+            long key = key(kind, marked);
+            int place = words.subList(clause + 1, words.size()).indexOf(keys.contains(key) ? key : keys.get(0));
+            words.set(clause, pack(place, low(words.getLong(clause))));
         }
     }
 

@@ -36,10 +36,9 @@ public final class Opportunity {
     /** How many deals, formats and the like each creative may be compared with. */
     public int listed;
 
-    /** Comparisons of categories since {@link CampaignRules#cost} last counted them. */
-    long comparisons;
+    final Work work;
 
-    public final Pods pods = new Pods();
+    public final Pods pods;
 
     final Zones zones = new Zones();
     public final Pricer pricer = new Pricer(this);
@@ -47,7 +46,9 @@ public final class Opportunity {
     /** For the creative being tried. */
     final Fit trial = new Fit();
 
-    public Opportunity(BidRequest request) {
+    public Opportunity(BidRequest request, Work work) {
+        this.work = work;
+        pods = new Pods(work);
         this.request = request;
     }
 
@@ -65,7 +66,6 @@ public final class Opportunity {
         seat = settings.seatKey();
         hasOwnSeats = traits.hasSeat(exchange);
         wallMillis = nowMillis;
-        comparisons = 0;
         pods.clear();
         request.convertFloors(conversion);
         request.setOwnCodes(settings.ownCodes());
@@ -87,7 +87,7 @@ public final class Opportunity {
 
     /** See {@link CategoryList#relatesTo}. */
     boolean relates(CategoryList list, long category) {
-        comparisons += 1 + list.costOf((int) category);
+        work.add(1 + list.costOf((int) category) / 2);
         return list.relatesTo((int) category);
     }
 

@@ -5,6 +5,8 @@ import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.MediaSlot;
+import org.tamberlane.campaign.meaning.Categories;
+import org.tamberlane.campaign.meaning.Category;
 
 /**
  * Keeps the ads of one break apart. Of the imps that share a {@code podid}, an advertiser's domain takes at most one, and so
@@ -20,64 +22,109 @@ public final class Pods {
     // Added to a key, to say what it stands for in a bid.
     private static final long OWN_DOMAIN = 0;
     private static final long ANY_DOMAIN = 1;
-    private static final long CATEGORY = 2;
 
-    /** For each bid in a pod: its imp's place, its pod, the number of its keys, and those. */
-    private final LongArrayList bids = new LongArrayList();
+    /** Keys of the request's bids in pods. */
+    private final class Notes {
+        /** Those of the bids on earlier imps of the selected one's pod. */
+        final KeySet taken = new KeySet();
 
-    /** The keys of the bids on earlier imps of the selected one's pod. */
-    private final KeySet taken = new KeySet();
+        /** For each: its imp's place, its pod and itself. */
+        final LongArrayList all = new LongArrayList();
+
+        void add(long key) {
+            all.add(place);
+            all.add(pod);
+            all.add(key);
+        }
+
+        /** Returns how many it had to look at. */
+        int select() {
+            taken.clear();
+            int at = 0;
+            for (; pod != Kind.NO_KEY && at < all.size() && all.getLong(at) < place; at += 3) {
+                if (all.getLong(at + 1) == pod) {
+                    taken.add(all.getLong(at + 2));
+                }
+            }
+            return at / 3;
+        }
+    }
+
+    private final Notes names = new Notes();
+    private final Notes publicCategories = new Notes();
+    private final Notes separations = new Notes();
+    private final Work work;
 
     private int place;
     private long pod;
     private boolean byCategory;
 
+    Pods(Work work) {
+        this.work = work;
+    }
+
     void clear() {
-        bids.clear();
+        names.all.clear();
+        publicCategories.all.clear();
+        separations.all.clear();
     }
 
     /** Returns how many keys are taken, as a measure of the work. */
     int select(int impPlace, Imp imp) {
         MediaSlot slot = imp.video.offered ? imp.video : imp.audio;
         place = impPlace;
-        taken.clear();
         pod = slot.offered ? podOf(slot) : Kind.NO_KEY;
-        if (pod == Kind.NO_KEY) {
-            return 0;
-        }
-        byCategory = slot.podSeparations.contains(BY_CATEGORY);
-        for (int bid = 0, end; bid < bids.size() && bids.getLong(bid) < place; bid = end) {
-            end = bid + 3 + (int) bids.getLong(bid + 2);
-            for (int at = bid + 3; at < end && bids.getLong(bid + 1) == pod; at++) {
-                taken.add(bids.getLong(at));
-            }
-        }
-        return bids.size();
+        int keys = names.select() + publicCategories.select() + separations.select();
+        byCategory = isAsked(BY_CATEGORY, slot);
+        return keys;
+    }
+
+    private boolean isAsked(long separation, MediaSlot slot) {
+        return slot.podSeparations.contains(separation) || separations.taken.contains(separation);
     }
 
     private static long podOf(MediaSlot slot) {
         return slot.pod != Kind.NO_KEY || slot.podSeparations.allows(NOT_AT_ALL) ? slot.pod : UNNAMED;
     }
 
-    /** Whether the {@link Ad} may go in the selected imp. A domain and its subdomains are one advertiser's. */
+    /** Whether the {@link Ad} may go in the selected imp. */
     boolean admit(long[] words, int ad) {
-        if (taken.isEmpty()) {
-            return true;
-        }
+        return names.taken.isEmpty() || !(sharesDomain(words, ad) || (byCategory && sharesCategory(words, ad)));
+    }
+
+    /** A registered domain and its subdomains are one advertiser's. */
+    private boolean sharesDomain(long[] words, int ad) {
         int domains = Ad.find(Ad.DOMAINS, words, ad);
         int own = domains + 1 + Clauses.operand(words[domains]);
         for (int at = domains + 1; at < Clauses.end(words, domains); at++) {
-            if (taken.contains(words[at] + (at == own ? ANY_DOMAIN : OWN_DOMAIN))) {
-                return false;
+            if (names.taken.contains(words[at] + (at == own ? ANY_DOMAIN : OWN_DOMAIN))) {
+                return true;
             }
         }
+        return false;
+    }
+
+    private boolean sharesCategory(long[] words, int ad) {
         int categories = Ad.find(Ad.CATEGORIES, words, ad);
-        for (int at = categories + 1; byCategory && at < Clauses.end(words, categories); at += Ad.WORDS_PER_CATEGORY) {
-            if (taken.contains(words[at] + CATEGORY)) {
-                return false;
+        for (int at = categories + 1; at < Clauses.end(words, categories); at += Ad.WORDS_PER_CATEGORY) {
+            int number = (int) words[at + 2];
+            if (number == Ad.NOT_PUBLIC ? names.taken.contains(words[at]) : mayBeTaken(Categories.get(number))) {
+                return true;
             }
         }
-        return true;
+        return false;
+    }
+
+    /** As a {@code bcat} of the taken ones would judge it. */
+    private boolean mayBeTaken(Category category) {
+        KeySet taken = publicCategories.taken;
+        work.add(taken.size() / 2);
+        for (int i = 0; i < taken.size(); i++) {
+            if (category.isBlockedAd(Categories.get((int) taken.get(i)))) {
+                return true;
+            }
+        }
+        return work.isOutOfTime();
     }
 
     /** Notes that the {@link Ad} is bid on the selected imp. */
@@ -85,22 +132,25 @@ public final class Pods {
         if (pod == Kind.NO_KEY) {
             return;
         }
-        int bid = bids.size();
-        bids.add(place);
-        bids.add(pod);
-        bids.add(0);
+        if (byCategory) {
+            separations.add(BY_CATEGORY);
+        }
         int domains = Ad.find(Ad.DOMAINS, words, ad);
         int own = domains + 1 + Clauses.operand(words[domains]);
         for (int at = domains + 1; at < Clauses.end(words, domains); at++) {
-            bids.add(words[at] + ANY_DOMAIN);
+            names.add(words[at] + ANY_DOMAIN);
             if (at == own) {
-                bids.add(words[at] + OWN_DOMAIN);
+                names.add(words[at] + OWN_DOMAIN);
             }
         }
         int categories = Ad.find(Ad.CATEGORIES, words, ad);
         for (int at = categories + 1; at < Clauses.end(words, categories); at += Ad.WORDS_PER_CATEGORY) {
-            bids.add(words[at] + CATEGORY);
+            int number = (int) words[at + 2];
+            if (number == Ad.NOT_PUBLIC) {
+                names.add(words[at]);
+            } else {
+                publicCategories.add(KeySet.code(number));
+            }
         }
-        bids.set(bid + 2, bids.size() - bid - 3);
     }
 }

@@ -1,9 +1,12 @@
 package org.tamberlane.auction.rules;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.List;
 import org.tamberlane.auction.key.Kind;
+import org.tamberlane.auction.request.Limits;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Pricing;
 
@@ -37,7 +40,11 @@ public final class Pricer {
     /** The price after the modifiers that name no deal, which is the same for all creatives. */
     private long sharedParts;
 
-    private boolean hasModifiersOfDeals;
+    /** Where the other matching modifiers start. */
+    private final IntArrayList modifiersOfDeals = new IntArrayList();
+
+    /** The price after those too, by the deal's place. It is in use only while there are some. */
+    private final long[] partsByDeal = new long[Limits.OBJECTS_PER_LIST];
 
     Pricer(Opportunity opportunity) {
         this.opportunity = opportunity;
@@ -75,11 +82,6 @@ public final class Pricer {
         return paced;
     }
 
-    /** As {@link CampaignRules#cost} counts. */
-    static int cost(long[] words, int row) {
-        return (end(words, row) - start(words, row)) / 4;
-    }
-
     @SuppressWarnings("ReferenceEquality")
     public void use(Models latest) {
         if (models != latest) { // Storing a reference costs a collector's barrier.
@@ -91,21 +93,17 @@ public final class Pricer {
         sharedParts = UNKNOWN;
     }
 
-    /** The price for a fit that has its creative, its deal and the campaign's ceiling. At zero the campaign does not bid. */
-    long cpmNanoUsd(long[] words, int row, Fit fit) {
+    /** The price for a fit that has its creative, through the deal at this place. At zero the campaign does not bid. */
+    long cpmNanoUsd(long[] words, int row, Fit fit, int dealPlace) {
         if (isFixed(words, row)) {
-            return fit.cpmNanoUsd;
+            return fit.ceilingCpmNanoUsd;
         }
         if (sharedParts == UNKNOWN) {
-            long paced = (long) WORDS.getOpaque(words, start(words, row) + PACED);
-            hasModifiersOfDeals = false;
-            sharedParts = modified(PARTS_PER_NANO_USD * Math.min(fit.cpmNanoUsd, paced), words, row, Kind.NO_KEY);
+            judgeModifiers(words, row, fit.ceilingCpmNanoUsd);
         }
-        long deal = fit.deal == Fit.NO_DEAL ? Kind.NO_KEY : opportunity.marketplace.deals.get(fit.deal).key;
-        long parts = sharedParts;
-        if (hasModifiersOfDeals && deal != Kind.NO_KEY) {
-            parts = modified(parts, words, row, deal);
-        }
+        long deal = dealPlace == Fit.NO_DEAL ? Kind.NO_KEY : opportunity.marketplace.deals.get(dealPlace).key;
+        long parts =
+                deal == Kind.NO_KEY || modifiersOfDeals.isEmpty() ? sharedParts : partsOfDeal(words, dealPlace, deal);
         int start = start(words, row);
         if (words[start + MODEL] != Kind.NO_KEY) {
             // Without its table a campaign can't know its price.
@@ -118,19 +116,43 @@ public final class Pricer {
         return parts / MILLION * (MILLION / PARTS_PER_NANO_USD);
     }
 
-    /** Applies the matching modifiers that name this deal, or for no deal those that name none. */
-    private long modified(long parts, long[] words, int row, long deal) {
-        long product = parts;
-        for (int clause = start(words, row) + MODIFIERS, to; clause < end(words, row); clause = to) {
+    /** Once for a campaign, whatever its creatives and deals. If the time runs out, its price must not be used. */
+    private void judgeModifiers(long[] words, int row, long ceilingCpmNanoUsd) {
+        long paced = (long) WORDS.getOpaque(words, start(words, row) + PACED);
+        sharedParts = PARTS_PER_NANO_USD * Math.min(ceilingCpmNanoUsd, paced);
+        modifiersOfDeals.clear();
+        Work work = opportunity.work;
+        for (int clause = start(words, row) + MODIFIERS, to;
+                clause < end(words, row) && !work.isOutOfTime();
+                clause = to) {
             to = Clauses.end(words, clause);
-            boolean namesDeals = Audience.namesDeals(words, clause + 1, to);
-            hasModifiersOfDeals |= namesDeals;
-            if ((namesDeals ? Audience.namesDeal(words, clause + 1, deal) : deal == Kind.NO_KEY)
-                    && Audience.includes(words, clause + 1, to, opportunity)) {
-                product = times(product, Clauses.operand(words[clause]));
+            work.add(1 + (to - clause) / 4);
+            if (!Audience.modifierApplies(words, clause + 1, to, opportunity)) {
+                continue;
+            }
+            if (Audience.namesDeals(words, clause + 1, to)) {
+                modifiersOfDeals.add(clause);
+            } else {
+                sharedParts = times(sharedParts, Clauses.operand(words[clause]));
             }
         }
-        return product;
+        if (!modifiersOfDeals.isEmpty()) {
+            Arrays.fill(partsByDeal, 0, opportunity.marketplace.deals.size(), UNKNOWN);
+        }
+    }
+
+    private long partsOfDeal(long[] words, int place, long deal) {
+        if (partsByDeal[place] == UNKNOWN) {
+            opportunity.work.add(modifiersOfDeals.size());
+            partsByDeal[place] = sharedParts;
+            for (int i = 0; i < modifiersOfDeals.size(); i++) {
+                int clause = modifiersOfDeals.getInt(i);
+                if (Audience.namesDeal(words, clause + 1, deal)) {
+                    partsByDeal[place] = times(partsByDeal[place], Clauses.operand(words[clause]));
+                }
+            }
+        }
+        return partsByDeal[place];
     }
 
     private static long times(long parts, int millionths) {

@@ -14,6 +14,9 @@ public final class Schedule {
     /** With the header. */
     public static final int HOURS_WORDS = 4;
 
+    /** One zone moves its clocks by half an hour. */
+    private static final long SHORTEST_HOUR_MILLIS = 1_800_000;
+
     private Schedule() {}
 
     static void setFlight(long[] words, int flight, Offer offer) {
@@ -44,9 +47,15 @@ public final class Schedule {
         return begunAtMillis >= words[flight] && notEndedAtMillis < words[flight + 1];
     }
 
-    /** Whether the hours hold both now and at the latest time at which the ad may be shown. */
+    /** Whether the hours hold from now until the imp expires, and at a time of display after that. */
     static boolean hasHours(long[] words, int clause, Opportunity opportunity) {
-        return hasHour(words, clause, opportunity.wallMillis, opportunity.zones)
+        long expiryMillis = opportunity.wallMillis + 1000L * opportunity.imp.expirySeconds;
+        for (long millis = opportunity.wallMillis; millis < expiryMillis; millis += SHORTEST_HOUR_MILLIS) {
+            if (!hasHour(words, clause, millis, opportunity.zones)) {
+                return false;
+            }
+        }
+        return hasHour(words, clause, expiryMillis, opportunity.zones)
                 && hasHour(words, clause, opportunity.latestShowingMillis, opportunity.zones);
     }
 

@@ -1,13 +1,12 @@
 package org.tamberlane.auction.rules;
 
 import org.tamberlane.auction.key.Kind;
-import org.tamberlane.auction.privacy.DsaTerms;
 import org.tamberlane.campaign.Serving;
 import org.tamberlane.campaign.Serving.Approval;
 
 /**
  * What an exchange may ask of a creative beyond its content, as the clause of an {@link Ad} that follows its format's. The
- * operand holds its weight above two flags. The body is the key of its {@code crid}, and then two words for each
+ * operand holds its weight above three flags. The body is the key of its {@code crid}, and then two words for each
  * registration: the exchange's key, and its approval.
  */
 public final class ServingRules {
@@ -16,12 +15,15 @@ public final class ServingRules {
 
     private static final int DISCLOSES = 1;
     private static final int RENDERS_DISCLOSURE = 2;
-    private static final int FLAG_BITS = 2;
+    private static final int HAS_LONG_NAME = 4;
+    private static final int FLAG_BITS = 3;
 
     private ServingRules() {}
 
     static void write(int code, Serving serving, String crid, Clauses out) {
-        int flags = (serving.dsa().isStated() ? DISCLOSES : 0) | (serving.dsa().renders() ? RENDERS_DISCLOSURE : 0);
+        int flags = (serving.dsa().isStated() ? DISCLOSES : 0)
+                | (serving.dsa().renders() ? RENDERS_DISCLOSURE : 0)
+                | (serving.dsa().passesByteLimit() ? HAS_LONG_NAME : 0);
         int clause = out.open(code, serving.weight() << FLAG_BITS | flags);
         out.add(out.key(Kind.CRID, crid));
         for (Serving.Registration each : serving.exchanges()) {
@@ -34,13 +36,23 @@ public final class ServingRules {
     static boolean hold(long[] words, int clause, Opportunity opportunity) {
         int place = placeOf(opportunity.exchange, words, clause + 2, Clauses.end(words, clause));
         long approval = place == NO_PLACE ? Approval.PENDING.ordinal() : words[clause + 3 + 2 * place];
-        DsaTerms dsa = opportunity.request.context.privacy.dsa;
-        int needed = !dsa.requiresDisclosure() ? 0 : dsa.publisherCannotRender() ? RENDERS_DISCLOSURE : DISCLOSES;
         return (opportunity.rules.requiresApproval()
                         ? approval == Approval.APPROVED.ordinal()
                         : approval != Approval.REJECTED.ordinal())
-                && (Clauses.operand(words[clause]) & needed) == needed
+                && (!opportunity.request.context.privacy.dsa.requiresDisclosure()
+                        || canDisclose(Clauses.operand(words[clause]), opportunity))
                 && !opportunity.imp.excludedCreatives.contains(words[clause + 1]);
+    }
+
+    /** Whether the creative has a disclosure that the exchange would take. */
+    public static boolean canDisclose(long[] words, int ad, Opportunity opportunity) {
+        return canDisclose(Clauses.operand(words[of(words, ad)]), opportunity);
+    }
+
+    private static boolean canDisclose(int flags, Opportunity opportunity) {
+        int needed = opportunity.request.context.privacy.dsa.publisherCannotRender() ? RENDERS_DISCLOSURE : DISCLOSES;
+        int barred = opportunity.rules.countsDisclosedBytes() ? HAS_LONG_NAME : 0;
+        return (flags & (needed | barred)) == needed;
     }
 
     static int weight(long[] words, int ad) {

@@ -3,6 +3,7 @@ package org.tamberlane.auction.settings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.HexFormat;
 import java.util.List;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.campaign.json.Json;
@@ -20,8 +21,13 @@ public record ExtMember(long nameKey, byte[] json) {
                 : Json.parse(ext, "ext")
                         .propertyStream()
                         .map(member -> new ExtMember(
-                                Kind.EXT_NAME.key(member.getKey()),
+                                keyOf(member.getKey()),
                                 (TextNode.valueOf(member.getKey()) + ":" + member.getValue()).getBytes(UTF_8)))
                         .toList();
+    }
+
+    /** Of the name's exact bytes, where other keys leave out spaces and compose accents. A blank name has one too. */
+    public static long keyOf(String name) {
+        return Kind.EXT_NAME.key("0x" + HexFormat.of().formatHex(name.getBytes(UTF_8)));
     }
 }

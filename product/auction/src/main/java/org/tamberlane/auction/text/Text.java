@@ -88,6 +88,15 @@ public final class Text {
         return Math.max(from, length);
     }
 
+    public boolean hasAnyOf(String ascii) {
+        for (int i = 0; i < ascii.length(); i++) {
+            if (find(ascii.charAt(i), 0) < length) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public boolean isAscii() {
         for (int index = 0; index < length; index += Long.BYTES) {
             if ((word(index) & Words.HIGH_BITS) != 0) {

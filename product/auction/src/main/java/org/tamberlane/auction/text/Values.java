@@ -18,6 +18,11 @@ public abstract class Values {
     /** Checks a whole document, whose bytes must then stay as they are. It throws {@link MalformedRequest} if that is broken. */
     public abstract void open(byte[] bytes, int offset, int length);
 
+    /** As {@link #open}, for a reader of nothing but {@code ext.bid_feedback}. The other fields cost no effort. */
+    public void openFeedback(byte[] bytes, int offset, int length) {
+        open(bytes, offset, length);
+    }
+
     /** Strings, numbers and booleans are all scalars, since exchanges send one in place of another. */
     public abstract boolean atScalar();
 
@@ -25,6 +30,9 @@ public abstract class Values {
 
     /** Whether the value ahead, which should be an object, is something else that is not empty. */
     public abstract boolean atMisshapenObject();
+
+    /** Whether the value ahead is a list or a string with an object in it. */
+    public abstract boolean atHiddenObject();
 
     public abstract void skip();
 
@@ -83,6 +91,15 @@ public abstract class Values {
     /** A flag that makes no sense reads as set, which for every flag we read is the careful choice. */
     public boolean flag() {
         return flagOrOther(0) != 0;
+    }
+
+    /** A code or an id. A fraction or a number below zero raises a doubt. */
+    public long natural(long ifAbsent) {
+        int position = position();
+        long millionths = decimal(6, 0);
+        doubt |= millionths < 0 || millionths % 1_000_000 != 0;
+        returnTo(position);
+        return decimal(0, ifAbsent);
     }
 
     /** A whole number, rounded up, or 0. */

@@ -69,13 +69,14 @@ public final class BidEndpoint {
         auctioneer.useProfiles(lookUps);
     }
 
-    /** Returns the losses that the request reported, if it was read. */
+    /** Returns the losses that the request reported, whatever became of it. */
     public @Nullable Feedback handle(
             Request request, Responder responder, Exchange exchange, NoticeUrls urls, ExchangeMeters meters)
             throws RefusedException {
         Feedback feedback = null;
         if (!lookUps.isResuming() && responder.shedIfOverloaded(exchange.longestWaitNanos())) {
             meters.countNoBid(Decline.OVERLOAD);
+            feedback = exchange.billing().hasFeedback() ? readFeedback(request) : null;
         } else if (read(request, meters)) {
             if (optsOut(request)) {
                 auctioneer.forbidPersonalData();
@@ -85,6 +86,7 @@ public final class BidEndpoint {
         } else {
             meters.countMalformed();
             responder.send(Answer.error(400, auctioneer.problem()));
+            feedback = auctioneer.feedback();
         }
         if (postponed) {
             postponed = false;
@@ -111,6 +113,19 @@ public final class BidEndpoint {
         } catch (RefusedException e) {
             meters.countMalformed();
             throw e;
+        }
+    }
+
+    /** Of a request that has had its answer unread. */
+    private @Nullable Feedback readFeedback(Request request) {
+        try {
+            ByteBuffer body = request.body();
+            OpenRtbDecoder ofBody = request.bodyType() == BodyType.JSON ? decoder : protobufDecoder;
+            ofBody.decodeFeedback(
+                    body.array(), body.arrayOffset() + body.position(), body.remaining(), auctioneer.feedback());
+            return auctioneer.feedback();
+        } catch (RefusedException _) {
+            return null;
         }
     }
 

@@ -213,7 +213,8 @@ final class Reservations implements Buyer {
         return billing().seconds(format);
     }
 
-    private int windowFor(int seconds) {
+    @Override
+    public int windowFor(int seconds) {
         return seconds <= winWindowSeconds()
                 ? Windows.ORDINARY
                 : Windows.covering(seconds, billing().mostSeconds());

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import java.nio.ByteBuffer;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -18,6 +20,8 @@ import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.bidder.bid.BidEndpoint;
 import org.tamberlane.bidder.bid.BidderParts;
@@ -37,6 +41,7 @@ import org.tamberlane.http.framing.Answer;
 import org.tamberlane.http.framing.Gunzip;
 import org.tamberlane.http.framing.Request;
 import org.tamberlane.http.framing.RequestReader;
+import org.tamberlane.node.config.BillingConfig;
 import org.tamberlane.status.MatchCounts;
 
 /** The request path over a real index and wallet, with a client that the test controls. */
@@ -57,6 +62,7 @@ class RouterTest {
     private final PlayMoney money =
             new PlayMoney(List.of(CampaignJson.parse(CAMPAIGN).offer()), campaigns.listenerFor(0));
     private Settings settings = settings("old+key", "new-key");
+    private final PrometheusRegistry metrics = new PrometheusRegistry();
     private final Router router = new Router(
             () -> settings,
             new BidEndpoint(
@@ -70,7 +76,7 @@ class RouterTest {
                     0),
             List.of(),
             (_, _) -> {},
-            new Meters(new PrometheusRegistry()));
+            new Meters(metrics));
 
     @BeforeEach
     void fund() throws Exception {
@@ -265,6 +271,32 @@ class RouterTest {
         assertThat(post(URL, "", "not JSON", queued).status).isEqualTo(400);
     }
 
+    @ParameterizedTest
+    @CsvSource({"46, 204", "0, 400"})
+    void hearsTheFeedbackOfAShedOrMalformedRequest(long backlogMillis, int status) throws Exception {
+        var billing = new BillingConfig(List.of(0, 0, 0, 0), 3_600, true);
+        settings = settings(billing, "old+key");
+        var client = new Client();
+        client.backlogNanos = backlogMillis * MILLIS;
+        String body = """
+                {"ext": {"bid_feedback": [{"creative_status_code": 79, "event_notification_token": {"payload": "%s"}}]}}""".formatted("t".repeat(64));
+        assertThat(post(URL, "", body, client).status).isEqualTo(status);
+        var counts = (CounterSnapshot)
+                metrics.scrape(name -> name.contains("feedback_losses")).get(0);
+        assertThat(counts.getDataPoints().stream()
+                        .mapToDouble(count -> count.getValue())
+                        .sum())
+                .isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"octet-stream", "x-protobuf", "Protobuf; proto=BidRequest", "vnd.google.protobuf", "x-google-protobuf"})
+    void readsProtobufUnderEachOfItsNames(String type) throws Exception {
+        String body = new String(HexFormat.of().parseHex("0a017212030a0131"), UTF_8); // An imp with no format
+        assertThat(post(URL, "Content-Type: application/" + type + "\r\n", body, new Client()).status)
+                .isEqualTo(204);
+    }
+
     @Test
     void obeysTheStopSwitch() throws Exception {
         for (Stops stops : List.of(
@@ -320,8 +352,12 @@ class RouterTest {
     }
 
     private static Settings settings(String... keys) {
-        var exchange =
-                new Exchange(ExchangeSettings.standard("x", false), 10 * MILLIS, "X-Api-Key", List.of(keys), true);
+        return settings(BillingConfig.DEFAULT, keys);
+    }
+
+    private static Settings settings(BillingConfig billing, String... keys) {
+        var exchange = new Exchange(
+                ExchangeSettings.standard("x", false), 10 * MILLIS, "X-Api-Key", List.of(keys), true, billing);
         return new Settings(Map.of("x", exchange), "http://notices.example", Map.of("1", new byte[] {1}), "1");
     }
 

@@ -31,7 +31,7 @@ public final class BiddingHours {
      *
      * @param endMillis the end of today, or of the flight if that comes first
      * @param lastMillis the end of the time that the money is spread over, which is later only with {@code flight} pacing
-     * @param delayMillis a bid also needs the time this much later to lie in one of the hours
+     * @param delayMillis a bid also needs all of the time until this much later to lie in the hours
      */
     public record Schedule(
             long startMillis,
@@ -108,7 +108,10 @@ public final class BiddingHours {
         for (int span = 0; span < starts.length; span++) {
             long start = starts[span];
             double millis = (double) ((span + 1 < starts.length ? starts[span + 1] : endMillis) - start);
-            boolean mayShow = byHourOfWeek[hourOfWeek(start + schedule.delayMillis, schedule.zone)] > 0;
+            boolean mayShow = hasAll(
+                    byHourOfWeek,
+                    hourOfWeek(start, schedule.zone),
+                    hourOfWeek(start + schedule.delayMillis, schedule.zone));
             double perMilli = mayShow ? byHourOfWeek[hourOfWeek(start, schedule.zone)] : 0;
             wallMillis[span + 1] = wallMillis[span] + millis;
             biddingMillis[span + 1] = biddingMillis[span] + (perMilli > 0 ? millis : 0);
@@ -173,12 +176,22 @@ public final class BiddingHours {
             long left = millis - hour * HOUR_MILLIS;
             long weeks = left / (WEEK_HOURS * HOUR_MILLIS);
             long inThisHour = weeks * HOUR_MILLIS + Math.min(HOUR_MILLIS, left % (WEEK_HOURS * HOUR_MILLIS));
-            int shown = (int) ((firstHour + hour + delayMillis / HOUR_MILLIS) % WEEK_HOURS);
-            double allowed = (byHourOfWeek[shown] > 0 ? 1 - spilling : 0)
-                    + (byHourOfWeek[(shown + 1) % WEEK_HOURS] > 0 ? spilling : 0);
+            int shown = (int) (delayMillis / HOUR_MILLIS) + firstHour + hour;
+            double allowed = (hasAll(byHourOfWeek, firstHour + hour, shown) ? 1 - spilling : 0)
+                    + (hasAll(byHourOfWeek, firstHour + hour, shown + 1) ? spilling : 0);
             sum += byHourOfWeek[(firstHour + hour) % WEEK_HOURS] * allowed * (double) inThisHour;
         }
         return sum;
+    }
+
+    /** Whether every hour from the first to the last has traffic, also across the week's end. */
+    private static boolean hasAll(double[] byHourOfWeek, int first, int last) {
+        for (int later = Math.floorMod(last - first, WEEK_HOURS); later >= 0; later--) {
+            if (byHourOfWeek[(first + later) % WEEK_HOURS] == 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static int hourOfWeek(long wallMillis, ZoneRules zone) {

@@ -18,9 +18,6 @@ public final class ServingJson {
     private static final int MAX_WEIGHT = 1_000_000;
     private static final int MAX_EXT_LENGTH = 4_000;
 
-    /** The limit of the IAB's extension. */
-    private static final int MAX_DISCLOSED_LENGTH = 100;
-
     /** It travels in each click's address, and then in a {@code Location} header. */
     private static final Pattern ADDRESS = Pattern.compile("(?i)https?://[A-Za-z0-9\\[][!-~&&[^\"<>\\\\]]{0,999}");
 
@@ -107,9 +104,9 @@ public final class ServingJson {
     }
 
     private static Disclosure disclosure(Fields fields) {
-        String paid = fields.required("paid").text(MAX_DISCLOSED_LENGTH);
+        String paid = fields.required("paid").text(Disclosure.MAX_NAME_LENGTH);
         return new Disclosure(
-                fields.optional("behalf", paid, value -> value.text(MAX_DISCLOSED_LENGTH)),
+                fields.optional("behalf", paid, value -> value.text(Disclosure.MAX_NAME_LENGTH)),
                 paid,
                 fields.optional("renders", false, Value::flag));
     }

@@ -22,6 +22,12 @@ public final class Flaws {
     private static final Pattern MISSPELT_MACRO = Pattern.compile(
             "TAMBERLANE_|(?:[{\\[]|%7[Bb]|%%)\\s{0,9}+(?i:t[ambe]{2}[amberlni]{5,9}[_ -]\\w{0,12}[_ -]?(?:url|bil)|(?:t\\w{0,12}_)?billing_url\\s{0,9}+(?:}|%7D))");
 
+    /** As OpenRTB and Google write them. */
+    private static final Pattern MACRO = Pattern.compile("\\$\\{[^}]*+}|%%[^%]++%%");
+
+    /** As VAST and ad servers do, and some pages' own parameters too. */
+    private static final Pattern LIKELY_MACRO = Pattern.compile("=\\[[A-Za-z_]{3,}+]|\\{[A-Za-z_][\\w.]*+}");
+
     private final List<Flaw> found = new ArrayList<>();
 
     /** Of the creative that is being checked. */
@@ -74,6 +80,7 @@ public final class Flaws {
 
     private void checkCreative(String path, Creative creative) {
         serving = creative.serving();
+        checkServing(path);
         add(
                 path + "domain",
                 creative.domain(),
@@ -106,6 +113,29 @@ public final class Flaws {
                             path + "markup",
                             url,
                             "is loaded over http, so the creative does not bid where the request says secure: 1"));
+        }
+    }
+
+    private void checkServing(String path) {
+        String page = serving.clickUrl();
+        String unfilled = ", which nobody can fill, since the page is signed into the click's address";
+        if (MACRO.matcher(page).find() || MISSPELT_MACRO.matcher(page).find()) {
+            add(path + "click_url", page, "has a macro" + unfilled);
+        } else if (LIKELY_MACRO.matcher(page).find()) {
+            warn(path + "click_url", page, "seems to have a macro" + unfilled);
+        }
+        checkUnfilled(path + "preview_url", serving.previewUrl());
+        if (serving.dsa().passesByteLimit()) {
+            warn(
+                    path + "dsa",
+                    "",
+                    "has a name of over 100 bytes in UTF-8, which Prebid Server refuses, so the creative does not bid there if a disclosure is required");
+        }
+    }
+
+    private void checkUnfilled(String field, String text) {
+        if (MISSPELT_MACRO.matcher(text).find()) {
+            add(field, text, "has a macro that is never filled here");
         }
     }
 
@@ -238,6 +268,7 @@ public final class Flaws {
                     text.contains(Creative.BILLING_MACRO)
                             ? "has the billing macro, which belongs in impression_trackers"
                             : Damage.ofText(text));
+            checkUnfilled(path + "assets[" + i + "].text", text.replace(Creative.BILLING_MACRO, ""));
         }
     }
 

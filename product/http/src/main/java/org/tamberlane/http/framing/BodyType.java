@@ -7,7 +7,12 @@ public enum BodyType {
     /** Any type but the others, since clients seldom name it rightly. */
     JSON("application/json"),
     OCTET_STREAM("application/octet-stream"),
-    PROTOBUF("application/x-protobuf");
+    X_PROTOBUF("application/x-protobuf"),
+    PROTOBUF("application/protobuf"),
+    GOOGLE_PROTOBUF("application/vnd.google.protobuf"),
+    X_GOOGLE_PROTOBUF("application/x-google-protobuf");
+
+    private static final BodyType[] ALL = values();
 
     private final String mediaType;
 
@@ -25,9 +30,11 @@ public enum BodyType {
     static BodyType of(byte[] bytes, int from, int to) {
         int semicolon = Ascii.indexOf(bytes, from, to, ';');
         int end = Ascii.trimBlanks(bytes, from, semicolon < 0 ? to : semicolon);
-        if (Ascii.equalsIgnoreCase(bytes, from, end, OCTET_STREAM.mediaType)) {
-            return OCTET_STREAM;
+        for (BodyType type : ALL) {
+            if (Ascii.equalsIgnoreCase(bytes, from, end, type.mediaType)) {
+                return type;
+            }
         }
-        return Ascii.equalsIgnoreCase(bytes, from, end, PROTOBUF.mediaType) ? PROTOBUF : JSON;
+        return JSON;
     }
 }

@@ -57,6 +57,10 @@ final class ExchangeProfiles {
         return new Setting(exchange.path(), filled, exchange.folder());
     }
 
+    static boolean countsDisclosedBytes(Setting exchange) {
+        return exchange.get("profile").or("", Setting::text).equals("prebid-server");
+    }
+
     private static JsonNode all() {
         try {
             return new YAMLMapper().readTree(PROFILES);

@@ -93,7 +93,8 @@ final class ExchangeReader {
                 exchange.get("requires_approval").or(false, Setting::flag),
                 exchange.get("billing_notice").or(BillingNotice.BURL, s -> s.choice(BillingNotice.class)),
                 exchange.get("click_macro").or("", s -> macro(s, "%%CLICK_URL_UNESC%%")),
-                exchange.get("report_losses").or(usuallyReportsLosses, Setting::flag));
+                exchange.get("report_losses").or(usuallyReportsLosses, Setting::flag),
+                ExchangeProfiles.countsDisclosedBytes(exchange));
     }
 
     private static long stepNanos(Setting step) {

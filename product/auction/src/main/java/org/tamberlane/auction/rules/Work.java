@@ -1,4 +1,4 @@
-package org.tamberlane.auction.index;
+package org.tamberlane.auction.rules;
 
 import java.util.function.BooleanSupplier;
 
@@ -29,7 +29,7 @@ public final class Work {
     }
 
     /** For entries of an array that were only passed over. */
-    void addScanned(int entries) {
+    public void addScanned(int entries) {
         untilLook -= entries;
     }
 
