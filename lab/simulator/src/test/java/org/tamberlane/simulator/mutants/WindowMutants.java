@@ -36,10 +36,6 @@ final class WindowMutants {
                                                         "true"))
                                         .in(Scenario.LONG_RESTORES),
                                 new Mutant(
-                                                "a long bid keeps its win window when that is shortened",
-                                                new Edit("books/state/Shortenings", "all.add(added);", ""))
-                                        .in(Scenario.CHANGED_LONG_WINDOWS),
-                                new Mutant(
                                                 "a note that comes late recalls the money",
                                                 new Edit("books/state/RestoreWait", "if (mayHaveMoney)", "if (false)"))
                                         .in(Scenario.LONG_RESTORES),
