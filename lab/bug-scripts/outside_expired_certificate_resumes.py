@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A ledger node opens no new link for a certificate that has expired (S8).
+"""A ledger node opens no new link or Raft connection for a certificate that has expired (S8).
 
-A broker's certificate with 10 s left opens a link. After it has expired, its holder dials again and offers the first
-link's TLS session. With --control it offers none.
+A ledger's certificate with 10 s left opens one of each. After it has expired, its holder dials again and offers the
+first TLS session. With --control it offers none.
 """
 
 import re
@@ -16,6 +16,9 @@ from lib.cluster import local_cluster
 
 CONTROL = "--control" in sys.argv
 VALID_S = 10
+# HTTP/2's preface, empty settings and a ping, whose eight bytes come back; and a link's heartbeat.
+PING = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes.fromhex("000000040000000000 000008060000000000") + b"admitted"
+GREETINGS = {"link_port": (b"", bytes(4)), "raft_port": (PING, b"admitted")}
 AUTHORITY = """
 [ca]
 default_ca = fleet
@@ -25,19 +28,25 @@ serial = serial
 new_certs_dir = .
 default_md = sha256
 policy = any
-x509_extensions = broker
+x509_extensions = ledger
 [any]
 commonName = supplied
-[broker]
-subjectAltName = URI:urn:tamberlane:role:broker
+[ledger]
+subjectAltName = URI:urn:tamberlane:role:ledger
 """
 
 
-def dial(context: ssl.SSLContext, port: int, session: ssl.SSLSession | None) -> ssl.SSLSession | None:
-    """The link's session if the node admits it, which it shows by a heartbeat."""
+def dial(context: ssl.SSLContext, fleet: str, name: str, session: ssl.SSLSession | None) -> ssl.SSLSession | None:
+    """The connection's session if the node admits it at the port of that name."""
+    port = int(re.search(rf"(?s)ledgers:.*?{name}: (\d+)", fleet)[1])
+    greeting, welcome = GREETINGS[name]
     try:
         with context.wrap_socket(socket.create_connection(("127.0.0.1", port), 5), session=session) as link:
-            return link.session if link.recv(4) == bytes(4) else None
+            link.sendall(greeting)
+            heard = b""
+            while welcome not in heard and (more := link.recv(4096)):
+                heard += more
+            return link.session if welcome in heard else None
     except OSError:
         return None
 
@@ -45,11 +54,11 @@ def dial(context: ssl.SSLContext, port: int, session: ssl.SSLSession | None) -> 
 def check() -> str:
     with local_cluster(regions=1, rtt="0") as cluster:
         here, authority = cluster.scratch, next(cluster.dir.rglob("ca.pem"))
-        port = int(re.search(r"(?s)ledgers:.*?link_port: (\d+)", (cluster.dir / "fleet.yaml").read_text())[1])
+        fleet = (cluster.dir / "fleet.yaml").read_text()
         for name, text in {"ca.cnf": AUTHORITY, "index": "", "serial": "01\n"}.items():
             (here / name).write_text(text)
         ask = (
-            "req -new -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=broker -keyout short.key -out"
+            "req -new -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=ledger -keyout short.key -out"
             " short.csr"
         )
         command("openssl", *ask.split(), cwd=here)
@@ -62,13 +71,12 @@ def check() -> str:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         context.load_cert_chain(here / "short.pem", here / "short.key")
-        session = dial(context, port, None)
-        require(session, "the set-up failed: the certificate was refused while it was valid")
+        context.set_alpn_protocols(["h2", "tamberlane-lanes"])
+        sessions = {name: dial(context, fleet, name, None) for name in GREETINGS}
+        require(all(sessions.values()), f"the set-up failed: the valid certificate was refused: {sessions}")
         time.sleep(expiry + 3 - time.time())
-        again = dial(context, port, None if CONTROL else session)
-    require(
-        not again, f"an expired certificate opened a link, with a ticket that lasts {session.ticket_lifetime_hint} s"
-    )
+        opened = [name for name in GREETINGS if dial(context, fleet, name, None if CONTROL else sessions[name])]
+    require(not opened, f"an expired certificate was admitted at {opened}")
     return "the expired certificate was refused"
 
 

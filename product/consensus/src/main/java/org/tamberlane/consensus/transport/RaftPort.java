@@ -1,12 +1,17 @@
 package org.tamberlane.consensus.transport;
 
 import java.net.SocketAddress;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.EnumSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import org.apache.ratis.grpc.server.GrpcServices;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
@@ -70,6 +75,7 @@ final class RaftPort implements GrpcServices.Customizer {
                 .addTransportFilter(new ServerTransportFilter() {
                     @Override
                     public Attributes transportReady(Attributes attributes) {
+                        requireInDate(Objects.requireNonNull(attributes.get(Grpc.TRANSPORT_ATTR_SSL_SESSION)));
                         ConnectionLimit.Place place = placesByPeer.get(attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
                         if (place != null) {
                             place.keep();
@@ -77,6 +83,15 @@ final class RaftPort implements GrpcServices.Customizer {
                         return attributes;
                     }
                 });
+    }
+
+    /** A resumed session has not been through the trust manager. The exception ends the connection. */
+    private static void requireInDate(SSLSession session) {
+        try {
+            ((X509Certificate) session.getPeerCertificates()[0]).checkValidity();
+        } catch (CertificateException | SSLPeerUnverifiedException e) {
+            throw new IllegalStateException("the peer's certificate is not valid now: " + e.getMessage(), e);
+        }
     }
 
     private ServerChannel newListener() {
