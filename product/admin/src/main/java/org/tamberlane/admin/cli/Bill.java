@@ -7,10 +7,13 @@ import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.command.UserError;
@@ -21,68 +24,121 @@ final class Bill {
             .enable(CsvParser.Feature.WRAP_AS_ARRAY, CsvParser.Feature.TRIM_SPACES)
             .build();
 
+    private static final Pattern TOTAL = Pattern.compile(
+            "(?iU)(\\p{L}{1,20}[ -]?)?(tota{1,2}l[se]?|su[m]{1,2}[ae]?|somme|gesamt\\p{L}*|итого|合計|合计)\\b.*");
+
+    /** Joined files have byte order marks in their middle, and one hides the quotation marks of its cell from the parser. */
+    private static final Pattern MARKED = Pattern.compile("^\uFEFF+(?:\"(.*)\"$)?");
+
+    /**
+     * A row that sums others.
+     *
+     * @param section the sum of the bids since the last such row or header
+     */
+    private record Total(int row, boolean isNamed, BigInteger stated, BigInteger section) {}
+
+    private final Map<String, BigInteger> costs = new HashMap<>();
+    private final List<Total> totals = new ArrayList<>();
+    private List<String> headings = List.of();
+    private BigInteger section = BigInteger.ZERO;
+    private int number;
+    private int lastBid;
+
     private Bill() {}
 
     /** The nano-dollars by bid id. The rows of one id add up, so a credit offsets its charge and a repeat shows. */
     static Map<String, BigInteger> read(Path file) {
-        Map<String, BigInteger> costs = new HashMap<>();
-        int number = 0;
+        var bill = new Bill();
         try (MappingIterator<String[]> rows = CSV.readerFor(String[].class).readValues(file.toFile())) {
-            List<String> headings = List.of();
+            int firstRow = 0;
             while (rows.hasNextValue()) {
-                number++;
-                List<String> cells =
-                        Stream.of(rows.nextValue()).map(String::strip).toList();
-                if (cells.stream().allMatch(String::isEmpty)) {
-                    continue;
-                }
-                if (headings.isEmpty()) {
-                    headings = headings(cells);
-                } else {
-                    add(costs, headings, cells);
+                bill.number++;
+                List<String> cells = Stream.of(rows.nextValue())
+                        .map(cell -> MARKED.matcher(cell)
+                                .replaceFirst("$1")
+                                .replace('\u00a0', ' ')
+                                .strip())
+                        .toList();
+                if (!cells.stream().allMatch(String::isEmpty)) {
+                    firstRow = firstRow == 0 ? bill.number : firstRow;
+                    bill.take(cells);
                 }
             }
-            if (headings.isEmpty()) {
+            if (firstRow == 0) {
                 throw new UserError(file + " is empty; it needs at least the header bid_id,cost");
             }
-            return costs;
+            if (bill.headings.isEmpty()) {
+                bill.number = firstRow;
+                throw badHeader();
+            }
+            bill.checkTotals();
+            return bill.costs;
         } catch (IllegalArgumentException e) {
-            throw new UserError(file + ", row " + number + ": " + e.getMessage(), e);
+            throw new UserError(file + ", row " + bill.number + ": " + e.getMessage(), e);
         } catch (JsonProcessingException e) {
-            throw new UserError(file + " is not valid CSV near row " + number + ": " + e.getOriginalMessage(), e);
+            throw new UserError(file + " is not valid CSV near row " + bill.number + ": " + e.getOriginalMessage(), e);
         } catch (IOException e) {
             throw new UserError("cannot read " + file + ": " + e.getMessage(), e);
         }
     }
 
-    private static List<String> headings(List<String> cells) {
-        List<String> headings =
+    /** Rows above the first header are titles. */
+    private void take(List<String> cells) {
+        List<String> folded =
                 cells.stream().map(cell -> cell.toLowerCase(Locale.ROOT)).toList();
-        for (String name : List.of("bid_id", "cost")) {
-            if (headings.stream().filter(name::equals).count() != 1) {
-                throw new IllegalArgumentException(
-                        "the header needs one column each of bid_id and cost, between commas");
+        if (folded.contains("bid_id")) {
+            if (Collections.frequency(folded, "bid_id") != 1 || Collections.frequency(folded, "cost") != 1) {
+                throw badHeader();
             }
+            headings = folded;
+            section = BigInteger.ZERO;
+        } else if (!headings.isEmpty()) {
+            add(cells);
         }
-        return headings;
     }
 
-    private static void add(Map<String, BigInteger> costs, List<String> headings, List<String> cells) {
+    private void add(List<String> cells) {
         if (cells.size() != headings.size()) {
             throw new IllegalArgumentException("it has " + cells.size() + " cells, and the header " + headings.size());
         }
         String id = cells.get(headings.indexOf("bid_id"));
-        if (id.isEmpty()) {
-            throw new IllegalArgumentException("bid_id is empty");
+        BigInteger cost = cost(cells.get(headings.indexOf("cost")));
+        boolean isNamedTotal = (id.isEmpty() ? cells.stream() : Stream.of(id)).anyMatch(TOTAL.asMatchPredicate());
+        if (isNamedTotal || id.isEmpty()) {
+            totals.add(new Total(number, isNamedTotal, cost, section));
+            section = BigInteger.ZERO;
+        } else {
+            costs.merge(id, cost, BigInteger::add);
+            section = section.add(cost);
+            lastBid = number;
         }
+    }
+
+    /** A total that is no sum of bids would bill money that nothing is compared with. */
+    private void checkTotals() {
+        BigInteger all = costs.values().stream().reduce(BigInteger.ZERO, BigInteger::add);
+        for (Total total : totals) {
+            number = total.row;
+            if (!total.isNamed && (total.row < lastBid || !total.stated.equals(all))) {
+                throw new IllegalArgumentException("bid_id is empty");
+            }
+            if (!total.stated.equals(all) && !total.stated.equals(total.section)) {
+                throw new IllegalArgumentException(
+                        "its total is %s, and the bids come to %s; leave the row out to compare the bids alone"
+                                .formatted(Money.format(total.stated), Money.format(all)));
+            }
+        }
+    }
+
+    private static BigInteger cost(String cell) {
         try {
-            costs.merge(
-                    id,
-                    BigInteger.valueOf(
-                            Money.parse(cells.get(headings.indexOf("cost"))).nanoUsd()),
-                    BigInteger::add);
+            return BigInteger.valueOf(Money.parse(cell).nanoUsd());
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("cost " + e.getMessage(), e);
         }
+    }
+
+    private static IllegalArgumentException badHeader() {
+        return new IllegalArgumentException("the header needs one column each of bid_id and cost, between commas");
     }
 }

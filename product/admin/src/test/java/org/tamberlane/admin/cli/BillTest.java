@@ -1,0 +1,51 @@
+package org.tamberlane.admin.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BillTest {
+    @TempDir
+    Path dir;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "bid_id,cost/a,1/b,2/Total,3",
+                "bid_id,cost/a,1/Subtotal,1/b,2/Sub-total,2/GRAND TOTAL:,3.00",
+                "bid_id,cost/Total (2 bids),3/a,1/b,2",
+                "day,bid_id,cost/1,a,1/1,b,2/Total,,3",
+                "bid_id,cost/a,1/b,2/,3",
+                "\ufeffbid_id,cost/a,1/\ufeffb\u00a0,2",
+                "\ufeff\ufeffbid_id,cost/a,1/Total,1/\ufeff\"cost\",\"bid_id\"/2,b/2,Total",
+                "Invoice 2027-01//Account,7/bid_id,cost/a,1/b,2"
+            })
+    void onlyBidsAreRead(String rows) throws IOException {
+        assertThat(read(rows))
+                .isEqualTo(Map.of("a", BigInteger.valueOf(1_000_000_000), "b", BigInteger.valueOf(2_000_000_000)));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            bid_id,cost/a,1/Total,1.01 | row 3: its total is 1.01, and the bids come to 1.00
+            bid_id,cost/a,1/,1/b,1     | row 3: bid_id is empty
+            bid_id,cost/a,0.002/,0.003 | row 3: bid_id is empty
+            id,cost/a,1                | row 1: the header needs one column each of bid_id and cost
+            """)
+    void noMoneyIsPassedOver(String rows, String message) {
+        assertThatThrownBy(() -> read(rows)).hasMessageContaining(message);
+    }
+
+    private Map<String, BigInteger> read(String rows) throws IOException {
+        return Bill.read(Files.writeString(dir.resolve("bill.csv"), rows.replace('/', '\n')));
+    }
+}
