@@ -14,7 +14,6 @@ import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -78,7 +77,8 @@ public final class AdminClient implements AutoCloseable {
     /** A successful one. */
     record Answer(HttpHeaders headers, InputStream body) {}
 
-    private Duration longestWait = ChronoUnit.FOREVER.getDuration();
+    /** A node whose disk hangs still answers probes. A sound one may be quiet for a pass over all campaigns. */
+    private Duration longestWait = Duration.ofMinutes(10);
 
     /** A refusal that the caller can overrule. */
     static final class Conflict extends UserError {

@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.HashMap;
@@ -35,6 +36,9 @@ import picocli.CommandLine.Spec;
         description =
                 "Compares an exchange's bill with the win log. Lists each difference as CSV, and exits 1 if there is any.")
 final class ReconcileCommand extends AdminCommand {
+    /** A node sends nothing while it reads past the wins of other exchanges and dates. */
+    private static final Duration LONGEST_STALL = Duration.ofHours(12);
+
     @Spec
     private CommandSpec command;
 
@@ -74,6 +78,7 @@ final class ReconcileCommand extends AdminCommand {
         }
         String path = winsPath();
         Map<String, BigInteger> billed = Bill.read(file);
+        client.giveUpAfter(LONGEST_STALL);
         readWins(client, path);
 
         NavigableSet<String> differing = new TreeSet<>();
