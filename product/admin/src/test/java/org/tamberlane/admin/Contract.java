@@ -33,7 +33,7 @@ final class Contract {
 
     static void check(HttpResponse<String> response) {
         String path = response.uri()
-                .getPath()
+                .getRawPath()
                 .replaceFirst("^/v1/(campaigns|advertisers|orders|models|audiences|users)/[^/]+", "/v1/$1/{id}");
         String method = response.request().method().toLowerCase(Locale.ROOT);
         JsonNode described = response.statusCode() >= 400

@@ -3,9 +3,12 @@ package org.tamberlane.admin.http;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.node.config.AdminToken.Role;
 
@@ -80,18 +83,26 @@ public record Route(
 
     /** The value of the {@code {id}} segment, empty if this route has none; or null if the path is not this route's. */
     @Nullable
-    String match(String requestPath) {
-        int open = path.indexOf("{id}");
-        if (open < 0) {
-            return path.equals(requestPath) ? "" : null;
+    String match(List<String> segments) {
+        List<String> own = List.of(path.split("/", -1));
+        int at = own.indexOf("{id}");
+        if (at < 0 || segments.size() < own.size()) {
+            return own.equals(segments) ? "" : null;
         }
-        String suffix = path.substring(open + "{id}".length());
-        int end = requestPath.length() - suffix.length();
-        if (end <= open || !requestPath.regionMatches(0, path, 0, open) || !requestPath.endsWith(suffix)) {
-            return null;
-        }
-        String id = requestPath.substring(open, end);
-        // Only a user's id, which may be base64, can hold a slash.
-        return id.contains("/") && !path.startsWith("/v1/users/") ? null : id;
+        // Only a user's id, which may be base64, can hold a slash that is not escaped.
+        int end = at + 1 + (path.startsWith("/v1/users/") ? segments.size() - own.size() : 0);
+        String id = String.join("/", segments.subList(at, end));
+        return !id.isEmpty()
+                        && own.subList(0, at).equals(segments.subList(0, at))
+                        && own.subList(at + 1, own.size()).equals(segments.subList(end, segments.size()))
+                ? id
+                : null;
+    }
+
+    /** Each is decoded by itself, so that an escaped slash stays in its segment. */
+    static List<String> segments(String rawPath) {
+        return Stream.of(rawPath.split("/", -1))
+                .map(raw -> URLDecoder.decode(raw.replace("+", "%2B"), StandardCharsets.UTF_8))
+                .toList();
     }
 }

@@ -67,7 +67,7 @@ public final class Router {
     }
 
     private void dispatch(WebRequest request, Admission.Ticket ticket, Reply reply) throws IOException {
-        String path = request.path();
+        List<String> path = Route.segments(Objects.toString(request.uri().getRawPath(), ""));
         List<Route> atPath =
                 routes.stream().filter(route -> route.match(path) != null).toList();
         Route route = atPath.stream()
