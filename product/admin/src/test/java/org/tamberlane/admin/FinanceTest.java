@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.TimeCommand;
@@ -296,5 +297,50 @@ class FinanceTest extends ApiTest {
 
     private static BigDecimal amount(JsonNode line, String column) {
         return new BigDecimal(line.get(column).asText());
+    }
+
+    @Test
+    void aLineThatNamesADateHasAllOfItAndNoMore() {
+        api.put(campaign("west").put("advertiser", "both")).expect(201);
+        api.put(campaign("east").put("advertiser", "both").put("time_zone", "Asia/Tokyo"))
+                .expect(201);
+        testWins.add("west", "one", 1_000_000);
+        testWins.add("east", "one", 2_000_000);
+        api.setWallTime(START.plus(Duration.ofHours(4)));
+
+        for (String by : List.of("advertiser", "order", "exchange", "day")) {
+            assertThat(api.get("/v1/spend?group_by=" + by).body())
+                    .isEqualTo(api.get("/v1/spend?from=2020-01-04&to=2020-01-05&group_by=" + by)
+                            .body());
+        }
+        assertThat(api.get("/v1/advertisers/both/spend").body())
+                .isEqualTo(api.get("/v1/advertisers/both/spend?day=2020-01-05").body());
+    }
+
+    /** The member has $100 a day from January 4, its order $10 from the 5th, and its advertiser $20 from the 6th. */
+    @Test
+    void aGroupsMonthSumsTheBudgetsOfItsDaysHoweverOld() {
+        api.call("PUT", "/v1/orders/o", "{\"advertiser\": \"own\"}").expect(201);
+        api.put(campaign("member").put("advertiser", "own").put("order", "o")).expect(201);
+        api.setWallTime(START.plus(Duration.ofDays(1)));
+        api.call("PATCH", "/v1/orders/o", "{\"daily_budget\": 10}").expect(200);
+        api.setWallTime(START.plus(Duration.ofDays(2)));
+        api.call("PUT", "/v1/advertisers/own", "{\"daily_budget\": 20}").expect(201);
+
+        assertThat(monthBudgets("2020-01-06")).containsExactly("120.00", "120.00", "220.00", "220.00");
+        for (int month = 0; month < 6; month++) {
+            api.setWallTime(START.plus(Duration.ofDays(30 + 30L * month)));
+            passLedgerSeconds(3_700 * month, 3_700 * (month + 1));
+            api.shards.forEach(MemoryShard::restart);
+            api.call("PATCH", "/v1/orders/o", "{\"daily_budget\": 7}").expect(200);
+            assertThat(monthBudgets("2020-01-31")).containsExactly("370.00", "370.00", "720.00", "720.00");
+        }
+    }
+
+    private List<String> monthBudgets(String to) {
+        return Stream.of("order", "advertiser")
+                .map(by -> api.get("/v1/spend?advertiser=own&from=2020-01-01&to=" + to + "&group_by=month," + by))
+                .flatMap(line -> Stream.of(line.text("budget"), line.text("limit")))
+                .toList();
     }
 }

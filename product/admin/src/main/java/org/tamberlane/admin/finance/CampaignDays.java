@@ -21,6 +21,10 @@ record CampaignDays(CampaignHistory history, OrderOfDays order, boolean isDelete
         return advertisers.test(history.today().advertiser());
     }
 
+    Stream<DaySpend> today() {
+        return shown(List.of(history.today()));
+    }
+
     Stream<DaySpend> within(DayRange range) {
         return shown(history.spend(range.first(), range.last()));
     }

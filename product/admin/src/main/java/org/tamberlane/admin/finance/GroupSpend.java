@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Lane;
@@ -73,6 +74,11 @@ public record GroupSpend(GroupId.Kind kind, Shards shards, Function<GroupId, Opt
                     current.day());
         }
 
+        /** A midnight may have passed since that date was chosen. */
+        Members on(LocalDate day) {
+            return new Members(charged, held, sum, hasDay, isFinal, earliest, day);
+        }
+
         Members plus(Members other) {
             return new Members(
                     charged.add(other.charged),
@@ -92,11 +98,18 @@ public record GroupSpend(GroupId.Kind kind, Shards shards, Function<GroupId, Opt
 
     /** The daily budget that a group had on a date, if any. */
     static OptionalLong budgetOn(Shards shards, GroupId id, LocalDate day) {
-        long budget = shards.all().getFirst().read(books -> {
-            GroupBook book = books.state().groups().get(id);
-            return book == null ? Limits.UNLIMITED : book.budgetNanoUsd((int) day.toEpochDay());
-        });
+        long budget = budgets(shards, id, day, day)[0];
         return budget == Limits.UNLIMITED ? OptionalLong.empty() : OptionalLong.of(budget);
+    }
+
+    /** The same for each of some dates, with {@link Limits#UNLIMITED} for none. */
+    static long[] budgets(Shards shards, GroupId id, LocalDate first, LocalDate last) {
+        return shards.all().getFirst().read(books -> {
+            GroupBook book = books.state().groups().get(id);
+            return LongStream.rangeClosed(first.toEpochDay(), last.toEpochDay())
+                    .map(day -> book == null ? Limits.UNLIMITED : book.budgetNanoUsd((int) day))
+                    .toArray();
+        });
     }
 
     private void send(Call call) throws IOException {
@@ -118,13 +131,10 @@ public record GroupSpend(GroupId.Kind kind, Shards shards, Function<GroupId, Opt
         LocalDate earliestDateOnEarth = OrderOfDays.earliestDateOnEarth(SpendRoutes.now(shards));
         Optional<LocalDate> ownToday = group.map(Group::dailyBudget).map(_ -> today(id));
         Optional<LocalDate> summed = asked.or(() -> ownToday);
-        Optional<Members> members = shards
-                .onEach(shard -> members(shard, id)
-                        .map(member -> Members.of(member, summed))
-                        .reduce(Members::plus))
-                .stream()
-                .flatMap(Optional::stream)
-                .reduce(Members::plus);
+        Optional<Members> members = sum(id, summed)
+                .flatMap(all -> summed.isPresent() || all.earliest.equals(all.latest)
+                        ? Optional.of(all)
+                        : sum(id, Optional.of(all.latest)).map(again -> again.on(all.latest)));
         LocalDate today = ownToday.or(() -> members.map(Members::latest)).orElseGet(() -> today(id));
         LocalDate day = asked.orElse(today);
         if (members.filter(Members::hasDay).isEmpty() && !day.equals(today)) {
@@ -156,6 +166,16 @@ public record GroupSpend(GroupId.Kind kind, Shards shards, Function<GroupId, Opt
                                         .orElse(true));
         table.finish();
         call.reply().send(200, "application/json", line.toByteArray());
+    }
+
+    private Optional<Members> sum(GroupId id, Optional<LocalDate> day) {
+        return shards
+                .onEach(shard -> members(shard, id)
+                        .map(member -> Members.of(member, day))
+                        .reduce(Members::plus))
+                .stream()
+                .flatMap(Optional::stream)
+                .reduce(Members::plus);
     }
 
     private LocalDate today(GroupId id) {

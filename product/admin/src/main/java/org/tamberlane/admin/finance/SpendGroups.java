@@ -14,6 +14,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.tamberlane.admin.finance.Grouping.By;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Table;
@@ -34,6 +36,7 @@ final class SpendGroups {
     private final LocalDate lastAskedDay;
     private final LocalDate earliestDateOnEarth;
     private final ReportHeap heap;
+    private final Shards shards;
 
     /** By their first days. */
     private final NavigableMap<LocalDate, Period> periods = new TreeMap<>();
@@ -45,9 +48,10 @@ final class SpendGroups {
     private LocalDate leftFrom = LocalDate.MAX;
 
     /** @param unfinished the scopes that have a day which is not final */
-    private record Period(Map<String, Sum> sums, Set<String> unfinished) {}
+    private record Period(Map<String, Sum> sums, Set<String> unfinished, Map<String, OwnBudgets> ownBudgets) {}
 
-    SpendGroups(Grouping grouping, LocalDate lastAskedDay, Instant now, ReportHeap heap) {
+    SpendGroups(Shards shards, Grouping grouping, LocalDate lastAskedDay, Instant now, ReportHeap heap) {
+        this.shards = shards;
         this.heap = heap;
         this.grouping = grouping;
         this.by = grouping.by();
@@ -55,16 +59,34 @@ final class SpendGroups {
         this.earliestDateOnEarth = OrderOfDays.earliestDateOnEarth(now);
     }
 
+    /** Adds the whole of each date that is the current one for any campaign of a line. */
+    void addCurrent(Supplier<Stream<CampaignDays>> campaigns) {
+        Map<LocalDate, Set<String>> scopesByDate = new HashMap<>();
+        campaigns
+                .get()
+                .forEach(campaign -> campaign.today()
+                        .forEach(day -> scopesByDate
+                                .computeIfAbsent(day.day(), _ -> new HashSet<>())
+                                .add(scope(day.advertiser(), campaign.order(), day.day()))));
+        campaigns
+                .get()
+                .forEach(campaign -> scopesByDate.forEach((date, scopes) -> {
+                    if (scopes.contains(scope(campaign.history().today().advertiser(), campaign.order(), date))) {
+                        campaign.within(new DayRange(date, date)).forEach(day -> add(day, campaign.order()));
+                    }
+                }));
+    }
+
     void add(DaySpend spend, OrderOfDays order) {
         LocalDate first = grouping.firstDay(spend.day());
         if (!first.isBefore(leftFrom)) {
             return;
         }
-        String scope = scope(by == By.ORDER ? order.on(spend.day()) : spend.advertiser());
+        String scope = scope(spend.advertiser(), order, spend.day());
         if (by == By.EXCHANGE) {
             spend.totalsByExchange().forEach((exchange, totals) -> add(first, exchange, Sum.of(totals)));
         } else {
-            add(first, scope, Sum.of(spend));
+            add(first, scope, isGroupsMonth() ? ownBudgets(first, scope).take(spend) : Sum.of(spend));
         }
         if (!spend.isFinal()) {
             period(first).unfinished.add(scope);
@@ -76,7 +98,14 @@ final class SpendGroups {
         MonthSpend.Key key = spend.key();
         if (key.isExchange() == (by == By.EXCHANGE) && month.atDay(1).isBefore(leftFrom)) {
             String name = by == By.ADVERTISER ? key.advertiser() : by == By.NOTHING ? "" : key.name();
-            add(month.atDay(1), name, Sum.of(spend));
+            LocalDate first = month.atDay(1);
+            add(
+                    first,
+                    name,
+                    isGroupsMonth()
+                            ? ownBudgets(first, name)
+                                    .take(Sum.of(spend), by == By.ORDER ? spend.ofOrder() : spend.ofAdvertiser())
+                            : Sum.of(spend));
             makeRoom();
         }
     }
@@ -87,29 +116,50 @@ final class SpendGroups {
     }
 
     /** Sends what has been added. */
-    void send(Call call, Shards shards) throws IOException {
+    void send(Call call) throws IOException {
         Table table = start(call);
-        drainTo(table, shards);
+        drainTo(table);
         table.finish();
     }
 
     /** @param pass adds a range's days */
-    void send(Call call, Shards shards, DayRange range, Consumer<DayRange> pass) throws IOException {
+    void send(Call call, DayRange range, Consumer<DayRange> pass) throws IOException {
         mostLines = ReportHeap.STEP_LINES;
         pass.accept(range);
         Table table = start(call);
-        drainTo(table, shards);
+        drainTo(table);
         while (leftFrom.isBefore(LocalDate.MAX)) {
             var rest = new DayRange(leftFrom, range.last());
             leftFrom = LocalDate.MAX;
             pass.accept(rest);
-            drainTo(table, shards);
+            drainTo(table);
         }
         table.finish();
     }
 
     private Period period(LocalDate first) {
-        return periods.computeIfAbsent(first, _ -> new Period(new HashMap<>(), new HashSet<>()));
+        return periods.computeIfAbsent(first, _ -> new Period(new HashMap<>(), new HashSet<>(), new HashMap<>()));
+    }
+
+    private boolean isGroupsMonth() {
+        return grouping.isMonthly() && (by == By.ORDER || by == By.ADVERTISER);
+    }
+
+    private OwnBudgets ownBudgets(LocalDate first, String name) {
+        return period(first)
+                .ownBudgets
+                .computeIfAbsent(
+                        name,
+                        _ -> new OwnBudgets(GroupSpend.budgets(shards, group(name), first, grouping.lastDay(first))));
+    }
+
+    private GroupId group(String name) {
+        return by == By.ORDER ? GroupId.order(name) : GroupId.advertiser(name);
+    }
+
+    /** A line's {@link OwnBudgets} take about as much heap as the rest of it. */
+    private int weight() {
+        return isGroupsMonth() ? 2 * lines : lines;
     }
 
     private void add(LocalDate first, String name, Sum sum) {
@@ -119,11 +169,11 @@ final class SpendGroups {
     }
 
     private void makeRoom() {
-        while (lines > mostLines && periods.size() > 1) {
+        while (weight() > mostLines && periods.size() > 1) {
             leftFrom = periods.lastKey();
             lines -= periods.pollLastEntry().getValue().sums.size();
         }
-        heap.cover(lines);
+        heap.cover(weight());
     }
 
     private Table start(Call call) throws IOException {
@@ -132,33 +182,32 @@ final class SpendGroups {
         return call.tableOfNames(columns);
     }
 
-    private void drainTo(Table table, Shards shards) throws IOException {
+    private void drainTo(Table table) throws IOException {
         for (Map.Entry<LocalDate, Period> period : periods.entrySet()) {
             for (Map.Entry<String, Sum> row : new TreeMap<>(period.getValue().sums).entrySet()) {
-                write(new DayAndName(period.getKey(), row.getKey()), row.getValue(), table, shards);
+                write(new DayAndName(period.getKey(), row.getKey()), row.getValue(), table);
             }
         }
         periods.clear();
         lines = 0;
     }
 
-    private void write(DayAndName key, Sum sum, Table table, Shards shards) throws IOException {
+    private void write(DayAndName key, Sum sum, Table table) throws IOException {
         if (by != By.NOTHING) {
             table.text(by == By.ORDER && key.name().isEmpty() ? null : key.name());
         }
         table.text(grouping.periodName(key.day()));
         if (by == By.EXCHANGE) {
             sum.writeWins(table, isFinal(key));
+        } else if (isGroupsMonth()) {
+            ownBudgets(key.day(), key.name()).addTo(sum).write(table, isFinal(key));
         } else {
-            sum.under(ownBudget(key, shards)).write(table, isFinal(key));
+            sum.under(ownBudget(key)).write(table, isFinal(key));
         }
     }
 
-    private OptionalLong ownBudget(DayAndName key, Shards shards) {
-        return by == By.NOTHING || grouping.isMonthly()
-                ? OptionalLong.empty()
-                : GroupSpend.budgetOn(
-                        shards, by == By.ORDER ? GroupId.order(key.name()) : GroupId.advertiser(key.name()), key.day());
+    private OptionalLong ownBudget(DayAndName key) {
+        return by == By.NOTHING ? OptionalLong.empty() : GroupSpend.budgetOn(shards, group(key.name()), key.day());
     }
 
     /** While the date lasts in any time zone, a new campaign could still join the group. */
@@ -171,5 +220,9 @@ final class SpendGroups {
     /** Whose campaigns can change a row: an advertiser's or an order's own, or all, since any may yet win on an exchange. */
     private String scope(String name) {
         return by == By.ADVERTISER || by == By.ORDER ? name : "";
+    }
+
+    private String scope(String advertiser, OrderOfDays order, LocalDate date) {
+        return scope(by == By.ORDER ? order.on(date) : advertiser);
     }
 }

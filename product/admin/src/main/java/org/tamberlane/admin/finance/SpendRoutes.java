@@ -83,23 +83,19 @@ public record SpendRoutes(Shards shards) {
                 ? Optional.of(DayRange.from(grouping.firstDay(OrderOfDays.earliestDateOnEarth(now))))
                 : asked;
         if (grouping.by() != Grouping.By.CAMPAIGN) {
-            var groups = new SpendGroups(grouping, range.orElse(DayRange.ALL).last(), now, heap);
+            var groups =
+                    new SpendGroups(shards, grouping, range.orElse(DayRange.ALL).last(), now, heap);
             if (range.isEmpty()) {
-                shards.scan("", (reports, id) -> Map.entry(reports.today(id), reports.orderOf(id)))
-                        .forEach(campaign -> campaign.getKey()
-                                .filter(day -> isAsked.test(day.advertiser()))
-                                .ifPresent(day -> groups.add(day, campaign.getValue())));
-                groups.send(call, shards);
+                groups.addCurrent(() -> campaigns(isAsked));
+                groups.send(call);
             } else if (grouping.isMonthly()) {
                 groups.send(
                         call,
-                        shards,
                         range.get(),
                         part -> OldMonths.of(shards, part, now).addTo(groups, shards, isAsked));
             } else {
                 groups.send(
                         call,
-                        shards,
                         range.get(),
                         part -> campaigns(isAsked)
                                 .forEach(campaign -> campaign.within(groups.taken(part))

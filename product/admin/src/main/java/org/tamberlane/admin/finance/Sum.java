@@ -125,9 +125,13 @@ record Sum(
             return this;
         }
         BigInteger asked = BigInteger.valueOf(groupsBudget.getAsLong());
+        return withBudget(asked, asked.max(charged.add(held)));
+    }
+
+    Sum withBudget(BigInteger otherBudget, BigInteger otherLimit) {
         return new Sum(
-                asked,
-                asked.max(charged.add(held)),
+                otherBudget,
+                otherLimit,
                 held,
                 heldLong,
                 charged,

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,6 +20,7 @@ import org.tamberlane.books.report.Refused;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.SnapshotReader;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -108,17 +110,28 @@ public final class MonthlyTotals {
         return firstWhole;
     }
 
-    /** @param order empty if the campaign has none */
-    public void add(String advertiser, String order, FinalDay day) {
+    /**
+     * @param order empty if the campaign has none
+     * @param groupBudgets the daily budgets that its groups had on a date
+     */
+    public void add(
+            String advertiser, String order, FinalDay day, Function<LocalDate, Map<GroupId.Kind, Long>> groupBudgets) {
         var key = new MonthSpend.Key(advertiser, false, order);
         Totals all = day.totalsByExchange().values().stream().reduce(Totals.NONE, Totals::plus);
-        add(day.date(), MonthSpend.of(key, day.budgetNanoUsd(), all, day.refused()));
+        add(
+                day.date(),
+                MonthSpend.of(key, day.budgetNanoUsd(), all, day.refused())
+                        .under(day.date(), groupBudgets.apply(day.date())));
         day.totalsByExchange()
                 .forEach((exchange, totals) -> add(
                         day.date(),
                         MonthSpend.of(new MonthSpend.Key(advertiser, true, exchange), 0, totals, Refused.NONE)));
         for (int later = 1; later <= Math.min(day.emptyDaysAfter(), MOST_EMPTY_DAYS); later++) {
-            add(day.date().plusDays(later), MonthSpend.of(key, day.budgetNanoUsd(), Totals.NONE, Refused.NONE));
+            LocalDate date = day.date().plusDays(later);
+            add(
+                    date,
+                    MonthSpend.of(key, day.budgetNanoUsd(), Totals.NONE, Refused.NONE)
+                            .under(date, groupBudgets.apply(date)));
         }
     }
 

@@ -1,7 +1,10 @@
 package org.tamberlane.books.report;
 
 import java.math.BigInteger;
+import java.time.LocalDate;
 import java.util.Comparator;
+import java.util.Map;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -17,7 +20,9 @@ public record MonthSpend(
         BigInteger charged,
         Totals uncharged,
         BigInteger refused,
-        BigInteger refusedEarlier) {
+        BigInteger refusedEarlier,
+        GroupDays ofOrder,
+        GroupDays ofAdvertiser) {
     /** @param name of the exchange, or else of the order, or empty for campaigns that have none */
     public record Key(String advertiser, boolean isExchange, String name) {
         public static final Comparator<Key> ORDER = Comparator.comparing(Key::advertiser)
@@ -34,7 +39,25 @@ public record MonthSpend(
                 BigInteger.valueOf(charged),
                 totals.minus(new Totals(charged, 0, 0, 0, 0, 0)),
                 BigInteger.valueOf(refused.nanoUsd()),
-                BigInteger.valueOf(refused.earlierNanoUsd()));
+                BigInteger.valueOf(refused.earlierNanoUsd()),
+                GroupDays.NONE,
+                GroupDays.NONE);
+    }
+
+    /** The spend of one day, under the daily budgets that its groups had then. */
+    public MonthSpend under(LocalDate date, Map<GroupId.Kind, Long> budgets) {
+        Long order = budgets.get(GroupId.Kind.ORDER);
+        Long advertiser = budgets.get(GroupId.Kind.ADVERTISER);
+        return new MonthSpend(
+                key,
+                budget,
+                limit,
+                charged,
+                uncharged,
+                refused,
+                refusedEarlier,
+                order == null || key.name.isEmpty() ? GroupDays.NONE : GroupDays.of(date, order, this),
+                advertiser == null ? GroupDays.NONE : GroupDays.of(date, advertiser, this));
     }
 
     public MonthSpend plus(MonthSpend other) {
@@ -45,7 +68,9 @@ public record MonthSpend(
                 charged.add(other.charged),
                 uncharged.plus(other.uncharged),
                 refused.add(other.refused),
-                refusedEarlier.add(other.refusedEarlier));
+                refusedEarlier.add(other.refusedEarlier),
+                ofOrder.plus(other.ofOrder),
+                ofAdvertiser.plus(other.ofAdvertiser));
     }
 
     public static void write(WireWriter out, MonthSpend spend) {
@@ -55,6 +80,10 @@ public record MonthSpend(
         out.wideAmount(spend.uncharged.restoreNanoUsd())
                 .wideAmount(spend.refused)
                 .wideAmount(spend.refusedEarlier);
+        if (!spend.ofOrder.equals(GroupDays.NONE) || !spend.ofAdvertiser.equals(GroupDays.NONE)) {
+            spend.ofOrder.write(out);
+            spend.ofAdvertiser.write(out);
+        }
     }
 
     public static MonthSpend read(WireReader in) {
@@ -65,6 +94,8 @@ public record MonthSpend(
                 in.wideAmount(),
                 Totals.read(in).withRestore(in.wideAmount()),
                 in.wideAmount(),
-                in.wideAmount());
+                in.wideAmount(),
+                in.more() ? GroupDays.read(in) : GroupDays.NONE,
+                in.more() ? GroupDays.read(in) : GroupDays.NONE);
     }
 }

@@ -1,9 +1,12 @@
 package org.tamberlane.books.state;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -16,6 +19,7 @@ import org.tamberlane.books.history.MonthlyTotals;
 import org.tamberlane.books.report.OrderOfDays;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.message.Definition;
@@ -278,7 +282,11 @@ public final class CampaignBook extends Page {
                             day.date(), day.budgetNanoUsd(), day.totalsByExchange(), day.refused(), skipped);
                     records.add(history, timeline.format(), number(), ended);
                     if (timeline.format() >= Format.MONTHLY_TOTALS) {
-                        months.add(terms.advertiser(), orderOfDays().on(day.date()), ended);
+                        months.add(
+                                terms.advertiser(),
+                                orderOfDays().on(day.date()),
+                                ended,
+                                timeline.format() >= Format.HARD_GROUPS ? this::groupBudgetsOn : _ -> Map.of());
                     }
                 });
     }
@@ -303,5 +311,16 @@ public final class CampaignBook extends Page {
 
     IntStream accountsOf(Day day) {
         return accounts.intStream().filter(account -> table.day(account).epochDay() == day.epochDay());
+    }
+
+    private Map<GroupId.Kind, Long> groupBudgetsOn(LocalDate date) {
+        Map<GroupId.Kind, Long> budgets = new EnumMap<>(GroupId.Kind.class);
+        for (GroupBook group : groups()) {
+            long daily = group.budgetNanoUsd((int) date.toEpochDay());
+            if (daily != CampaignTerms.UNLIMITED) {
+                budgets.put(group.group().id().kind(), daily);
+            }
+        }
+        return budgets;
     }
 }
