@@ -1,15 +1,13 @@
-# The funnel lists no problem for three kinds of campaign that can never bid
+# The funnel listed no problem for campaigns that could never bid
 
-**Found by** an independent tester, a model.
+**Found by** an independent tester, a model, with `admin_funnel_hides_what_stops_bids`.
 
-**Promise.** The funnel lists what stops a campaign, its order or its advertiser under `problems` (A25).
+**How it showed.** One campaign's order had a cap in a fleet with no profiles node. Another's only creative awaited approval at its only exchange. A third's only exchange had no rate. None bid on 100 matching requests, and `problems` was empty for each.
 
-**How it showed.** One campaign's order had a cap in a fleet with no profiles node. Another's only creative awaited approval at its only exchange. A third's only exchange had no rate. None bid on 100 matching requests, and `problems` was empty for each. The last two were told that no request had matched their targeting, creatives and price. The script is `admin_funnel_hides_what_stops_bids`.
+**Cause.** `Diagnosis` looked only at the campaign's own caps, and not at approvals, rates, models or expiry.
 
-**Cause.** `Diagnosis.checkFleet` looks only at the campaign's own caps for `no_profiles`, and has no check of approvals or rates.
+**Fix.** `no_profiles` counts the groups' caps. `not_approved` and `no_rate` appear when they leave no exchange between them. `unknown_model` and `expired_audience` are new too.
 
-**Relatives.** A missing model has no code either (`bug-model-deleted-while-named.md`). From reading, nor has an audience that is expired or of another key.
+**Tests.** Three cases of `DeliveryTest` failed first, for caps, for approvals and rates, and for a model.
 
-**Suggested fix.** Add the groups' caps before the check, and add codes for the others.
-
-**State.** Open.
+**Cost.** The funnel catches up with the first shard, and uses its own replica if that has no majority.

@@ -1,15 +1,15 @@
-# A model is deleted while a campaign takes it, and the campaign stops with no stated cause
+# A model was deleted while a campaign took it
 
-**Found by** an independent tester, a model.
+**Found by** an independent tester, a model, with `admin_model_deleted_while_named`.
 
-**Promise.** A model's deletion gets 409 while a campaign names it, and a name that is no table is refused (P29, P21).
+**How it showed.** With 20,000 campaigns stored, one caller deleted an unused model while another patched it into a campaign. Both got 200, and the campaign bid on none of 40 requests, with no problem in its funnel.
 
-**How it showed.** With 20,000 campaigns stored, one caller deleted an unused model while another patched it into a campaign. Both got 200 at the first try, which no order of the two calls allows. The campaign then bid on none of 40 requests, and its funnel listed no problem. In turn, one call was refused in 10 of 10 tries. The script is `admin_model_deleted_while_named`.
+**Cause.** Each call checked before it committed, and the books checked neither. Models are in the first shard and campaigns in all, so no one command could. A large import's gap lasted as long as the import.
 
-**Cause.** `ModelRoutes.delete` scans all campaigns and commits afterwards, and `requireModel` checks before its own commit. The books check neither. The gap grows with the scan. A comment admits it, but the manual does not.
+**Fix.** `GuardModel` has three steps. A deletion takes its fence, *bars* the name in every shard, scans, and deletes under that fence. A barred shard refuses a write that newly names the model. Its writer then *keeps* the model, which marks it and so fences any deletion that made the bar, *lifts* exactly that bar, and plans again. If the model has gone by then, the write gets 400. A fenced deletion bars and scans again. A bar that a crash or an old deletion left is lifted in the same way, so nothing needs a timer.
 
-**Relatives.** From reading: a large import checks all rows before it commits any, so its gap lasts as long as the import.
+**Rejected.** Waiting out the edits under way has no bound for an import. Deleting, scanning again and putting the model back loses it if the node dies between.
 
-**Suggested fix.** Mark the model as leaving, which refuses new uses, then wait out the edits under way, scan, and delete or unmark it. Give `Diagnosis` a code for a missing model.
+**Tests.** `ModelsTest.aDeletionYieldsToACampaignThatTookTheModelAfterItsScan` and `aWriteThatWasCheckedBeforeTheDeletionIsRefused` failed first. The simulator does not send the new command.
 
-**State.** Open.
+**Cost.** A command and a kind of page in format 8; the race stays until the upgrade. A deletion scans twice, and the first use of a once deleted name costs three more commits in each shard.

@@ -1026,6 +1026,7 @@ components:
         vast_url: {type: string, description: In place of a video's or audio spot's markup}
         click_url: {type: string, description: Where the click macro leads}
         preview_url: {type: string, description: Sent as iurl}
+        full_crid: {type: boolean, description: "Set by an edit of mimes, bitrate, linear, secure or banner_type, which its crid then covers"}
         weight: {type: integer, minimum: 1, maximum: 1000000, default: 1}
         exchanges: {$ref: "#/components/schemas/Registrations"}
         dsa:
@@ -1068,7 +1069,7 @@ components:
           status: {enum: [pending, approved, rejected], default: pending}
           adid: {type: [string, integer]}
           ext: {type: object}
-          reset_by: {type: string, description: Marks the write that left it pending by changing the ad}
+          reset_by: {type: string, description: Marks a change of the ad. Send it back with the new verdict}
     Asset:
       type: object
       additionalProperties: false
@@ -1225,7 +1226,7 @@ components:
             properties:
               code:
                 enum: [paused, archived, not_started, ended, outside_hours, shown_too_late, budget_too_small, total_budget_spent,
-                  daily_budget_spent, budget_written_off, budget_held, wrong_date, restored, unconfirmed_time, unusable_list, all_blocked, unknown_exchanges, no_profiles, unknown_audience, stopped, no_bidders,
+                  daily_budget_spent, budget_written_off, budget_held, wrong_date, restored, unconfirmed_time, unusable_list, all_blocked, unknown_exchanges, no_profiles, unknown_audience, expired_audience, not_approved, no_rate, unknown_model, stopped, no_bidders,
                   order_paused, order_archived, order_not_started, order_ended, order_daily_budget_spent, order_total_budget_spent, order_budget_held, order_other_time_zone,
                   advertiser_paused, advertiser_archived, advertiser_daily_budget_spent, advertiser_total_budget_spent, advertiser_budget_held, advertiser_other_time_zone]
               detail: {type: string}
@@ -1255,7 +1256,7 @@ components:
         period: {enum: [day, flight], description: "A campaign with flight pacing is judged by its total budget, and so is one whose days can't take that"}
         budget: {$ref: "#/components/schemas/Dollars"}
         heading_for: {$ref: "#/components/schemas/Dollars"}
-        cause: {enum: [few_wins, held_bids, daily_budget]}
+        cause: {enum: [few_wins, held_bids, daily_budget, order, advertiser]}
         detail: {type: string}
     MoneyNow:
       type: object

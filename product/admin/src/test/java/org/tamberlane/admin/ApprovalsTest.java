@@ -6,7 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.admin.http.Admission;
 import org.tamberlane.campaign.json.Json;
+import org.tamberlane.escrow.wire.Format;
 
 class ApprovalsTest extends ApiTest {
     private static final String STATUS = "creatives/0/exchanges/one/status";
@@ -95,5 +99,96 @@ class ApprovalsTest extends ApiTest {
                         "campaign,creative,crid,exchanges",
                         "b,c," + lines.getLast().get("crid").asText() + ",{}");
         api.get("/v1/creatives?campaign=none").expect(404);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"budget", "weight", "renamed", "unlisted", "withdrawn", "mark", "capitals"})
+    void noVariantOfTheChangingWriteApproves(String variant) {
+        api.put(approved("old"));
+        ObjectNode unlisted = approved("new");
+        unlisted.withObject("/creatives/0").remove("exchanges");
+        api.put(variant.equals("unlisted") ? unlisted : approved("new")).expect(200);
+        ObjectNode again = approved("new");
+        ObjectNode creative = again.withObject("/creatives/0");
+        switch (variant) {
+            case "budget" -> again.put("total_budget", "5000");
+            case "weight" -> creative.put("weight", 2);
+            case "renamed" -> creative.put("id", "c2");
+            case "unlisted" -> api.put(unlisted).expect(200);
+            case "withdrawn" -> api.put(judged("new", "pending")).expect(200);
+            case "mark" -> creative.withObject("/exchanges/one").put("reset_by", "of an earlier ad");
+            default ->
+                creative.withObject("/exchanges")
+                        .set("ONE", creative.withObject("/exchanges").remove("one"));
+        }
+        for (int i = 0; i < 2; i++) {
+            assertThat(api.put(again).expect(200).json().get("creatives").findValuesAsText("status"))
+                    .containsExactly("pending");
+        }
+    }
+
+    @Test
+    void theOldApprovalLiftsNoRejectionOfTheNewAd() {
+        api.put(approved("old"));
+        api.put(approved("new"));
+        assertThat(api.put(judged("new", "rejected")).text(STATUS)).isEqualTo("rejected");
+        assertThat(api.put(approved("new")).text(STATUS)).isEqualTo("rejected");
+        assertThat(api.put(approved("new").put("version", 3)).text(STATUS)).isEqualTo("approved");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pending", "rejected"})
+    void aFileThatCarriedNoApprovalAlongCanStateOne(String carried) {
+        api.put(approved("old"));
+        for (int i = 0; i < 2; i++) {
+            assertThat(api.put(judged("new", carried)).text(STATUS)).isEqualTo("pending");
+        }
+        assertThat(api.put(approved("new")).text(STATUS)).isEqualTo("approved");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"\"mimes\": [\"video/webm\"]", "\"bitrate\": 900", "\"linear\": false", "\"secure\": false"})
+    void anEditOfHowAnAdIsDeliveredMakesANewAd(String field) throws Exception {
+        api.put(video("\"weight\": 1")).expect(201);
+        String first = crid();
+        for (int i = 0; i < 2; i++) {
+            assertThat(api.put(video(field)).expect(200).text(STATUS)).isEqualTo("pending");
+            assertThat(crid()).isNotEqualTo(first);
+        }
+        String second = crid();
+        var exported = (ObjectNode) api.get("/v1/campaigns/a").json();
+        assertThat(exported.get("version").asInt()).isEqualTo(2);
+
+        api.close();
+        api = new TestApi(dir);
+        api.put(exported).expect(201);
+        assertThat(crid()).isEqualTo(second);
+
+        api.close();
+        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.ADDED_CAMPAIGN_FIELDS);
+        assertThat(api.put(exported).body()).contains("ledger upgrade");
+        api.put(video("\"weight\": 1")).expect(201);
+        assertThat(api.put(video(field)).expect(200).text(STATUS)).isEqualTo("pending");
+        assertThat(crid()).isEqualTo(first);
+    }
+
+    private String crid() {
+        return api.get("/v1/creatives").text("crid");
+    }
+
+    private static ObjectNode judged(String markup, String status) {
+        ObjectNode campaign = approved(markup);
+        campaign.withObject("/creatives/0/exchanges/one").put("status", status);
+        return campaign;
+    }
+
+    private static ObjectNode video(String field) {
+        ObjectNode campaign = TestApi.campaign("a");
+        campaign.putArray("creatives").add(Json.parseObject("""
+                {"id": "v", "type": "video", "domain": "acme.example", "vast_url": "https://ads.example/v", "mimes": ["video/mp4"],
+                 "duration": 15, "protocol": 3, "exchanges": {"one": {"status": "approved"}}}"""));
+        campaign.withObject("/creatives/0").setAll(Json.parseObject("{" + field + "}"));
+        return campaign;
     }
 }

@@ -5,6 +5,7 @@ import static org.tamberlane.admin.TestApi.START;
 import static org.tamberlane.admin.TestApi.campaign;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.PacerCommand;
 import org.tamberlane.books.command.PlanMark;
@@ -52,6 +55,40 @@ class DeliveryTest extends ApiTest {
         api.patch("a", patch).expect(200);
         assertThat(funnel().findValuesAsText("code")).containsExactly(code);
         assertThat(funnel().get("summary")).isEqualTo(funnel().at("/problems/0/detail"));
+    }
+
+    @Test
+    void anOrdersCapNeedsAProfilesNodeToo() {
+        api.call("PUT", "/v1/orders/o", """
+                {"advertiser": "acme", "frequency_caps": [{"impressions": 3, "per": "24h"}]}""").expect(201);
+        api.patch("a", "{\"order\": \"o\"}").expect(200);
+        assertThat(funnel().findValuesAsText("code")).containsExactly("no_profiles");
+    }
+
+    @Test
+    void approvalsAndRatesAreNamedWhenTheyLeaveNoExchange() throws Exception {
+        api.readFleet(
+                dir,
+                TestApi.FLEET
+                        .replace("[one]", "[one], requires_approval: true")
+                        .replace("[two]", "[two], currency: EUR"));
+        assertThat(funnel().findValuesAsText("code")).containsExactly("not_approved", "no_rate");
+        api.call("PUT", "/v1/rates", "{\"rates\": {\"EUR\": 1.1}}").expect(200);
+        assertThat(funnel().get("problems")).isEmpty();
+        api.setWallTime(START.plus(Duration.ofDays(5)));
+        assertThat(funnel().findValuesAsText("code")).containsExactly("not_approved", "no_rate");
+        ObjectNode approved = campaign("a");
+        approved.withObject("/creatives/0/exchanges/ONE").put("status", "approved");
+        api.put(approved).expect(200);
+        assertThat(funnel().get("problems")).isEmpty();
+    }
+
+    @Test
+    void aModelThatAnEarlierReleaseDeletedIsNamed() {
+        api.call("PUT", "/v1/models/m", "country,factor\nDEU,1").expect(201);
+        api.patch("a", "{\"bid_model\": \"m\"}").expect(200);
+        api.shards.getFirst().commit(new EditCommand.PutModel("m", null, CampaignWrite.ANY_VERSION, 7, null));
+        assertThat(funnel().findValuesAsText("code")).containsExactly("unknown_model");
     }
 
     @Test

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.admin.http.Admission;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.GroupCommand;
@@ -27,6 +28,7 @@ import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.wire.Format;
 
 /** Advertisers and orders through the admin API, on two shards whose replicas lag. */
 class GroupsTest {
@@ -405,5 +407,37 @@ class GroupsTest {
         shard.catchUp();
         return shard.read(books -> books.reports().group(GroupId.order("spring")))
                 .orElseThrow();
+    }
+
+    @Test
+    void anAdvertisersNameMayHaveSlashes() {
+        api.put(TestApi.campaign("a").put("advertiser", "Nordic A/S")).expect(201);
+        api.call("PUT", "/v1/advertisers/Nordic%20A%2FS", "{\"daily_budget\": 7}")
+                .expect(201);
+
+        assertThat(api.get("/v1/advertisers/Nordic%20A%2fS/spend").text("budget"))
+                .isEqualTo("7.00");
+        assertThat(api.call("PUT", ACME + "%2Fspend", "{}").expect(201).text("id"))
+                .isEqualTo("acme/spend");
+        assertThat(api.call("PUT", ACME + "+%252F", "{}").expect(201).text("id"))
+                .isEqualTo("acme+%2F");
+    }
+
+    /** That release checks a stored name again at each patch. */
+    @Test
+    void untilTheUpgradeNoNewNameIsTooLongForTheLastRelease(@TempDir Path dir) throws Exception {
+        String name = "किं".repeat(100);
+        String order = "{\"advertiser\": \"acme\", \"name\": \"" + name + "\"}";
+        api.call("PUT", ORDER, order).expect(200);
+        api.close();
+        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.GROUPS);
+
+        assertThat(api.call("PUT", ORDER, order).expect(400).text("detail")).contains("ledger upgrade");
+        api.call("PUT", ORDER, "{\"advertiser\": \"" + name + "\"}").expect(400);
+        api.call("PUT", ACME, "{\"labels\": [\"" + name + "\"]}").expect(400);
+        api.put(TestApi.campaign("a").put("advertiser", name)).expect(400);
+        api.bulk("POST", "", TestApi.campaign("a").put("name", name).toString());
+        api.get("/v1/campaigns/a").expect(404);
+        api.call("PUT", ORDER, order.replace(name, name.substring(0, 255))).expect(201);
     }
 }

@@ -3,9 +3,14 @@ package org.tamberlane.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 
 class ModelsTest extends ApiTest {
     private static final String SMALL = "country,factor\nDEU,0.5\n";
@@ -132,6 +137,71 @@ class ModelsTest extends ApiTest {
         assertThat(api.get("/v1/campaigns/a").json().toString())
                 .doesNotContain("bid_modifiers", "bid_strategy")
                 .contains("bid_model");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b", "c"})
+    void aDeletionYieldsToACampaignThatTookTheModelAfterItsScan(String id) {
+        put("m", SMALL).expect(201);
+        api.put(TestApi.campaign(id)).expect(201);
+        AtomicInteger naming = justBefore(
+                EditCommand.PutModel.class, api.shards.getFirst(), () -> api.patch(id, "{\"bid_model\": \"m\"}"));
+
+        api.call("DELETE", "/v1/models/m", "").expect(409);
+
+        assertThat(naming).hasValue(200);
+        api.get("/v1/models/m").expect(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, patch", "b, patch", "c, create", "a, import", "b, import"})
+    void aWriteThatWasCheckedBeforeTheDeletionIsRefused(String id, String how) {
+        put("m", SMALL).expect(201);
+        if (!how.equals("create")) {
+            api.put(TestApi.campaign(id)).expect(201);
+        }
+        api.shards.forEach(MemoryShard::catchUp);
+        AtomicInteger deletion =
+                justBefore(EditCommand.Edit.class, api.shardOf(id), () -> api.call("DELETE", "/v1/models/m", ""));
+        Supplier<TestApi.Answer> write = () -> switch (how) {
+            case "patch" -> api.patch(id, "{\"bid_model\": \"m\"}");
+            case "create" -> api.put(TestApi.campaign(id).put("bid_model", "m"));
+            default -> api.bulk("PATCH", "", "id,bid_model\n" + id + ",m\n");
+        };
+
+        assertThat(write.get().expect(400).body()).contains("no model has that name");
+
+        assertThat(deletion).hasValue(200);
+        put("m", SMALL).expect(201);
+        api.shards.forEach(MemoryShard::restart);
+        write.get().expect(how.equals("create") ? 201 : 200);
+        assertThat(api.get("/v1/campaigns/" + id).text("bid_model")).isEqualTo("m");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"csv", "jsonl"})
+    void anotherFleetTakesAnExportWhosePriceWasCutBelowItsMinimum(String format) throws Exception {
+        api.put(TestApi.campaign("a").put("min_bid_cpm", "1")).expect(201);
+        api.patch("a", "{\"bid_cpm\": 0.8}").expect(200);
+        String export = api.get("/v1/campaigns?format=" + format).body();
+        api.close();
+        api = new TestApi(dir);
+
+        api.bulk("PATCH", "", export).expect(200);
+
+        assertThat(api.get("/v1/campaigns/a").text("min_bid_cpm")).isEqualTo("1.00");
+    }
+
+    /** Makes another call once, as such a command is about to be logged, and gives that call's status. */
+    private static AtomicInteger justBefore(
+            Class<? extends Command> type, MemoryShard shard, Supplier<TestApi.Answer> call) {
+        var status = new AtomicInteger();
+        shard.beforeSubmit = command -> {
+            if (type.isInstance(command) && status.compareAndSet(0, 1)) {
+                status.set(call.get().status());
+            }
+        };
+        return status;
     }
 
     private TestApi.Answer put(String nameAndQuery, String csv, String... headers) {

@@ -112,4 +112,48 @@ class ShortfallTest extends ApiTest {
                 .isEqualTo(inMoney);
         return inMoney;
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            orders/o         | 200.00 | order      | "end_time": "2020-01-06T00:00:00Z"
+            orders/o         | 100.00 | order      | "start_time": "2020-01-08T00:00:00Z"
+            orders/o         | 0.00   | order      | "start_time": "2020-02-01T00:00:00Z"
+            orders/o         |        |            | "end_time": "2020-01-04T11:00:00Z"
+            orders/o         | 50.00  | order      | "daily_budget": 10
+            orders/o         | 70.00  | order      | "total_budget": 70
+            advertisers/acme | 70.00  | advertiser | "total_budget": 70
+            orders/o         |        |            | "total_budget": 500, "daily_budget": 100
+            """)
+    void aGroupBoundsTheForecast(String group, String headingFor, String cause, String limit) {
+        joinOrder();
+        api.call("PATCH", "/v1/" + group, "{" + limit + "}").expect(200);
+        api.patch("a", "{\"pacing\": \"flight\", \"total_budget\": 500, \"end_time\": \"2020-01-09T00:00:00Z\"}")
+                .expect(200);
+
+        assertThat(shortfall().path("heading_for").asText(null)).isEqualTo(headingFor);
+        assertThat(shortfall().path("cause").asText(null)).isEqualTo(cause);
+        assertThat(api.get("/v1/campaign-search?underspending=true").text("found"))
+                .isEqualTo(cause == null ? "0" : "1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            order | "total_budget": 0
+            order | "daily_budget": "0.001"
+                  | "start_time": "2020-01-08T00:00:00Z"
+                  | "status": "paused"
+            """)
+    void nobodyIsToldToBidHigherWhileAnOrderIsInTheWay(String cause, String limit) {
+        joinOrder();
+        api.call("PATCH", "/v1/orders/o", "{" + limit + "}").expect(200);
+        api.setWallTime(START.plus(Duration.ofMinutes(6)));
+
+        assertThat(shortfall().path("cause").asText(null)).isEqualTo(cause);
+    }
+
+    private void joinOrder() {
+        api.call("PUT", "/v1/advertisers/acme", "{}").expect(201);
+        api.call("PUT", "/v1/orders/o", "{\"advertiser\": \"acme\"}").expect(201);
+        api.patch("a", "{\"order\": \"o\"}").expect(200);
+    }
 }

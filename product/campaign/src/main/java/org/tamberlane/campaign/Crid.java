@@ -32,7 +32,27 @@ public final class Crid {
         if (!creative.serving().clickUrl().isEmpty()) {
             add(creative.serving().clickUrl());
         }
+        if (creative.serving().fullCrid()) {
+            add("delivery", delivery(creative));
+        }
         return creative.id() + "-" + HexFormat.of().formatHex(digest.digest(), 0, DIGEST_BYTES);
+    }
+
+    /** What it declares of how it is delivered. A crid covers this only once it has been edited, so that older ads keep theirs. */
+    public static List<Object> delivery(Creative creative) {
+        return List.of(
+                creative.secure(),
+                switch (creative.format()) {
+                    case Creative.Banner banner ->
+                        List.of(banner.mimes().stream().sorted().toList(), banner.bannerType());
+                    case Creative.Video video -> List.of(delivery(video.media()), video.linear());
+                    case Creative.Audio audio -> delivery(audio.media());
+                    case Creative.Native _ -> List.of();
+                });
+    }
+
+    private static List<Object> delivery(Creative.Media media) {
+        return List.of(media.mimes().stream().sorted().toList(), media.bitrateKbps());
     }
 
     public static MessageDigest sha256() {

@@ -66,7 +66,7 @@ public final class Naming {
         return name() + " " + labels();
     }
 
-    private List<String> texts() {
+    public List<String> texts() {
         String all = new String(packed, charset);
         List<String> texts = new ArrayList<>();
         for (int end = 0; end < all.length(); ) {

@@ -12,16 +12,27 @@ import java.util.List;
  * @param vastUrl the address that its markup wraps
  * @param clickUrl where {@link Creative#CLICK_MACRO} leads
  * @param previewUrl an image of it, for the exchange's reviewers
+ * @param fullCrid its {@link Crid} covers {@link Crid#delivery} too
  */
 public record Serving(
-        List<Registration> exchanges, Disclosure dsa, int weight, String vastUrl, String clickUrl, String previewUrl) {
-    public static final Serving USUAL = new Serving(List.of(), Disclosure.NONE, 1, "", "", "");
+        List<Registration> exchanges,
+        Disclosure dsa,
+        int weight,
+        String vastUrl,
+        String clickUrl,
+        String previewUrl,
+        boolean fullCrid) {
+    public static final Serving USUAL = new Serving(List.of(), Disclosure.NONE, 1, "", "", "", false);
 
     /** The order is part of the stored format. */
     public enum Approval {
         PENDING,
         APPROVED,
-        REJECTED
+        REJECTED;
+
+        public boolean mayBid(ExchangeRules rules) {
+            return rules.requiresApproval() ? this == APPROVED : this != REJECTED;
+        }
     }
 
     /**
@@ -29,11 +40,11 @@ public record Serving(
      *
      * @param adId the exchange's own id for it
      * @param ext a JSON object, for the {@code ext} of its bids
-     * @param resetBy a digest of the write that left it pending by changing the ad
+     * @param resetBy marks the last change of the ad, until it is approved
      */
     public record Registration(String exchange, Approval status, String adId, String ext, String resetBy) {
-        public Registration pendingAfter(String write) {
-            return new Registration(exchange, Approval.PENDING, adId, ext, write);
+        public Registration with(Approval otherStatus, String mark) {
+            return new Registration(exchange, otherStatus, adId, ext, mark);
         }
     }
 
@@ -58,7 +69,19 @@ public record Serving(
         }
     }
 
+    public Approval statusAt(String exchange) {
+        return exchanges.stream()
+                .filter(each -> each.exchange().equalsIgnoreCase(exchange))
+                .map(Registration::status)
+                .findAny()
+                .orElse(Approval.PENDING);
+    }
+
     public Serving withExchanges(List<Registration> others) {
-        return new Serving(others, dsa, weight, vastUrl, clickUrl, previewUrl);
+        return new Serving(others, dsa, weight, vastUrl, clickUrl, previewUrl, fullCrid);
+    }
+
+    public Serving withFullCrid(boolean isFull) {
+        return new Serving(exchanges, dsa, weight, vastUrl, clickUrl, previewUrl, isFull);
     }
 }

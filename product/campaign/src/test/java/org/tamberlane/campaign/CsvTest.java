@@ -265,10 +265,27 @@ class CsvTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"09:00-17:00", "09:00-11:00", "9:00-11", "09:00:00-17:00", "09:00 -1700"})
+    @ValueSource(
+            strings = {
+                "09:00-17:00",
+                "09:00-11:00",
+                "9:00-11",
+                "09:00:00-17:00",
+                "09:00 -1700",
+                "09:00-06:00",
+                "12:00-01:00",
+                "8:30-04"
+            })
     void aRangeOfHoursIsNoTimeWithAnOffset(String hours) {
         assertThatExceptionOfType(InvalidFieldException.class)
                 .isThrownBy(() -> apply("id,start_time\na,2027-03-01 " + hours))
+                .withMessageContaining("range");
+    }
+
+    @Test
+    void nineToFiveIsNoEndEvenInNewYork() {
+        assertThatExceptionOfType(InvalidFieldException.class)
+                .isThrownBy(() -> apply("id,end_time\na,2027-03-01 09:00-05:00"))
                 .withMessageContaining("range");
     }
 

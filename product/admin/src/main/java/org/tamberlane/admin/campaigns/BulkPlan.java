@@ -177,8 +177,8 @@ record BulkPlan(
     private Planned plan(Row row, Edit edit, @Nullable PackedCampaign before, AtomicLong keptBytes) {
         // A huge row has that turn already.
         Change change = isHuge(before) && !isHuge(row)
-                ? HeavyWork.HUGE_ROWS.get(() -> edit.against(before))
-                : edit.against(before);
+                ? HeavyWork.HUGE_ROWS.get(() -> edit.against(before, shards))
+                : edit.against(before, shards);
         ModelRoutes.requireModel(shards, change, true);
         Shard shard = shards.of(change.after().id());
         writer.requireUnfenced(shard, Joinings.requireAllowed(shard, change));
@@ -187,7 +187,7 @@ record BulkPlan(
             return new Planned(row, change, null);
         }
         HeavyWork turns = isHuge(row) || isHuge(before) ? HeavyWork.HUGE_ROWS : HeavyWork.BULK_EDITS;
-        return new Planned(row, change, () -> turns.get(() -> editOf(row).against(before)));
+        return new Planned(row, change, () -> turns.get(() -> editOf(row).against(before, shards)));
     }
 
     private Edit editOf(Row row) {

@@ -72,8 +72,8 @@ public final class BulkRoutes {
 
     /** A file stays in memory until it is committed: as text, and as a plan. */
     private void admit(Call call, Edit.Mode mode) throws IOException {
-        var writer =
-                new Writer(call, new Fence(call, stalls), gates, call.query().flag("refuse_steep_raises"));
+        var writer = new Writer(
+                shards, call, new Fence(call, stalls), gates, call.query().flag("refuse_steep_raises"));
         LongPredicate allowsVersion = conditions(call);
         InputStream body = call.body(CampaignFile.MAX_MIB);
         long fileBytes = call.declaredBytes().orElse((long) CampaignFile.MAX_MIB << 20);

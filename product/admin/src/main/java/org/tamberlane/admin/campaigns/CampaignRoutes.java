@@ -64,7 +64,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
     }
 
     private void write(Call call, Edit.Mode mode) throws IOException {
-        var writer = new Writer(call, new Fence(call, stalls), gates, false);
+        var writer = new Writer(shards, call, new Fence(call, stalls), gates, false);
         Shard shard = shards.of(call.id());
         if (call.query().flag("dry_run")) {
             var plan = planner(call, mode, call.json());
@@ -163,7 +163,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
                                 unpacks ? Lane.UPLOAD : Lane.LARGE_EDIT,
                                 (unpacks ? Lane.EXPANSION : COPIES_TO_COMMIT) * bytes);
             }
-            return ModelRoutes.requireModel(shards, expected.require(edit.against(stored)), false);
+            return ModelRoutes.requireModel(shards, expected.require(edit.against(stored, shards)), false);
         };
     }
 

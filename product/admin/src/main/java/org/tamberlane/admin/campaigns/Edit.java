@@ -5,10 +5,12 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Advertisers;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Problem.Status;
+import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.campaign.UserRules;
@@ -16,9 +18,11 @@ import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.Approvals;
 import org.tamberlane.campaign.json.CampaignJson;
+import org.tamberlane.campaign.json.GroupJson;
 import org.tamberlane.campaign.json.InvalidFieldException;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.campaign.json.Value;
+import org.tamberlane.escrow.wire.Format;
 
 /**
  * What a user asked to write to one campaign.
@@ -42,12 +46,16 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion, A
     }
 
     /** Works out what this would do to the campaign as it is stored, or throws the reason why it may not. */
-    Change against(@Nullable PackedCampaign stored) {
+    Change against(@Nullable PackedCampaign stored, Shards shards) {
         if (stored != null) {
             advertisers.require(stored.outline().advertiser());
         }
+        PackedCampaign asked = wanted(stored);
+        boolean isFresh = stored != null
+                && (names(stored.version()) || (json.hasNonNull("version") && asked.version() == stored.version()));
         PackedCampaign wanted =
-                stored == null ? wanted(null) : Approvals.after(json, names(stored.version()), stored, wanted(stored));
+                new Approvals(json, isFresh, () -> shards.haveFormat(Format.FULL_CRIDS)).after(stored, asked);
+        GroupJson.requireReadable(texts(wanted), texts(stored), () -> shards.haveFormat(Format.LONG_NAMES));
         advertisers.require(wanted.outline().advertiser());
         if (advertisers.isLimited() && addsAudience(rulesOf(stored), rulesOf(wanted))) {
             throw new Problem(
@@ -73,6 +81,12 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion, A
             throw new Problem(Status.TOO_LARGE, "the campaign is larger than " + MAX_CAMPAIGN_MIB + " MiB");
         }
         return new Change(stored, wanted, write(stored, wanted), named(), Set.of());
+    }
+
+    private static Stream<String> texts(@Nullable PackedCampaign campaign) {
+        return Stream.ofNullable(campaign)
+                .flatMap(each -> GroupJson.texts(
+                        each.outline().advertiser(), each.outline().naming()));
     }
 
     private static UserRules rulesOf(@Nullable PackedCampaign campaign) {

@@ -29,6 +29,7 @@ import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.EditCommand.PutModel;
+import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.state.ModelTable;
@@ -77,8 +78,8 @@ public final class ModelRoutes {
      * @param isCaughtUp this node's replicas have all that was acknowledged before the call
      */
     static Change requireModel(Shards shards, Change change, boolean isCaughtUp) {
-        String name = modelOf(change.after());
-        if (name.isEmpty() || (change.before() != null && name.equals(modelOf(change.before())))) {
+        String name = ModelTable.newlyNamed(change.before(), change.after());
+        if (name.isEmpty()) {
             return change;
         }
         Shard home = shards.all().getFirst();
@@ -149,7 +150,6 @@ public final class ModelRoutes {
                 json(name, outcome.version(), ModelCodec.header(new ByteArrayInputStream(model)), model.length));
     }
 
-    /** A campaign that names the model meanwhile is left without it, and does not bid. */
     private void delete(Call call) throws IOException {
         var fence = new Fence(call, stalls);
         shards.catchUpOrRefuse(call.seen());
@@ -178,8 +178,13 @@ public final class ModelRoutes {
         long basedOn =
                 allowsVersion == null ? CampaignWrite.ANY_VERSION : allowsVersion.test(seen) ? seen : Long.MAX_VALUE;
         while (true) {
+            EditPosition position = fence.at(home);
+            if (model == null) {
+                new ModelBars(shards).bar(call.id());
+                requireUnused(call.id());
+            }
             var edited = (Result.Edited) home.submit(
-                    new PutModel(call.id(), model == null ? null : gate.upload(model), basedOn, key, fence.at(home)));
+                    new PutModel(call.id(), model == null ? null : gate.upload(model), basedOn, key, position));
             call.seen().note(home, edited.position());
             WriteOutcome outcome = edited.outcomes().getFirst();
             switch (outcome.kind()) {

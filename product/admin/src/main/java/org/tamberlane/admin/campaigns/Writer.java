@@ -5,9 +5,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Fence;
 import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
@@ -19,7 +21,7 @@ import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.campaign.codec.PackedCampaign;
 
 /** Takes one call's changes to the log, under its fence. */
-record Writer(Call call, Fence fence, Map<Shard, BulkGate> gates, boolean refusesSteep) {
+record Writer(Shards shards, Call call, Fence fence, Map<Shard, BulkGate> gates, boolean refusesSteep) {
     /** After so many refusals a write gets a grace, so that no stream of edits keeps a waiting caller's out. */
     private static final int REFUSALS_BEFORE_GRACE = 2;
 
@@ -62,11 +64,19 @@ record Writer(Call call, Fence fence, Map<Shard, BulkGate> gates, boolean refuse
         boolean needsGrace = fence.isEnforced()
                 ? doublings >= 0
                 : !yields || changes.stream().anyMatch(change -> change.loosensAnyOf(Merge.Part.ALL));
-        return outcomes(
+        List<WriteOutcome> outcomes = outcomes(
                 shard,
                 needsGrace
                         ? submitWithGrace(shard, submit, edit, Math.max(doublings, 0))
                         : submit.apply(edit, () -> {}));
+        new ModelBars(shards)
+                .liftFor(
+                        shard,
+                        IntStream.range(0, Math.min(changes.size(), outcomes.size()))
+                                .filter(i -> outcomes.get(i).kind() == WriteOutcome.Kind.STALE)
+                                .mapToObj(changes::get)
+                                .toList());
+        return outcomes;
     }
 
     /** The edit overrides other writes only if it commits soon after its caller was seen to wait. */

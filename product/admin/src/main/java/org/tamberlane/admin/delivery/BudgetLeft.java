@@ -2,7 +2,9 @@ package org.tamberlane.admin.delivery;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.shard.Shards;
@@ -35,15 +37,33 @@ record BudgetLeft(@Nullable GroupId group, boolean isDaily, long amount, long un
                                 Stream.ofNullable(books.state().campaignsById().get(campaign.id()))
                                         .toList(),
                                 day))));
-        for (Group group : situation.groups()) {
-            for (BudgetLeft whole : whole(group.id(), group.dailyBudget(), group.totalBudget())) {
-                all.add(whole);
-                shards.all()
-                        .forEach(shard -> all.add(shard.read(books ->
-                                all.removeLast().less(books.state().groups().membersOf(group.id()), day))));
-            }
-        }
+        all.addAll(new OfGroups(shards).over(situation));
         return all;
+    }
+
+    /** Reads each group's budgets once, however many of its campaigns ask. */
+    static final class OfGroups {
+        private final Shards shards;
+        private final Map<Map.Entry<GroupId, Integer>, List<BudgetLeft>> known = new HashMap<>();
+
+        OfGroups(Shards shards) {
+            this.shards = shards;
+        }
+
+        List<BudgetLeft> over(Situation situation) {
+            int day = (int) situation.standing().day().toEpochDay();
+            return situation.groups().stream()
+                    .flatMap(group -> known.computeIfAbsent(Map.entry(group.id(), day), _ -> read(group, day)).stream())
+                    .toList();
+        }
+
+        private List<BudgetLeft> read(Group group, int day) {
+            List<BudgetLeft> all = new ArrayList<>(whole(group.id(), group.dailyBudget(), group.totalBudget()));
+            shards.all()
+                    .forEach(shard -> all.replaceAll(left ->
+                            shard.read(books -> left.less(books.state().groups().membersOf(group.id()), day))));
+            return all;
+        }
     }
 
     String field() {

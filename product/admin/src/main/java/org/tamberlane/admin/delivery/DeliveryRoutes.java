@@ -15,7 +15,9 @@ import org.tamberlane.admin.fleet.FleetBoard;
 import org.tamberlane.admin.fleet.FleetView;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Route;
+import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.pacing.BiddingHours;
 import org.tamberlane.books.pacing.Plan;
 import org.tamberlane.books.report.Standing;
@@ -45,16 +47,15 @@ public record DeliveryRoutes(
                 funnels.of(call.id(), standing.number(), (int) standing.day().toEpochDay());
         Campaign campaign = call.unpack(situation.packed());
         List<NodeReport> bidders = board.liveBidders();
-        if (!situation.groups().isEmpty()) {
-            shards.catchUp(call.seen());
+        List<BudgetLeft> budgets = budgets(call, situation);
+        Shard first = shards.all().getFirst();
+        try {
+            first.catchUpOrRefuse();
+        } catch (UnavailableException _) {
+            // Bidders too go on with what they last had from it.
         }
-        List<BudgetLeft> budgets = BudgetLeft.over(situation, shards);
-        var diagnosis = new Diagnosis(situation, budgets, campaign, fleet.get(), bidders);
-        diagnosis.checkAudiences(
-                campaign.offer().targeting().users(),
-                id -> shards.all()
-                        .getFirst()
-                        .read(books -> books.state().users().audience(id).isPresent()));
+        Shared shared = first.read(books -> Shared.read(books, campaign.offer()));
+        var diagnosis = new Diagnosis(situation, budgets, campaign, shared, fleet.get(), bidders);
         BiddingHours hours = situation.hours();
         Funnels.Lately lately = funnels.lately(funnel, situation.settingsKey());
         if (lately.secondsSinceBid() > Verdict.PRESENT_SECONDS) {
@@ -82,7 +83,7 @@ public record DeliveryRoutes(
         Collections.min(budgets, Comparator.comparingLong(BudgetLeft::unbid))
                 .writeTo(json.putObject("binding_budget"), call.id());
         json.set("warnings", CampaignView.warnings(Flaws.of(campaign)));
-        Shortfall.of(situation, hours).ifPresent(shortfall -> shortfall.writeTo(json));
+        Shortfall.of(situation, hours, budgets).ifPresent(shortfall -> shortfall.writeTo(json));
         json.put("time_zone_edition", situation.zoneEdition());
         long sinceMillis = Math.max(standing.dayStartMillis(), funnels.startMillis());
         List<String> unknown = around.regionsThatAre(FleetView.RegionState.UNKNOWN);
@@ -91,6 +92,13 @@ public record DeliveryRoutes(
         funnel.today().writeTo(json).put("won", standing.wins());
         funnel.recent().writeTo(json.putObject("recent"));
         call.reply().json(200, json);
+    }
+
+    private List<BudgetLeft> budgets(Call call, Situation situation) {
+        if (!situation.groups().isEmpty()) {
+            shards.catchUp(call.seen());
+        }
+        return BudgetLeft.over(situation, shards);
     }
 
     private void money(Call call) throws IOException {
@@ -121,7 +129,7 @@ public record DeliveryRoutes(
         ObjectNode leased = json.putObject("leased");
         standing.leasedNanoUsdByRegion().forEach((region, nanoUsd) -> leased.put(region, Money.format(nanoUsd)));
         BiddingHours hours = situation.hours();
-        Shortfall.of(situation, hours).ifPresent(shortfall -> shortfall.writeTo(json));
+        Shortfall.of(situation, hours, budgets(call, situation)).ifPresent(shortfall -> shortfall.writeTo(json));
         ArrayNode points = json.putArray("plan");
         long from = situation.money().openedMillis();
         long to = situation.allHours().endMillis();

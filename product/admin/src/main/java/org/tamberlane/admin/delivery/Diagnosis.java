@@ -44,6 +44,7 @@ final class Diagnosis {
             Situation situation,
             List<BudgetLeft> budgets,
             Campaign campaign,
+            Shared shared,
             FleetConfig fleet,
             List<NodeReport> liveBidders) {
         checkFlight(
@@ -88,7 +89,13 @@ final class Diagnosis {
         checkBlocks("properties", folded(targeting.properties()), folded(targeting.blockedProperties()));
         checkBlocks("categories", folded(targeting.categories()), folded(targeting.blockedCategories()));
         checkBlocks("segments", Set.copyOf(targeting.segments()), Set.copyOf(targeting.blockedSegments()));
-        checkFleet(targeting, situation.stops(), fleet, liveBidders);
+        checkExchanges(campaign.offer(), exchangesOf(targeting, fleet), shared);
+        check(
+                shared.lacksModel(),
+                "unknown_model",
+                "No model has the name '" + campaign.offer().pricing().model() + "'.");
+        checkFleet(targeting, situation, fleet, liveBidders);
+        checkAudiences(targeting.users(), shared);
     }
 
     List<Obstacle> obstacles() {
@@ -100,7 +107,8 @@ final class Diagnosis {
         return stoppedExchanges;
     }
 
-    void checkAudiences(UserRules rules, Predicate<String> exists) {
+    private void checkAudiences(UserRules rules, Shared shared) {
+        Predicate<String> exists = shared.audiences()::containsKey;
         List<String> missing =
                 rules.blockedAudiences().stream().filter(exists.negate()).toList();
         check(
@@ -111,6 +119,11 @@ final class Diagnosis {
                 !rules.audiences().isEmpty() && rules.audiences().stream().noneMatch(exists),
                 "unknown_audience",
                 "None of its audiences has been uploaded.");
+        List<String> uploaded = rules.audiences().stream().filter(exists).toList();
+        check(
+                !uploaded.isEmpty() && uploaded.stream().allMatch(shared::hasExpired),
+                "expired_audience",
+                "Its audiences have expired: " + String.join(", ", uploaded) + ".");
     }
 
     /** For a campaign that has stopped bidding, with nothing else in its way. */
@@ -216,26 +229,58 @@ final class Diagnosis {
                 "All of its " + list + " are also in blocked_" + list + ".");
     }
 
-    private void checkFleet(Targeting targeting, Stops stops, FleetConfig fleet, List<NodeReport> liveBidders) {
-        Set<String> wanted = folded(targeting.exchanges());
-        List<String> exchanges = fleet.exchanges().stream()
-                .map(ExchangeConfig::name)
-                .filter(name -> wanted.isEmpty() || wanted.contains(name.toLowerCase(Locale.ROOT)))
-                .toList();
+    private void checkFleet(Targeting targeting, Situation situation, FleetConfig fleet, List<NodeReport> liveBidders) {
+        Stops stops = situation.stops();
+        List<String> exchanges =
+                exchangesOf(targeting, fleet).stream().map(ExchangeConfig::name).toList();
         check(exchanges.isEmpty(), "unknown_exchanges", "None of its exchanges is in the fleet file.");
         exchanges.stream().filter(stops.exchanges()::contains).forEach(stoppedExchanges::add);
         boolean stopped = fleet.regions().stream()
                 .allMatch(region -> exchanges.stream().allMatch(exchange -> stops.stops(region.name(), exchange)));
         check(!exchanges.isEmpty() && stopped, "stopped", "The stop switch has stopped bidding wherever it could bid.");
         UserRules users = targeting.users();
+        for (Group group : situation.groups()) {
+            users = users.within(group);
+        }
         check(
                 users.needsProfile()
                         && fleet.profiles().isEmpty()
                         && (users.unknownUsers() == UserRules.Unknown.SKIP
                                 || !users.audiences().isEmpty()),
                 "no_profiles",
-                "It has frequency caps or audiences, and the fleet file lists no profiles node.");
+                "It or its order or advertiser has frequency caps or audiences, and the fleet file lists no profiles node.");
         check(liveBidders.isEmpty(), NO_BIDDERS, "No bidder is reporting to this ledger node.");
+    }
+
+    private static List<ExchangeConfig> exchangesOf(Targeting targeting, FleetConfig fleet) {
+        Set<String> wanted = folded(targeting.exchanges());
+        return fleet.exchanges().stream()
+                .filter(each -> wanted.isEmpty() || wanted.contains(each.name().toLowerCase(Locale.ROOT)))
+                .toList();
+    }
+
+    /** Names approvals and rates only if they leave it no exchange between them. */
+    private void checkExchanges(Offer offer, List<ExchangeConfig> exchanges, Shared shared) {
+        List<String> unapproved = new ArrayList<>();
+        List<String> rateless = new ArrayList<>();
+        for (ExchangeConfig exchange : exchanges) {
+            if (offer.creatives().stream()
+                    .noneMatch(each -> each.serving().statusAt(exchange.name()).mayBid(exchange.rules()))) {
+                unapproved.add(exchange.name());
+            } else if (!shared.hasRate(exchange.rules().currency())) {
+                rateless.add(exchange.name());
+            } else {
+                return;
+            }
+        }
+        check(
+                !unapproved.isEmpty(),
+                "not_approved",
+                "Its creatives are rejected or await approval at " + String.join(", ", unapproved) + ".");
+        check(
+                !rateless.isEmpty(),
+                "no_rate",
+                "The rate is missing or stale for the currency of " + String.join(", ", rateless) + ".");
     }
 
     private void check(boolean applies, String code, String detail) {

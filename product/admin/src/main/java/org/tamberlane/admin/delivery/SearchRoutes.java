@@ -150,6 +150,7 @@ public record SearchRoutes(Shards shards) {
                 .limit(MOST_JUDGED)
                 .map(row -> row.terms().id())
                 .toList();
+        var budgets = new BudgetLeft.OfGroups(shards);
         Set<String> behind = new HashSet<>();
         for (Shard shard : shards.all()) {
             List<Situation> situations = new ArrayList<>();
@@ -158,7 +159,8 @@ public record SearchRoutes(Shards shards) {
                     ids.stream().filter(id -> shards.of(id).equals(shard)).iterator(),
                     (books, id) -> Situation.read(books, id).ifPresent(situations::add));
             situations.stream()
-                    .filter(each -> Shortfall.of(each, each.hours()).isPresent())
+                    .filter(each ->
+                            Shortfall.of(each, each.hours(), budgets.over(each)).isPresent())
                     .forEach(each -> behind.add(each.campaign().id()));
         }
         rows.removeIf(row -> !behind.contains(row.terms().id()));

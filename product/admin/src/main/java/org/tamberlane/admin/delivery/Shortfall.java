@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import org.tamberlane.books.command.PlanMark;
@@ -11,6 +12,7 @@ import org.tamberlane.books.pacing.BiddingHours;
 import org.tamberlane.books.pacing.DayMoney;
 import org.tamberlane.books.pacing.Plan;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.json.Json;
 
@@ -23,6 +25,8 @@ import org.tamberlane.campaign.json.Json;
 record Shortfall(boolean ofTotal, long budgetNanoUsd, long headingForNanoUsd, Cause cause, boolean isCapped) {
     enum Cause {
         DAILY_BUDGET("Its daily budget is too low for the days that are left."),
+        ORDER("The budgets or the flight of its order leave it no more."),
+        ADVERTISER("The budgets of its advertiser leave it no more."),
         HELD_BIDS("Too much of its money waits on bids that lose. Bid higher, or give it more time."),
         FEW_WINS("At its pace so far, it wins too little. Widen its targeting, or bid higher.");
 
@@ -52,12 +56,20 @@ record Shortfall(boolean ofTotal, long budgetNanoUsd, long headingForNanoUsd, Ca
         return Math.clamp((allHours.lastMillis() - money.openedMillis()) / 10, 30_000, (long) EVIDENCE_MILLIS);
     }
 
-    static Optional<Shortfall> of(Situation situation, BiddingHours hours) {
-        return ofPlan(situation, hours).or(() -> ofCappedTotal(situation, hours.schedule()));
+    /** @param budgets those of its groups, at least */
+    static Optional<Shortfall> of(Situation situation, BiddingHours hours, List<BudgetLeft> budgets) {
+        var room = new GroupRoom(situation, budgets);
+        return room.isClosed()
+                ? Optional.empty()
+                : ofPlan(situation, hours, room).or(() -> ofCappedTotal(situation, hours.schedule(), room));
+    }
+
+    private static Cause cause(GroupRoom.Bound bound) {
+        return bound.group().kind() == GroupId.Kind.ORDER ? Cause.ORDER : Cause.ADVERTISER;
     }
 
     /** Whatever its pacing, a total budget that ends on a date is meant to be spent by then. */
-    private static Optional<Shortfall> ofCappedTotal(Situation situation, BiddingHours.Schedule today) {
+    private static Optional<Shortfall> ofCappedTotal(Situation situation, BiddingHours.Schedule today, GroupRoom room) {
         Campaign campaign = situation.campaign();
         DayMoney money = situation.money();
         Money total = campaign.totalBudget();
@@ -70,10 +82,19 @@ record Shortfall(boolean ofTotal, long budgetNanoUsd, long headingForNanoUsd, Ca
         }
         var hours = new BiddingHours(new BiddingHours.Schedule(
                 today.startMillis(), today.endMillis(), end.toEpochMilli(), today.zone(), today.hoursOfWeek()));
-        double most = (double) (total.nanoUsd() - money.total()) + byDays(money, hours);
+        double byDays = byDays(money, hours);
+        Optional<GroupRoom.Bound> bound =
+                room.tightest(hours.schedule()).filter(each -> each.nanoUsd() + (double) money.bid() < byDays);
+        double most = (double) (total.nanoUsd() - money.total())
+                + bound.map(GroupRoom.Bound::nanoUsd).orElse(byDays);
         return most >= enough(total.nanoUsd(), money)
                 ? Optional.empty()
-                : Optional.of(new Shortfall(true, total.nanoUsd(), wholeCents(most), Cause.DAILY_BUDGET, true));
+                : Optional.of(new Shortfall(
+                        true,
+                        total.nanoUsd(),
+                        wholeCents(most),
+                        bound.map(Shortfall::cause).orElse(Cause.DAILY_BUDGET),
+                        bound.isEmpty()));
     }
 
     /** Today's and later charges if each day spends its budget. */
@@ -91,12 +112,12 @@ record Shortfall(boolean ofTotal, long budgetNanoUsd, long headingForNanoUsd, Ca
         return cents((long) nanoUsd).movePointRight(9).longValue();
     }
 
-    private static Optional<Shortfall> ofPlan(Situation situation, BiddingHours hours) {
+    private static Optional<Shortfall> ofPlan(Situation situation, BiddingHours hours, GroupRoom room) {
         Campaign campaign = situation.campaign();
         DayMoney money = situation.money();
         Money total = campaign.pacing() == Campaign.Pacing.FLIGHT ? campaign.totalBudget() : null;
         boolean isOver = money.wallMillis() >= situation.allHours().lastMillis();
-        boolean bidsToday = hours.millisLeftAt(money.openedMillis()) > 0;
+        boolean bidsToday = hours.millisLeftAt(Math.max(money.openedMillis(), room.opensMillis())) > 0;
         if (campaign.status() != Campaign.Status.ACTIVE || isOver || (total == null && !bidsToday)) {
             return Optional.empty();
         }
@@ -105,8 +126,11 @@ record Shortfall(boolean ofTotal, long budgetNanoUsd, long headingForNanoUsd, Ca
         double byHold = laterDays > 0
                 ? Double.MAX_VALUE
                 : (double) Plan.fromNow(money, hours, situation.planMark()).plannedNanoUsd(Long.MAX_VALUE);
-        double byPace = byPace(situation, hours);
-        double least = Math.min(byDays, Math.min(byHold, byPace));
+        double byPace = room.isInTheWay() ? Double.MAX_VALUE : byPace(situation, hours);
+        double own = Math.min(byDays, Math.min(byHold, byPace));
+        Optional<GroupRoom.Bound> bound =
+                room.tightest(hours.schedule()).filter(each -> each.nanoUsd() + (double) money.bid() < own);
+        double least = bound.map(GroupRoom.Bound::nanoUsd).orElse(own);
 
         long budget = total == null ? Math.min(money.budget(), money.total()) : total.nanoUsd();
         long before = total == null ? 0 : total.nanoUsd() - money.total();
@@ -117,7 +141,8 @@ record Shortfall(boolean ofTotal, long budgetNanoUsd, long headingForNanoUsd, Ca
         Cause cause =
                 least >= SPENT_SHARE * byDays ? Cause.DAILY_BUDGET : least == byHold ? Cause.HELD_BIDS : Cause.FEW_WINS;
         long headingFor = wholeCents((double) before + least);
-        return Optional.of(new Shortfall(total != null, budget, headingFor, cause, byDays < enough));
+        return Optional.of(new Shortfall(
+                total != null, budget, headingFor, bound.map(Shortfall::cause).orElse(cause), byDays < enough));
     }
 
     void writeTo(ObjectNode json) {

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.EditKeys;
@@ -21,7 +22,9 @@ import org.tamberlane.books.report.Usage;
 import org.tamberlane.books.state.GroupTable;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
+import org.tamberlane.campaign.json.GroupJson;
 import org.tamberlane.campaign.json.InvalidFieldException;
+import org.tamberlane.escrow.wire.Format;
 
 /**
  * One call's edit of an advertiser or an order. The first shard decides it, and the others then get a copy. Its members
@@ -87,6 +90,8 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
             try {
                 write = edit.against(stored, shards.all().size() > 1);
                 isRead = write.parts().isEmpty();
+                GroupJson.requireReadable(
+                        texts(write.group()), texts(stored), () -> shards.haveFormat(Format.LONG_NAMES));
                 requireRoom(stored, write.group(), attempt > 0);
                 requireMembersInZone(stored, write, attempt > 0);
             } catch (Problem | InvalidFieldException refusal) {
@@ -164,5 +169,12 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
 
     private Shard.EmbargoedEdit at(Shard shard) {
         return Objects.requireNonNull(embargoed.get(shard));
+    }
+
+    /** An advertiser's own id is no new text, as its campaigns have it. */
+    private static Stream<String> texts(@Nullable Group group) {
+        return Stream.ofNullable(group)
+                .flatMap(each -> GroupJson.texts(
+                        each.id().kind() == GroupId.Kind.ORDER ? each.advertiser() : "", each.naming()));
     }
 }

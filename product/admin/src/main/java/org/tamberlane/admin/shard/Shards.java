@@ -31,6 +31,12 @@ public record Shards(List<Shard> all) {
         return all.get(Terms.shardOf(campaignId, all.size()));
     }
 
+    /** Whether every shard has been upgraded so far. */
+    public boolean haveFormat(int format) {
+        return all.stream()
+                .allMatch(shard -> shard.read(books -> books.state().timeline().formatToWrite() >= format));
+    }
+
     public void catchUp(Seen seen) {
         onEach(shard -> catchUp(shard, seen));
     }

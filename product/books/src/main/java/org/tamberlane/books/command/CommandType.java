@@ -43,7 +43,8 @@ public enum CommandType {
     REMOVE_AUDIENCE,
     ERASE,
     ERASURES_COPIED,
-    CONCLUDE_ROUND;
+    CONCLUDE_ROUND,
+    GUARD_MODEL;
 
     Command read(WireReader in, int format) {
         return switch (this) {
@@ -75,6 +76,7 @@ public enum CommandType {
             case SET_STANDING -> PacerCommand.SetStanding.read(in);
             case SET_PRICE -> PacerCommand.SetPrice.read(in);
             case PUT_MODEL -> EditCommand.PutModel.read(in);
+            case GUARD_MODEL -> EditCommand.GuardModel.read(in);
             case NOTE_DELAYS -> PacerCommand.NoteDelays.read(in);
             case MARK_PLAN -> PacerCommand.MarkPlan.read(in);
             case RECALL -> PacerCommand.Recall.read(in);

@@ -389,4 +389,33 @@ public sealed interface EditCommand extends Command {
                     in.text(), in.optional(Upload::read), in.number(), in.number(), in.optional(EditPosition::read));
         }
     }
+
+    /**
+     * A step in agreeing across shards whether a model is deleted or newly named. A deletion bars the name in every shard
+     * before it looks for users. Whoever meets a bar first keeps the model, which fences that deletion, and then lifts the bar.
+     *
+     * @param bar the mark of the bar to lift
+     */
+    record GuardModel(String name, Step step, long bar) implements EditCommand {
+        /** The order is part of the format. */
+        public enum Step {
+            BAR,
+            KEEP,
+            LIFT
+        }
+
+        @Override
+        public CommandType type() {
+            return CommandType.GUARD_MODEL;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.text(name).choice(step).number(bar);
+        }
+
+        static GuardModel read(WireReader in) {
+            return new GuardModel(in.text(), in.choice(Step.values()), in.number());
+        }
+    }
 }

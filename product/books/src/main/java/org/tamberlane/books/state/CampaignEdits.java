@@ -13,7 +13,8 @@ import org.tamberlane.books.released.UnfencedEdits;
 import org.tamberlane.campaign.codec.PackedCampaign;
 
 /** Applies an admin's edits to the campaigns, merging each patch with whatever was ordered before it. */
-record CampaignEdits(Timeline timeline, CampaignTable campaigns, EditOrder order, Marks marks, Uploads uploads) {
+record CampaignEdits(
+        Timeline timeline, CampaignTable campaigns, EditOrder order, Marks marks, Uploads uploads, ModelTable models) {
     Result apply(EditCommand.Edit edit) {
         if (UnfencedEdits.isLate(edit, timeline.format(), timeline.ledgerMillis())) {
             return new Result.Late(timeline.ledgerMillis());
@@ -79,7 +80,7 @@ record CampaignEdits(Timeline timeline, CampaignTable campaigns, EditOrder order
         Merge merge = write.merge();
         CampaignBook book = campaigns.byId().get(write.campaign().id());
         if (book == null) {
-            return merge == null
+            return merge == null && !models.bars(null, write.campaign())
                     ? campaigns.write(edit.actor(), write)
                     : new WriteOutcome(WriteOutcome.Kind.STALE, CampaignWrite.ABSENT);
         }
@@ -92,7 +93,9 @@ record CampaignEdits(Timeline timeline, CampaignTable campaigns, EditOrder order
             return new WriteOutcome(WriteOutcome.Kind.STALE, before.version());
         }
         Guard guard = write.guard();
-        if ((guard != null && !guard.allows(before, wanted)) || UnfencedEdits.mustYield(write, before, wanted)) {
+        if ((guard != null && !guard.allows(before, wanted))
+                || UnfencedEdits.mustYield(write, before, wanted)
+                || models.bars(before, wanted)) {
             return new WriteOutcome(WriteOutcome.Kind.STALE, before.version(), before);
         }
         // A whole campaign of another version is refused as stale, and may loosen nothing once it is planned again.

@@ -26,7 +26,7 @@ final class EditHandler {
         recentEdits = state.recentEdits;
         uploads = state.uploads;
         models = state.models;
-        edits = new CampaignEdits(state.timeline, campaigns, state.editOrder, state.campaignMarks, uploads);
+        edits = new CampaignEdits(state.timeline, campaigns, state.editOrder, state.campaignMarks, uploads, models);
     }
 
     Result apply(EditCommand command, WinSink winLog) {
@@ -40,6 +40,7 @@ final class EditHandler {
                 yield Result.DONE;
             }
             case EditCommand.PutModel put -> recentEdits.once(put.key(), () -> models.apply(put), earlier -> earlier);
+            case EditCommand.GuardModel guard -> models.apply(guard);
             case EditCommand.Delete delete ->
                 recentEdits.once(delete.key(), delete.attempt(), () -> edits.apply(delete), earlier -> earlier);
             case EditCommand.Reaffirm reaffirm -> edits.apply(reaffirm);

@@ -6,16 +6,19 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.EditCommand.GuardModel;
 import org.tamberlane.books.command.EditCommand.PutModel;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.SnapshotReader;
+import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.model.ModelCodec;
 import org.tamberlane.escrow.message.DefinitionMessage;
 import org.tamberlane.escrow.message.ModelFeed;
@@ -74,6 +77,23 @@ public final class ModelTable {
         }
     }
 
+    /** Keeps this shard's campaigns from newly naming a model. Its page has no version, unlike a model's. */
+    private static final class Bar extends Page {
+        private final String name;
+        private final long mark;
+
+        Bar(long mark, String name) {
+            this.mark = mark;
+            this.name = name;
+        }
+
+        @Override
+        protected void write(WireWriter out) {
+            out.number(CampaignWrite.ABSENT).number(mark).text(name);
+        }
+    }
+
+    private final NavigableMap<String, Bar> bars = new TreeMap<>();
     private final ModelFeed feed = new ModelFeed();
     private final NavigableMap<String, Stored> byName = new TreeMap<>();
     private final Timeline timeline;
@@ -97,6 +117,38 @@ public final class ModelTable {
 
     public DefinitionMessage.NextPiece answer(DefinitionMessage.FetchPiece fetch) {
         return feed.answer(fetch);
+    }
+
+    /** The mark of the bar on a name, if it has one. */
+    public OptionalLong bar(String name) {
+        Bar bar = bars.get(name);
+        return bar == null ? OptionalLong.empty() : OptionalLong.of(bar.mark);
+    }
+
+    /** The model that a write newly names, or the empty text. */
+    public static String newlyNamed(@Nullable PackedCampaign before, PackedCampaign after) {
+        String name = after.outline().offer().pricing().model();
+        return before != null && name.equals(before.outline().offer().pricing().model()) ? "" : name;
+    }
+
+    boolean bars(@Nullable PackedCampaign before, PackedCampaign after) {
+        return bars.containsKey(newlyNamed(before, after));
+    }
+
+    Result apply(GuardModel guard) {
+        String name = guard.name();
+        switch (guard.step()) {
+            case BAR -> bars.put(name, new Bar(order.nextMark(), name));
+            case KEEP ->
+                get(name)
+                        .ifPresent(
+                                model -> byName.put(name, new Stored(model.version, order.nextMark(), model.pieces)));
+            case LIFT -> bars.computeIfPresent(name, (_, bar) -> bar.mark == guard.bar() ? null : bar);
+        }
+        WriteOutcome outcome = get(name)
+                .map(model -> new WriteOutcome(WriteOutcome.Kind.UNCHANGED, model.version))
+                .orElse(new WriteOutcome(WriteOutcome.Kind.STALE, CampaignWrite.ABSENT));
+        return new Result.Edited(List.of(outcome), order.position());
     }
 
     Result apply(PutModel put) {
@@ -167,15 +219,22 @@ public final class ModelTable {
 
     int addPagesTo(List<Page> pages) {
         pages.addAll(byName.values());
-        return byName.size();
+        pages.addAll(bars.values());
+        return byName.size() + bars.size();
     }
 
     void read(SnapshotReader snapshot, int pageCount, boolean keepPages) throws IOException {
         for (int left = pageCount; left > 0; left--) {
             WireReader in = snapshot.next();
-            var model = new Stored(in.amount(), in.amount(), in.records(ModelPiece::read));
-            if (keepPages) {
-                add(model);
+            long version = in.amount();
+            if (version == CampaignWrite.ABSENT) {
+                var bar = new Bar(in.amount(), in.text());
+                bars.put(bar.name, bar);
+            } else {
+                var model = new Stored(version, in.amount(), in.records(ModelPiece::read));
+                if (keepPages) {
+                    add(model);
+                }
             }
         }
     }

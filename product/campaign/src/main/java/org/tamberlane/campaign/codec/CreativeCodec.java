@@ -33,6 +33,7 @@ final class CreativeCodec {
     private static final int VAST_URL = 43;
     private static final int CLICK_URL = 44;
     private static final int PREVIEW_URL = 45;
+    private static final int FULL_CRID = 47;
 
     private CreativeCodec() {}
 
@@ -78,6 +79,7 @@ final class CreativeCodec {
         out.putAdded(VAST_URL, serving.vastUrl(), "", ByteSink::putText);
         out.putAdded(CLICK_URL, serving.clickUrl(), "", ByteSink::putText);
         out.putAdded(PREVIEW_URL, serving.previewUrl(), "", ByteSink::putText);
+        out.putAdded(FULL_CRID, serving.fullCrid(), false, ByteSink::putFlag);
     }
 
     private static Serving getServing(ByteSource in) {
@@ -90,7 +92,8 @@ final class CreativeCodec {
                 in.getAdded(WEIGHT, 1, ByteSource::getInt),
                 in.getAdded(VAST_URL, "", ByteSource::getText),
                 in.getAdded(CLICK_URL, "", ByteSource::getText),
-                in.getAdded(PREVIEW_URL, "", ByteSource::getText));
+                in.getAdded(PREVIEW_URL, "", ByteSource::getText),
+                in.getAdded(FULL_CRID, false, ByteSource::getFlag));
     }
 
     private static void putRegistration(ByteSink out, Serving.Registration registration) {

@@ -64,7 +64,10 @@ final class Times {
 
     private Times() {}
 
-    /** RFC 3339 text, or a {@link LocalDateTime} if the cell gives no offset. A date alone means its first moment. */
+    /**
+     * RFC 3339 text, a {@link LocalDateTime} if the cell gives no offset, or an {@link OffsetDateTime} for a start that reads
+     * only one way if its zone has that offset. A date alone means its first moment.
+     */
     static JsonNode read(String cell, String field) {
         if (cell.length() > MAX_LENGTH) {
             return TextNode.valueOf(cell);
@@ -90,13 +93,15 @@ final class Times {
                     field,
                     "'" + cell + "' could have the day or the year first; write all of the year, as in 2027-01-31");
         }
-        if (reading instanceof OffsetDateTime time && mayBeRange(text, time)) {
+        if (reading instanceof OffsetDateTime time
+                && (mayBeRange(text, time) || (mayEndAfterNoon(text, time) && !field.equals("start_time")))) {
             throw new InvalidFieldException(
                     field,
                     "'" + cell
                             + "' could be a range of hours; write one time, as in 2027-01-31 09:00 or 2027-01-31T09:00-10:00");
         }
         return switch (reading) {
+            case OffsetDateTime time when mayEndAfterNoon(text, time) -> new POJONode(time);
             case OffsetDateTime time -> TextNode.valueOf(time.toInstant().toString());
             case LocalDateTime local -> new POJONode(local);
             case null, default -> TextNode.valueOf(cell);
@@ -109,6 +114,13 @@ final class Times {
         return secondsWest > MOST_SECONDS_WEST
                 || (secondsWest > time.toLocalTime().toSecondOfDay()
                         && LIKE_RANGE.matcher(text).find());
+    }
+
+    /** As in 09:00-05:00, for nine to five. */
+    private static boolean mayEndAfterNoon(String text, OffsetDateTime time) {
+        return time.getOffset().getTotalSeconds() < 0
+                && time.getHour() <= 12
+                && LIKE_RANGE.matcher(text).find();
     }
 
     private static Optional<Temporal> parse(String text, DateTimeFormatter spelling) {

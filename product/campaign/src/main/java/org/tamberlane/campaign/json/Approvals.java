@@ -3,73 +3,143 @@ package org.tamberlane.campaign.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.Crid;
+import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Serving.Approval;
 import org.tamberlane.campaign.Serving.Registration;
+import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.codec.PackedCampaign;
 
 /**
- * An exchange's verdict is on one ad, so a write that changes the ad leaves it pending everywhere, whatever status the write
- * carries along. Its repeat finds the ad unchanged and would pass for an approval, so the write's digest is kept to know it by.
+ * An exchange's verdict is on one ad, so a write that changes or adds an ad leaves it pending, whatever status the write carries
+ * along. A mark remembers that status, which then counts only from a sender who shows that it has read the new ad.
  */
 public final class Approvals {
     private static final int DIGEST_BYTES = 8;
 
-    private Approvals() {}
+    private final ObjectNode write;
+    private final boolean isFresh;
+    private final BooleanSupplier takesFullCrids;
+    private String digest = "";
 
     /**
-     * What a write leaves of the approvals that it asks for.
-     *
-     * @param isFresh its sender is known to have read {@code stored}, so it is no repeat
+     * @param isFresh the write's sender is known to have read the stored campaign
+     * @param takesFullCrids whether the ledger can store one
      */
-    public static PackedCampaign after(
-            ObjectNode write, boolean isFresh, PackedCampaign stored, PackedCampaign wanted) {
-        if (write.path("creatives").valueStream().noneMatch(creative -> creative.hasNonNull("exchanges"))) {
+    public Approvals(ObjectNode write, boolean isFresh, BooleanSupplier takesFullCrids) {
+        this.write = write;
+        this.isFresh = isFresh;
+        this.takesFullCrids = takesFullCrids;
+    }
+
+    /** What the write leaves of the approvals that it asks for. A new campaign keeps all, as it may come from another fleet. */
+    public PackedCampaign after(@Nullable PackedCampaign stored, PackedCampaign wanted) {
+        if (write.path("creatives").valueStream().anyMatch(each -> each.hasNonNull("full_crid"))
+                && !takesFullCrids.getAsBoolean()) {
+            throw new InvalidFieldException("creatives", "have a full_crid, which needs `ledger upgrade` first");
+        }
+        if (stored == null
+                ? write.path("creatives").findValue("reset_by") == null
+                : !write.has("creatives") || CampaignCodec.sameDetails(stored.offer(), wanted.offer())) {
             return wanted;
         }
-        Map<String, Creative> earlier = new HashMap<>();
-        stored.unpack().offer().creatives().forEach(creative -> earlier.put(creative.id(), creative));
         Campaign campaign = wanted.unpack();
-        String digest = digest(write);
-        var crid = new Crid();
-        List<Creative> creatives = new ArrayList<>();
-        for (Creative creative : campaign.offer().creatives()) {
-            Creative before = earlier.getOrDefault(creative.id(), creative);
-            boolean changed = !crid.of(campaign.id(), before).equals(crid.of(campaign.id(), creative));
-            List<Registration> exchanges = new ArrayList<>();
-            for (Registration asked : creative.serving().exchanges()) {
-                String resetBy = changed ? digest : resetBy(before, asked.exchange());
-                boolean pending = changed || asked.status() == Approval.PENDING || (resetBy.equals(digest) && !isFresh);
-                exchanges.add(pending ? asked.pendingAfter(resetBy) : asked);
-            }
-            creatives.add(creative.withServing(creative.serving().withExchanges(exchanges)));
+        Offer offer = campaign.offer();
+        Map<String, Creative> earlier = new HashMap<>();
+        (stored == null ? campaign : stored.unpack()).offer().creatives().forEach(each -> earlier.put(each.id(), each));
+        List<Creative> creatives = offer.creatives().stream()
+                .map(asked -> creativeAfter(earlier.get(asked.id()), asked))
+                .toList();
+        return creatives.equals(offer.creatives())
+                ? wanted
+                : PackedCampaign.of(campaign.withOffer(offer.withDetails(offer.targeting(), creatives)));
+    }
+
+    private Creative creativeAfter(@Nullable Creative before, Creative asked) {
+        boolean sameDelivery = before == null || Crid.delivery(before).equals(Crid.delivery(asked));
+        Creative ad = asked.withServing(asked.serving()
+                .withFullCrid(asked.serving().fullCrid()
+                        || (before != null && before.serving().fullCrid())
+                        || (!sameDelivery && takesFullCrids.getAsBoolean())));
+        Map<String, Registration> stored =
+                byExchange(before == null ? List.of() : before.serving().exchanges());
+        Map<String, Registration> after = byExchange(ad.serving().exchanges());
+        if (stored.isEmpty() && after.isEmpty()) {
+            return ad;
         }
-        return PackedCampaign.of(
-                campaign.withOffer(campaign.offer().withDetails(campaign.offer().targeting(), creatives)));
+        var crid = new Crid();
+        boolean isSameAd = before != null && sameDelivery && crid.of("", before).equals(crid.of("", ad));
+        after.replaceAll((exchange, each) -> isSameAd
+                ? onSameAd(stored.get(exchange), each)
+                : before == null && each.status() != Approval.APPROVED ? each : reset(each, each.status()));
+        // Leaving an exchange out for one write must not let the old approval back in with the next.
+        stored.forEach((exchange, each) -> {
+            boolean isOutdated = each.status() == Approval.APPROVED ? !isSameAd : carried(each) == Approval.APPROVED;
+            if (isOutdated && !(isSameAd && isFresh) && after.size() < Value.MAX_EXCHANGES) {
+                after.putIfAbsent(
+                        exchange,
+                        isSameAd
+                                ? each
+                                : reset(new Registration(exchange, Approval.PENDING, "", "", ""), Approval.APPROVED));
+            }
+        });
+        return ad.withServing(ad.serving()
+                .withExchanges(after.values().stream()
+                        .sorted(Comparator.comparing(Registration::exchange))
+                        .toList()));
     }
 
-    private static String resetBy(Creative creative, String exchange) {
-        return creative.serving().exchanges().stream()
-                .filter(each -> each.exchange().equals(exchange))
-                .map(Registration::resetBy)
-                .findAny()
-                .orElse("");
+    private Registration onSameAd(@Nullable Registration stored, Registration asked) {
+        String mark = stored == null ? "" : stored.resetBy();
+        boolean hasRead = isFresh || asked.resetBy().equals(mark);
+        Approval status =
+                stored != null && !hasRead && asked.status() != Approval.PENDING && asked.status() == carried(stored)
+                        ? stored.status()
+                        : asked.status();
+        return asked.with(status, status == Approval.APPROVED ? "" : mark);
     }
 
-    /** It leaves out the values of other fields: a file that is sent again with a new budget approves nothing either. */
-    private static String digest(ObjectNode write) {
-        ObjectNode shape = Json.MAPPER.createObjectNode();
-        write.fieldNames().forEachRemaining(shape::putNull);
-        shape.set("version", write.get("version"));
-        shape.set("creatives", write.get("creatives"));
-        return HexFormat.of()
-                .formatHex(Crid.sha256().digest(ServingJson.sorted(shape).getBytes(UTF_8)), 0, DIGEST_BYTES);
+    private Registration reset(Registration asked, Approval carried) {
+        return asked.with(Approval.PENDING, digest() + (carried == Approval.APPROVED ? "" : "-" + Json.name(carried)));
+    }
+
+    /** The status that came along with the last change of the ad, or null if there is no mark. */
+    private static @Nullable Approval carried(Registration stored) {
+        return stored.resetBy().isEmpty()
+                ? null
+                : Stream.of(Approval.values())
+                        .filter(status -> stored.resetBy().endsWith(Json.name(status)))
+                        .findAny()
+                        .orElse(Approval.APPROVED);
+    }
+
+    private static Map<String, Registration> byExchange(List<Registration> all) {
+        Map<String, Registration> found = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        all.forEach(each -> found.put(each.exchange(), each));
+        return found;
+    }
+
+    /** A node of 0.3.0-beta.2 knows the write's repeat by exactly this. */
+    private String digest() {
+        if (digest.isEmpty()) {
+            ObjectNode shape = Json.MAPPER.createObjectNode();
+            write.fieldNames().forEachRemaining(shape::putNull);
+            shape.set("version", write.get("version"));
+            shape.set("creatives", write.get("creatives"));
+            digest = HexFormat.of()
+                    .formatHex(Crid.sha256().digest(ServingJson.sorted(shape).getBytes(UTF_8)), 0, DIGEST_BYTES);
+        }
+        return digest;
     }
 }

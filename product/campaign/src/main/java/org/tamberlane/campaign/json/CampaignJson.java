@@ -144,7 +144,7 @@ public final class CampaignJson {
         if (campaign.pacing() == Pacing.FLIGHT && offer.endTime() == null) {
             throw fields.invalid("end_time", "is required when pacing is flight");
         }
-        PricingJson.checkMinimum(fields, offer, stored);
+        PricingJson.checkMinimum(fields, campaign, stored);
         return campaign;
     }
 

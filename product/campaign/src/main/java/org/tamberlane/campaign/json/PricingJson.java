@@ -3,6 +3,7 @@ package org.tamberlane.campaign.json;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Factor;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
@@ -36,12 +37,17 @@ final class PricingJson {
                         factor(modifier.required("factor")))));
     }
 
-    /** A stored minimum may stay above {@code bid_cpm}, which prevails, so that it can't stand in the way of a cut of the price. */
-    static void checkMinimum(Fields fields, Offer offer, @Nullable PackedCampaign stored) {
+    /**
+     * A stored minimum may stay above {@code bid_cpm}, which prevails, so that it can't stand in the way of a cut of the price.
+     * A new campaign with a version was stored elsewhere.
+     */
+    static void checkMinimum(Fields fields, Campaign campaign, @Nullable PackedCampaign stored) {
+        Offer offer = campaign.offer();
         Money min = offer.pricing().minCpm();
         if (min.compareTo(offer.bidCpm()) > 0
                 && (stored == null
-                        || !min.equals(stored.outline().offer().pricing().minCpm()))) {
+                        ? campaign.version() == Campaign.UNVERSIONED
+                        : !min.equals(stored.outline().offer().pricing().minCpm()))) {
             throw fields.invalid("min_bid_cpm", "must not be more than bid_cpm");
         }
     }

@@ -34,7 +34,8 @@ public final class ServingJson {
                 fields.optional("weight", 1, value -> value.integer(1, MAX_WEIGHT)),
                 vastUrl,
                 fields.optional("click_url", "", ServingJson::address),
-                fields.optional("preview_url", "", ServingJson::address));
+                fields.optional("preview_url", "", ServingJson::address),
+                fields.optional("full_crid", false, Value::flag));
     }
 
     static void write(Serving serving, ObjectNode json) {
@@ -43,6 +44,9 @@ public final class ServingJson {
         }
         putStated(json, "click_url", serving.clickUrl());
         putStated(json, "preview_url", serving.previewUrl());
+        if (serving.fullCrid()) {
+            json.put("full_crid", true);
+        }
         if (serving.weight() != 1) {
             json.put("weight", serving.weight());
         }
@@ -92,7 +96,7 @@ public final class ServingJson {
                     status,
                     fields.optional("adid", "", Value::lineOrNumber),
                     fields.optional("ext", "", ServingJson::ext),
-                    status == Approval.PENDING ? resetBy : "");
+                    resetBy);
         });
     }
 

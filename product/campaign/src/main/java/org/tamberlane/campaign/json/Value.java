@@ -31,12 +31,12 @@ import org.tamberlane.campaign.TimeZones;
 public record Value(JsonNode node, String path) {
     private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._~:-]{0,63}");
     private static final Instant YEAR_10000 = Instant.parse("+10000-01-01T00:00:00Z");
-    private static final int MAX_LINE_LENGTH = 255;
+    static final int MAX_LINE_LENGTH = 255;
 
     /** Normalizing turns some letters into a letter and two marks. What it gives must be accepted again. */
     private static final int MAX_STORED_LINE_LENGTH = 3 * MAX_LINE_LENGTH;
 
-    private static final int MAX_EXCHANGES = 100;
+    static final int MAX_EXCHANGES = 100;
     private static final int MAX_SHOWN_LENGTH = 60;
 
     public InvalidFieldException invalid(String reason) {
@@ -171,6 +171,11 @@ public record Value(JsonNode node, String path) {
 
     /** An RFC 3339 time, to the millisecond. A spreadsheet's cell may instead hold a local time in {@code zone}. */
     public Instant time(ZoneRules zone) {
+        if (node instanceof POJONode start
+                && start.getPojo() instanceof OffsetDateTime stated
+                && !zone.getOffset(stated.toInstant()).equals(stated.getOffset())) {
+            throw invalid("could be a range of hours; write one time, with a T before it if it has an offset");
+        }
         try {
             OffsetDateTime time = node instanceof POJONode cell && cell.getPojo() instanceof LocalDateTime local
                     ? TimeZones.at(local, zone)
