@@ -15,6 +15,6 @@ Waiting for every region's copy was the other way. One region that is cut off wo
 **Tests.** `UsersTest.anErasureIsConfirmedOnlyOnceAProfilesNodeHasIt`, `ErasureKeeperTest` and `UserBookTest.restoredBooksAwaitTheErasuresOfEveryRegionThatIsStillListed`. They need the new command, so only the two scripts ran against the old code. With the new rules taken out of a copy, the tests of those rules failed.
 
 **Cost.** Format 8. An erasure waits for up to one poll of 0.15 s, a sync and a second commit. With every profiles node down it gets 503, though the ledger has made it, and with none listed it gets 409.
-After a restore, one profiles node that is down keeps capped campaigns waiting in all regions, until it is started or unlisted. The others' `/readyz` names its region.
+After a restore, one profiles node that is down keeps capped campaigns waiting in all regions, until it is started or unlisted. The others' `/readyz` names its region. That wait [has since been narrowed](bug-restore-holds-back-capped-bids.md).
 
-**Left open.** The file has no checksum. An erasure is still lost with the ledger and all profiles nodes' disks at once.
+**Left open.** An erasure is still lost with the ledger and all profiles nodes' disks at once.

@@ -26,6 +26,7 @@ class ProfileRulesTest {
     private final ByteBuffer ofOtherSpelling = ByteBuffer.allocate(Profile.ENTRY_BYTES);
     private User.Status status = User.Status.KNOWN;
     private int idOfOtherSpelling;
+    private boolean mayLackErasures;
     private long booksMillis;
 
     @BeforeEach
@@ -47,7 +48,7 @@ class ProfileRulesTest {
             askedIds.add(ids.stream().map(Object::toString).collect(Collectors.joining("+")));
             if (!ids.getFirst().is("0")) {
                 user.identify(7, status);
-                user.setSeal(audiences, booksMillis);
+                user.setSeal(audiences, booksMillis, mayLackErasures);
                 user.addProfile(0, Arrays.copyOf(profile.array(), profile.position()));
                 user.addProfile(idOfOtherSpelling, Arrays.copyOf(ofOtherSpelling.array(), ofOtherSpelling.position()));
             }
@@ -199,6 +200,19 @@ class ProfileRulesTest {
         assertThat(answer(ANN)).isEqualTo("other");
         booksMillis = market.now.plusSeconds(400).toEpochMilli();
         assertThat(answer(ANN)).isEqualTo("c");
+    }
+
+    @Test
+    void whileErasuresMayBeMissingOnlyTargetingWaits() {
+        mayLackErasures = true;
+        market.add("for", "4", "'targeting':{'audiences':['a']}", Market.BANNER)
+                .add("against", "3", "'targeting':{'blocked_audiences':['a']}", Market.BANNER)
+                .add("c", "2", TWICE, Market.BANNER);
+        assertThat(answer(ANN)).isEqualTo("against");
+        profile.putLong(Profile.keyOf("a")).putLong(0);
+        assertThat(answer(ANN)).isEqualTo("c");
+        mayLackErasures = false;
+        assertThat(answer(ANN)).isEqualTo("for");
     }
 
     private void won(String campaign, int secondsAgo) {

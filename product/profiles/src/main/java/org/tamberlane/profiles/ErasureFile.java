@@ -1,13 +1,10 @@
 package org.tamberlane.profiles;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.tamberlane.books.command.Erasure;
@@ -15,24 +12,18 @@ import org.tamberlane.escrow.token.UserHasher;
 
 /**
  * This node's own copy of the erasures. A restore takes the ledger back to before some, and they are handed to it again from here.
- * Each is two words. One that names no user says that all before it are known to the books of an epoch.
+ * A record that names no user says that all before it are known to the books of an epoch.
  */
 final class ErasureFile implements Closeable {
-    private static final int RECORD_BYTES = 2 * Long.BYTES;
-
-    private final FileChannel file;
+    private final MirroredRecords file;
+    private final IntArrayList lostPlaces = new IntArrayList();
     private final Long2LongOpenHashMap wallMillisByUser = new Long2LongOpenHashMap();
     private volatile long epoch = -1;
+    private int count;
 
     ErasureFile(Path dataDir) throws IOException {
-        Path path = dataDir.resolve("erasures");
-        file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        ByteBuffer records = ByteBuffer.wrap(Files.readAllBytes(path));
-        note(records);
-        file.position(records.position());
-        try (FileChannel folder = FileChannel.open(dataDir)) {
-            folder.force(true);
-        }
+        file = new MirroredRecords(dataDir);
+        note(file.readAndMend());
     }
 
     /** Any thread may ask. */
@@ -40,8 +31,23 @@ final class ErasureFile implements Closeable {
         return epoch == booksEpoch;
     }
 
+    /** Throws if a record is lost, which those books may lack too. */
     void markKnownTo(long booksEpoch) throws IOException {
+        if (!lostPlaces.isEmpty()) {
+            throw new IOException(
+                    ("%s and %s have both lost %d records. If the ledger was restored, repeat the erasures since its backup. "
+                                    + "Then delete both files, and restart this node")
+                            .formatted(file.plainPath, file.checkedPath, lostPlaces.size()));
+        }
         append(List.of(new Erasure(UserHasher.NO_USER, booksEpoch)));
+    }
+
+    /** All that the books have has been added since the start, so nothing is lost any more. */
+    void markWhole() throws IOException {
+        while (!lostPlaces.isEmpty()) {
+            file.write(lostPlaces.topInt(), List.of(new Erasure(UserHasher.NO_USER, epoch)));
+            lostPlaces.popInt();
+        }
     }
 
     Stream<Erasure> all() {
@@ -63,26 +69,22 @@ final class ErasureFile implements Closeable {
         file.close();
     }
 
-    /** The position moves only once all is synced, so the next try writes over a torn record. */
+    /** The count moves only once all is synced, so the next try writes over a torn record. */
     private void append(List<Erasure> erasures) throws IOException {
-        ByteBuffer records = ByteBuffer.allocate(erasures.size() * RECORD_BYTES);
-        erasures.forEach(each -> records.putLong(each.user()).putLong(each.wallMillis()));
-        for (records.flip(); records.hasRemaining(); ) {
-            file.write(records, file.position() + records.position());
-        }
-        file.force(false);
-        file.position(file.position() + records.limit());
-        note(records.rewind());
+        file.write(count, erasures);
+        note(erasures);
     }
 
-    private void note(ByteBuffer records) {
-        while (records.remaining() >= RECORD_BYTES) {
-            long user = records.getLong();
-            if (user == UserHasher.NO_USER) {
-                epoch = records.getLong();
+    private void note(List<Erasure> records) {
+        for (Erasure each : records) {
+            if (each.equals(MirroredRecords.LOST)) {
+                lostPlaces.add(count);
+            } else if (each.user() == UserHasher.NO_USER) {
+                epoch = each.wallMillis();
             } else {
-                wallMillisByUser.put(user, records.getLong());
+                wallMillisByUser.put(each.user(), each.wallMillis());
             }
+            count++;
         }
     }
 }

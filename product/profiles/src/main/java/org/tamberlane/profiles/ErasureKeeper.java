@@ -48,6 +48,7 @@ final class ErasureKeeper {
         file.add(batch.erasures());
         progress = batch.next();
         if (batch.erasures().isEmpty()) {
+            file.markWhole();
             hasCaughtUp = true;
         }
         return !batch.erasures().isEmpty();

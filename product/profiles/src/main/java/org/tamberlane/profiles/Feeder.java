@@ -15,7 +15,7 @@ import org.tamberlane.profiles.feed.Progress;
 import org.tamberlane.profiles.store.Seal;
 import org.tamberlane.profiles.store.Store;
 
-/** Brings a store from wherever it stands up to the ledger, a batch at a time. After an exception, start another. */
+/** Brings a store from wherever it stands up to the ledger, a batch at a time. After an exception, start another, unless it only says that the store is full. */
 final class Feeder {
     /** No profile is believed that could lack a win which was committed longer ago. */
     static final Duration SEAL_LIFE = Duration.ofSeconds(2);
@@ -74,7 +74,16 @@ final class Feeder {
             return false; // Those books may lack erasures until the keeper has handed them in.
         }
         ofLedger = Objects.requireNonNullElse(batch.catalog(), ofLedger);
-        apply(batch, renews, renews && batch.hasAllWins() ? askedNanos + SEAL_LIFE.toNanos() : sealedUntilNanos);
+        try {
+            apply(batch, renews, renews && batch.hasAllWins() ? askedNanos + SEAL_LIFE.toNanos() : sealedUntilNanos);
+        } catch (Store.FullException e) {
+            // Only the sweep can make room.
+            apply(
+                    batch.withoutAdditions(batch.next().epoch() == progress.epoch() ? progress : Progress.NONE),
+                    true,
+                    askedNanos);
+            throw e;
+        }
         boolean hasMore = !batch.hasAllWins() || !inForce.equals(ofLedger);
         if (renews || !hasMore) {
             renewAtNanos = System.nanoTime() + (hasMore ? RENEWAL.toNanos() : 0);
@@ -102,20 +111,23 @@ final class Feeder {
             }
         }
         Catalog catalog = ofLedger.loadedBefore(
-                batch.next().serial(), batch.next().epoch() == progress.epoch() ? inForce : Catalog.EMPTY);
-        var seal = new Seal(batch.fingerprint(), catalog.digest(), batch.wallMillis());
+                batch.next().serial(),
+                batch.next().epoch() == progress.epoch() ? inForce.at(batch.wallMillis()) : Catalog.EMPTY);
+        var seal = new Seal(batch.fingerprint(), catalog.digest(), batch.wallMillis(), batch.mayLackErasures());
         // Even a write that fails may bring it into force.
         if (!hasWritten || !catalog.equals(inForce)) {
             last.write(catalog);
         }
-        store.write(
-                Arrays.copyOf(users, changed),
-                Arrays.copyOf(profiles, changed),
-                new Store.State(batch.next(), catalog, seal, untilNanos));
+        var state = new Store.State(batch.next(), catalog, seal, untilNanos);
+        if (batch.impressions().isEmpty() && batch.members().isEmpty()) {
+            store.tidy(Arrays.copyOf(users, changed), Arrays.copyOf(profiles, changed), state);
+        } else {
+            store.write(Arrays.copyOf(users, changed), Arrays.copyOf(profiles, changed), state);
+        }
         progress = batch.next();
         inForce = catalog;
         hasWritten = true;
-        wasLevel = tidies && batch.hasAllWins();
+        wasLevel = tidies && batch.hasAllWins() && !batch.mayLackErasures();
         sealedUntilNanos = untilNanos;
     }
 

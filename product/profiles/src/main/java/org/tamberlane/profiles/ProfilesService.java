@@ -92,10 +92,7 @@ final class ProfilesService implements Service {
                     String reason = e.getCause() == null || e instanceof IOException
                             ? String.valueOf(e.getMessage())
                             : e.getMessage() + ": " + e.getCause().getMessage();
-                    if (!reason.equals(trouble)) {
-                        LOG.warn("The store is not being fed: {}", reason);
-                    }
-                    trouble = reason;
+                    noteTrouble(reason);
                     Thread.sleep(RETRY);
                 }
             }
@@ -106,7 +103,8 @@ final class ProfilesService implements Service {
 
     /** Returns when the fleet file names another store. */
     private void feed(@Nullable StoreConfig config) throws IOException, InterruptedException {
-        try (Store store = config == null ? ownStore : new ValkeyStore(config)) {
+        String self = node.self().name() + " at " + node.self().linkAddress();
+        try (Store store = config == null ? ownStore : new ValkeyStore(config, self)) {
             var feeder = new Feeder(
                     node.self().region(),
                     ledger,
@@ -114,17 +112,34 @@ final class ProfilesService implements Service {
                     erasures,
                     new LastCatalog(node.self().dataDir().resolve("lists")));
             while (Objects.equals(config, storeConfig())) {
-                boolean hasMore = feeder.feed();
-                sealedUntilNanos = feeder.sealedUntilNanos();
-                if (!trouble.equals(CATCHING_UP)) {
-                    LOG.info("The store is being fed again");
-                    trouble = CATCHING_UP;
-                }
-                if (!hasMore) {
+                if (!feedBatch(feeder)) {
                     Thread.sleep(REST);
                 }
             }
         }
+    }
+
+    /** Returns whether more is waiting. */
+    private boolean feedBatch(Feeder feeder) throws IOException, InterruptedException {
+        try {
+            boolean hasMore = feeder.feed();
+            sealedUntilNanos = feeder.sealedUntilNanos();
+            if (!trouble.equals(CATCHING_UP)) {
+                LOG.info("The store is being fed again");
+                trouble = CATCHING_UP;
+            }
+            return hasMore;
+        } catch (Store.FullException e) {
+            noteTrouble(String.valueOf(e.getMessage()));
+            return false;
+        }
+    }
+
+    private void noteTrouble(String reason) {
+        if (!reason.equals(trouble)) {
+            LOG.warn("The store is not being fed: {}", reason);
+        }
+        trouble = reason;
     }
 
     private @Nullable StoreConfig storeConfig() {

@@ -1,13 +1,17 @@
 package org.tamberlane.profiles;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.Erasure;
 import org.tamberlane.profiles.feed.Ask;
 import org.tamberlane.profiles.feed.Batch;
@@ -33,6 +37,48 @@ class ErasureKeeperTest implements Feeder.Source {
         ofLedger.subList(1, 3).clear();
         catchUp();
         assertThat(copied).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"erasures", "erasures.checked"})
+    void noDamageToOneFileLosesAnErasureOrInventsOne(String name) throws Exception {
+        catchUp();
+        for (int at = 0; at < 64; at += 3) {
+            flip(name, at);
+            restore();
+        }
+        Files.write(dir.resolve(name), new byte[(int) Files.size(dir.resolve(name))]);
+        restore();
+        Files.delete(dir.resolve(name));
+        restore();
+    }
+
+    @Test
+    void aRecordThatBothFilesLoseIsCopiedAgainAndNeverPassedOverAfterARestore() throws Exception {
+        catchUp();
+        flip("erasures", 16);
+        flip("erasures.checked", 21);
+        catchUp();
+        restore();
+
+        flip("erasures", 32);
+        flip("erasures.checked", 41);
+        assertThatThrownBy(this::restore).hasMessageContaining("both lost 1 records");
+        assertThatThrownBy(this::catchUp).hasMessageContaining("both lost 1 records");
+        assertThat(ofLedger).containsExactlyInAnyOrder(ALL.getFirst(), ALL.getLast());
+    }
+
+    private void flip(String name, int at) throws IOException {
+        byte[] bytes = Files.readAllBytes(dir.resolve(name));
+        bytes[at] ^= 1;
+        Files.write(dir.resolve(name), bytes);
+    }
+
+    private void restore() throws IOException, InterruptedException {
+        epoch += 1_000;
+        ofLedger.clear();
+        catchUp();
+        assertThat(ofLedger).containsExactlyInAnyOrderElementsOf(ALL);
     }
 
     private void catchUp() throws IOException, InterruptedException {

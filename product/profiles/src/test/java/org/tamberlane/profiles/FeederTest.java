@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.books.users.Audience;
 import org.tamberlane.campaign.Profile;
 import org.tamberlane.profiles.feed.Ask;
 import org.tamberlane.profiles.feed.Batch;
@@ -17,12 +18,14 @@ import org.tamberlane.profiles.store.Store;
 
 /** A feeder opens a store that has an audience's old list, and has yet to load its new one. */
 class FeederTest implements Feeder.Source {
-    private static final Catalog OLD = new Catalog(List.of(new Catalog.Item(1, Profile.keyOf("old"), 1)));
+    private static final Catalog OLD = new Catalog(List.of(new Catalog.Item(1, Profile.keyOf("old"), 1, 2)));
     private static final Catalog NEW = new Catalog(List.of(new Catalog.Item(1, Profile.keyOf("new"), 2)));
     private static final Progress LOADING = new Progress(1, List.of(0L), 0, 2, 0);
 
     @TempDir
     Path dir;
+
+    private long wallMillis = 1;
 
     @Test
     void theOldListGoesOnIfItWasTheLastInForce() throws Exception {
@@ -35,9 +38,15 @@ class FeederTest implements Feeder.Source {
         assertThat(sealedAfter(Catalog.EMPTY)).isEqualTo(Catalog.EMPTY);
     }
 
+    @Test
+    void theOldListEndsOnTime() throws Exception {
+        wallMillis = 2;
+        assertThat(sealedAfter(OLD).items()).containsExactly(new Catalog.Item(1, Audience.EXPIRED, 1));
+    }
+
     private Catalog sealedAfter(Catalog lastInForce) throws Exception {
         var store = new OwnStore();
-        store.write(new long[0], new byte[0][], new Store.State(LOADING, OLD, new Seal(0, OLD.digest(), 0), 0));
+        store.write(new long[0], new byte[0][], new Store.State(LOADING, OLD, new Seal(0, OLD.digest(), 0, false), 0));
         try (var erasures = new ErasureFile(dir)) {
             erasures.markKnownTo(LOADING.epoch());
             var last = new LastCatalog(dir.resolve("lists"));
@@ -49,7 +58,7 @@ class FeederTest implements Feeder.Source {
 
     @Override
     public Batch ask(Ask ask) {
-        return new Batch(ask.id(), "", LOADING, true, 1, 0, NEW, List.of(), List.of(), List.of());
+        return new Batch(ask.id(), "", LOADING, true, wallMillis, 0, NEW, List.of(), List.of(), List.of(), false);
     }
 
     @Override

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.knownissues.KnownIssues;
 import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.StoreConfig;
 import org.tamberlane.profiles.feed.Catalog;
@@ -22,7 +23,7 @@ import org.tamberlane.profiles.store.ValkeyStore;
 
 /** A real server loses profiles, and keeps the keys that vouch for them. */
 class LostKeysTest {
-    private static final Progress FED = new Progress(1, List.of(5L), 0, 0, 0);
+    private static final Progress FED = new Progress(1, List.of(5L), 3, 0, 0);
 
     @TempDir
     Path dir;
@@ -36,11 +37,7 @@ class LostKeysTest {
             store.write(
                     LongStream.range(0, 2_000).toArray(),
                     Collections.nCopies(2_000, new byte[16]).toArray(byte[][]::new),
-                    new Store.State(
-                            FED,
-                            Catalog.EMPTY,
-                            new Seal(1, 1, 1),
-                            System.nanoTime() + Duration.ofHours(1).toNanos()));
+                    sealed(FED));
         }
     }
 
@@ -64,6 +61,7 @@ class LostKeysTest {
     /** The server does not say which keys it evicted, so here it is made to spare the canaries. */
     @Test
     void anEvictionWhileNobodyWatchedStartsARebuild() throws Exception {
+        server.cli("del", "tl:feeder");
         server.cli("config", "set", "maxmemory-policy", "volatile-random", "maxmemory", "1");
         server.cli("set", "other", "1");
         server.cli("config", "set", "maxmemory-policy", "noeviction", "maxmemory", "0");
@@ -92,6 +90,53 @@ class LostKeysTest {
         assertThat(progress()).isEqualTo(FED);
     }
 
+    @Test
+    void aFullStoreRefusesAdditionsAndCanStillBeOpenedAndSwept() throws Exception {
+        server.cli("save");
+        server.kill();
+        server.restart().cli("config", "set", "maxmemory", "1");
+        try (var store = open()) {
+            assertThatThrownBy(() -> store.write(new long[] {-1}, new byte[1][16], sealed(Progress.NONE)))
+                    .isInstanceOf(Store.FullException.class);
+            assertThat(store.progress()).isEqualTo(FED);
+            assertThat(store.someUsers()).isNotEmpty();
+            store.tidy(new long[] {1}, new byte[1][0], sealed(FED));
+            assertThat(store.read(new long[] {-1, 1})).isDeepEqualTo(new byte[2][0]);
+
+            server.cli("config", "set", "maxmemory", "0");
+            store.write(new long[] {-1}, new byte[1][16], sealed(FED));
+            assertThat(store.read(new long[] {-1})).isDeepEqualTo(new byte[1][16]);
+        }
+    }
+
+    @Test
+    void aSecondFeederIsRefusedUntilTheFirstHasGone() throws Exception {
+        try (var store = open()) {
+            assertThat(server.cli("persist", "tl:feeder")).startsWith("1");
+            assertThatThrownBy(() -> openAs("two").close()).hasMessageContaining("is fed by one");
+            store.write(new long[0], new byte[0][], sealed(FED));
+
+            server.cli("pexpire", "tl:feeder", "0");
+            openAs("two").close();
+            server.cli("persist", "tl:feeder");
+            assertThatThrownBy(() -> store.write(new long[0], new byte[0][], sealed(FED)))
+                    .hasMessageContaining("is fed by two");
+        }
+    }
+
+    @Test
+    void aStoreThatTheLastReleaseFedIsGivenEveryErasureAgain() throws Exception {
+        delete("redis.call('SET', 'tl:fed', redis.call('GET', 'tl:fed'):sub(1, -2))");
+        assertThat(progress()).isEqualTo(new Progress(1, FED.winRows(), 0, 0, 0));
+    }
+
+    @Test
+    void theDeletionOfOneProfileStartsARebuild() throws Exception {
+        delete("redis.call('DEL', 'tl:' .. string.rep(string.char(0), 8))");
+        Progress after = progress();
+        KnownIssues.expectToFail(() -> assertThat(after).isEqualTo(Progress.NONE));
+    }
+
     private void delete(String script) throws Exception {
         assertThat(server.cli("eval", script, "0")).isBlank();
     }
@@ -103,7 +148,19 @@ class LostKeysTest {
     }
 
     private ValkeyStore open() throws Exception {
+        return openAs("one");
+    }
+
+    private static Store.State sealed(Progress progress) {
+        return new Store.State(
+                progress,
+                Catalog.EMPTY,
+                new Seal(1, 1, 1, false),
+                System.nanoTime() + Duration.ofHours(1).toNanos());
+    }
+
+    private ValkeyStore openAs(String feeder) throws Exception {
         return new ValkeyStore(
-                new StoreConfig(List.of(new Address("127.0.0.1", server.port)), "default", null, false, null));
+                new StoreConfig(List.of(new Address("127.0.0.1", server.port)), "default", null, false, null), feeder);
     }
 }

@@ -51,6 +51,9 @@ public final class AdminClient implements AutoCloseable {
     private static final Duration CONNECT_LIMIT = Duration.ofSeconds(5);
     public static final Duration ANSWER_LIMIT = Duration.ofSeconds(60);
 
+    /** A file gets a further second for each so many bytes. It must be sent, read and committed before the answer. */
+    private static final long SLOWEST_BYTES_PER_SECOND = 100_000;
+
     /** An urgent call goes to all nodes after this long, which leaves a cut most of its 2 s wherever the majority is. */
     private static final Duration HEAD_START = Duration.ofMillis(150);
 
@@ -321,9 +324,9 @@ public final class AdminClient implements AutoCloseable {
         var request = HttpRequest.newBuilder(at(url, path)).header("Authorization", "Bearer " + token);
         complete.accept(request);
         HttpRequest built = request.build();
-        boolean hasLargeBody = built.bodyPublisher().stream().anyMatch(body -> body.contentLength() > Lane.SMALL_BYTES);
-        return new Attempt(
-                url, hasLargeBody, watch(url).ask(built, built.timeout().orElse(ANSWER_LIMIT)));
+        long bytes = built.bodyPublisher().map(HttpRequest.BodyPublisher::contentLength).orElse(0L);
+        Duration limit = built.timeout().orElse(ANSWER_LIMIT.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND));
+        return new Attempt(url, bytes > Lane.SMALL_BYTES, watch(url).ask(built, limit));
     }
 
     private List<URI> urlsBut(Set<URI> others) {

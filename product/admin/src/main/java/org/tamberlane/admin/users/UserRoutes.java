@@ -236,7 +236,8 @@ public final class UserRoutes {
                     .storeEpoch(books.state().epochs().getLast().tag(), audience.fingerprint());
             List<String> waiting = fleet.get().profiles().stream()
                     .map(ProfilesConfig::region)
-                    .filter(region -> !stores.has(region, epoch, audience.serial()))
+                    .filter(region -> !stores.has(region, epoch, audience.serial())
+                            || books.state().users().copies().isAwaited(region))
                     .toList();
             Secret key = fleet.get().userKey();
             long ownKey = key == null ? 0 : new UserHasher(key.text()).fingerprint();

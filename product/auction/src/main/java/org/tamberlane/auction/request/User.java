@@ -79,6 +79,7 @@ public final class User {
 
     private @Nullable Ids ids;
     private boolean resolved;
+    private boolean mayBeErased;
     private Status status = Status.NO_ID;
     private long hash;
     private long profileMillis;
@@ -104,8 +105,10 @@ public final class User {
     /**
      * @param inForce null if they can't be told
      * @param booksMillis the ledger's time as the store has it, or zero
+     * @param mayLackErasures then the lists still block, but no campaign may target them
      */
-    public void setSeal(@Nullable Audiences inForce, long booksMillis) {
+    public void setSeal(@Nullable Audiences inForce, long booksMillis, boolean mayLackErasures) {
+        mayBeErased = mayLackErasures;
         profileMillis = booksMillis;
         audiences = inForce;
     }
@@ -143,7 +146,11 @@ public final class User {
         return showsAudiences() && Objects.requireNonNull(audiences).has(audience);
     }
 
-    public boolean showsAudiences() {
+    public boolean mayBeTargeted() {
+        return showsAudiences() && !mayBeErased;
+    }
+
+    private boolean showsAudiences() {
         return status() == Status.KNOWN && audiences != null;
     }
 
@@ -193,7 +200,7 @@ public final class User {
 
     private void resolve() {
         status = Status.NO_ID;
-        setSeal(null, 0);
+        setSeal(null, 0, false);
         found.clear();
         idOfFound.clear();
         erasedUntilMillis.clear();

@@ -79,7 +79,7 @@ public final class ProfileRules {
     }
 
     private static Verdict judgeKnown(long[] words, int clause, User user, long wallMillis) {
-        if ((Clauses.operand(words[clause]) & HAS_AUDIENCES) != 0 && !user.showsAudiences()) {
+        if ((Clauses.operand(words[clause]) & HAS_AUDIENCES) != 0 && !user.mayBeTargeted()) {
             return Verdict.NO_PROFILE;
         }
         for (int blocked = capsEnd(words, clause); blocked < Clauses.end(words, clause); blocked++) {

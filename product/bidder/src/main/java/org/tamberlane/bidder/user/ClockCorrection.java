@@ -1,6 +1,7 @@
 package org.tamberlane.bidder.user;
 
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /** What to add to this machine's wall clock to get the books' time. A seal's time can only lag, so the highest of late is believed. */
 final class ClockCorrection {
@@ -15,8 +16,11 @@ final class ClockCorrection {
 
     private boolean hasHeard;
     private long spanFromNanos;
+
+    // The books' leads over the monotonic clock, which a leap of the wall clock leaves true.
     private long highestMillis;
     private long highestBeforeMillis;
+
     private long lastBooksMillis;
     private volatile long millis;
 
@@ -31,7 +35,8 @@ final class ClockCorrection {
         }
         hasHeard &= booksMillis > lastBooksMillis - TAKEN_BACK_MILLIS;
         lastBooksMillis = booksMillis;
-        long leadMillis = booksMillis - ownMillis;
+        long steadyMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos);
+        long leadMillis = booksMillis - steadyMillis;
         if (!hasHeard || nowNanos - spanFromNanos > SPAN_NANOS) {
             highestBeforeMillis = hasHeard ? highestMillis : leadMillis;
             highestMillis = leadMillis;
@@ -39,7 +44,7 @@ final class ClockCorrection {
             hasHeard = true;
         }
         highestMillis = Math.max(highestMillis, leadMillis);
-        long believed = Math.max(highestMillis, highestBeforeMillis);
+        long believed = Math.max(highestMillis, highestBeforeMillis) + steadyMillis - ownMillis;
         millis = believed >= LEAST_MILLIS && believed <= MOST_MILLIS ? 0 : believed;
     }
 }

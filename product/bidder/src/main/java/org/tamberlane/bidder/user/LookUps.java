@@ -175,7 +175,8 @@ public final class LookUps implements User.Profiles {
             common = common.and(seal);
             user.addProfile(idOfSought.getInt(place - question.starts[resumedPlace]), question.profiles[place]);
         }
-        user.setSeal(store.audiencesUnder(Objects.requireNonNull(common)), common.wallMillis());
+        user.setSeal(
+                store.audiencesUnder(Objects.requireNonNull(common)), common.wallMillis(), common.mayLackErasures());
         return User.Status.KNOWN;
     }
 

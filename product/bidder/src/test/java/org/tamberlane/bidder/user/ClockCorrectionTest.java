@@ -34,6 +34,13 @@ class ClockCorrectionTest {
         assertThat(correction.millis()).isEqualTo(-600_000);
     }
 
+    @Test
+    void aLeapAheadIsCorrectedAtOnce() {
+        hear(5, 0, 0);
+        hear(1, 0, 600_000);
+        assertThat(correction.millis()).isEqualTo(-600_000);
+    }
+
     private void hear(int seconds, long lagMillis, long errorMillis) {
         for (int i = 0; i < seconds; i++) {
             trueMillis += 1_000;

@@ -36,7 +36,7 @@ class LookUpsTest implements StoreReader, Postponed {
 
     private static final UserHasher HASHER = new UserHasher("key");
 
-    private final Seal sound = new Seal(HASHER.fingerprint(), Catalog.EMPTY.digest(), 0);
+    private final Seal sound = new Seal(HASHER.fingerprint(), Catalog.EMPTY.digest(), 0, false);
     private final StoreConnection store = new StoreConnection("key", this);
     private final LookUps lookUps = new LookUps(store);
     private final Context context = new Context();
@@ -105,7 +105,7 @@ class LookUpsTest implements StoreReader, Postponed {
 
     @Test
     void noProfileIsBelievedWithoutASealUnderTheSameKey() {
-        for (Seal each : Arrays.asList(sound, null, new Seal(1, sound.catalogDigest(), 0))) {
+        for (Seal each : Arrays.asList(sound, null, new Seal(1, sound.catalogDigest(), 0, false))) {
             seal = each;
             postpone(1);
             lookUps.tend(this);

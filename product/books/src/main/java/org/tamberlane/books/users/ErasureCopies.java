@@ -23,6 +23,10 @@ public final class ErasureCopies {
         return areAwaited;
     }
 
+    public boolean isAwaited(String region) {
+        return areAwaited && !handedIn.contains(region);
+    }
+
     public List<String> awaitedAmong(List<String> regions) {
         return regions.stream().filter(region -> !handedIn.contains(region)).toList();
     }

@@ -149,7 +149,9 @@ public final class UserFeed {
             });
         }
         long epoch = epoch(first, fingerprint);
-        if (first.read(books -> books.state().users().copies().areAwaited())) {
+        // An older node could not tell its bidders.
+        if (ask.newestFormat() < Format.FENCED_USERS
+                && first.read(books -> books.state().users().copies().areAwaited())) {
             throw new IOException("the restored ledger waits for the erasures of the profiles nodes in "
                     + first.read(books -> books.state().users().copies().awaitedAmong(regions())));
         }
@@ -250,7 +252,7 @@ public final class UserFeed {
                 serial,
                 page);
         var catalog = new Catalog(audiences.stream()
-                .map(each -> new Catalog.Item(each.key(), each.listInForce(), each.serial()))
+                .map(each -> new Catalog.Item(each.key(), each.listInForce(), each.serial(), each.endsWallMillis()))
                 .toList());
         return new Batch(
                 ask.id(),
@@ -267,6 +269,7 @@ public final class UserFeed {
                                 .coversWin(win.impression().user(), win.bidMillis(), win.isBeforeTurn()))
                         .map(CappedWins.Win::impression)
                         .toList(),
-                members);
+                members,
+                users.copies().areAwaited());
     }
 }

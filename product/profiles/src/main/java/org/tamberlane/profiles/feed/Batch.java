@@ -17,6 +17,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param wallMillis the books', which never leaps
  * @param fingerprint of the key under which that node hashes ids
  * @param catalog null if the sender has it
+ * @param mayLackErasures the books were restored, and some profiles node has yet to hand in its copy
  */
 public record Batch(
         long id,
@@ -28,7 +29,8 @@ public record Batch(
         @Nullable Catalog catalog,
         List<Erasure> erasures,
         List<Impression> impressions,
-        List<Members> members) {
+        List<Members> members,
+        boolean mayLackErasures) {
 
     /**
      * A win as an entry of a profile.
@@ -39,11 +41,27 @@ public record Batch(
     public record Impression(long user, long head, long tail, int most, long lostFromMillis) {}
 
     public static Batch refusing(long id, String reason) {
-        return new Batch(id, reason, Progress.NONE, false, 0, 0, null, List.of(), List.of(), List.of());
+        return new Batch(id, reason, Progress.NONE, false, 0, 0, null, List.of(), List.of(), List.of(), false);
     }
 
     public static Batch ofErasures(long id, Progress next, boolean hasAll, List<Erasure> erasures) {
-        return new Batch(id, "", next, hasAll, 0, 0, null, erasures, List.of(), List.of());
+        return new Batch(id, "", next, hasAll, 0, 0, null, erasures, List.of(), List.of(), false);
+    }
+
+    /** For a store that has no room for its wins and members, and so stays where it stood. */
+    public Batch withoutAdditions(Progress stood) {
+        return new Batch(
+                id,
+                refusal,
+                stood,
+                false,
+                wallMillis,
+                fingerprint,
+                catalog,
+                erasures,
+                List.of(),
+                List.of(),
+                mayLackErasures);
     }
 
     public byte[] encode() {
@@ -65,6 +83,7 @@ public record Batch(
                                 .number(each.most))
                 .list(members, Members::write)
                 .list(impressions, (out, each) -> out.number(each.lostFromMillis))
+                .flag(mayLackErasures)
                 .toBytes();
     }
 
@@ -81,15 +100,17 @@ public record Batch(
                 in.optional(field -> Catalog.decode(field.bytes())),
                 in.list(Erasure::read),
                 in.list(item -> new Impression(item.number(), item.number(), item.number(), item.index(), 0)),
-                in.list(Members::read));
-        return in.atEnd() ? batch : batch.lostFrom(in.list(WireReader::amount));
+                in.list(Members::read),
+                false);
+        return in.atEnd() ? batch : batch.withAdded(in.list(WireReader::amount), !in.atEnd() && in.flag());
     }
 
-    private Batch lostFrom(List<Long> millis) {
+    private Batch withAdded(List<Long> millis, boolean lacks) {
         List<Impression> dated = new ArrayList<>();
         for (Impression each : impressions) {
             dated.add(new Impression(each.user, each.head, each.tail, each.most, millis.get(dated.size())));
         }
-        return new Batch(id, refusal, next, hasAllWins, wallMillis, fingerprint, catalog, erasures, dated, members);
+        return new Batch(
+                id, refusal, next, hasAllWins, wallMillis, fingerprint, catalog, erasures, dated, members, lacks);
     }
 }

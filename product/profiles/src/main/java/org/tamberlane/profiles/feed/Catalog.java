@@ -14,8 +14,15 @@ import org.tamberlane.escrow.wire.WireWriter;
 public record Catalog(List<Item> items) {
     public static final Catalog EMPTY = new Catalog(List.of());
 
-    /** @param audience the key of its id */
-    public record Item(long audience, long list, long serial) {
+    /**
+     * @param audience the key of its id
+     * @param endsWallMillis zero if the list never ends, and before format 8
+     */
+    public record Item(long audience, long list, long serial, long endsWallMillis) {
+        public Item(long audience, long list, long serial) {
+            this(audience, list, serial, 0);
+        }
+
         /** An expired list has nothing to load. */
         private boolean isLoadedBefore(long nextSerial) {
             return serial < nextSerial || list == Audience.EXPIRED;
@@ -35,6 +42,15 @@ public record Catalog(List<Item> items) {
                 .toList());
     }
 
+    /** The ledger no longer tells when a list ends once it has been replaced. */
+    public Catalog at(long wallMillis) {
+        return new Catalog(items.stream()
+                .map(item -> item.endsWallMillis == 0 || item.endsWallMillis > wallMillis
+                        ? item
+                        : new Item(item.audience, Audience.EXPIRED, item.serial))
+                .toList());
+    }
+
     public Catalog sharedWith(Catalog other) {
         return new Catalog(
                 items.stream().filter(Set.copyOf(other.items)::contains).toList());
@@ -42,12 +58,16 @@ public record Catalog(List<Item> items) {
 
     /** It starts with the digest of the rest. */
     public byte[] encode() {
-        byte[] rest = new WireWriter()
+        WireWriter fields = new WireWriter()
                 .list(
                         items,
                         (out, item) ->
-                                out.number(item.audience).number(item.list).number(item.serial))
-                .toBytes();
+                                out.number(item.audience).number(item.list).number(item.serial));
+        // Without them the digest is the one that a node of format 7 works out.
+        if (items.stream().anyMatch(item -> item.endsWallMillis != 0)) {
+            items.forEach(item -> fields.number(item.endsWallMillis));
+        }
+        byte[] rest = fields.toBytes();
         return ByteBuffer.allocate(Long.BYTES + rest.length)
                 .putLong(UUID.nameUUIDFromBytes(rest).getLeastSignificantBits())
                 .put(rest)
@@ -55,7 +75,13 @@ public record Catalog(List<Item> items) {
     }
 
     public static Catalog decode(byte[] bytes) {
-        return new Catalog(new WireReader(bytes, Long.BYTES, bytes.length)
-                .list(in -> new Item(in.number(), in.number(), in.amount())));
+        var fields = new WireReader(bytes, Long.BYTES, bytes.length);
+        List<Item> items = fields.list(in -> new Item(in.number(), in.number(), in.amount()));
+        return new Catalog(
+                fields.atEnd()
+                        ? items
+                        : items.stream()
+                                .map(item -> new Item(item.audience, item.list, item.serial, fields.amount()))
+                                .toList());
     }
 }

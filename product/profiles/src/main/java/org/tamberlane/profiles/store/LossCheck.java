@@ -40,7 +40,10 @@ final class LossCheck {
               redis.call('DEL', seal)
               return redis.error_reply('the store may evict profiles, which would lift caps; set maxmemory-policy to noeviction')
             end
-            if before ~= run .. ' ' .. evictions then redis.call('SET', evicted, run .. ' ' .. evictions) end
+            if before ~= run .. ' ' .. evictions then
+              redis.call('DEL', evicted) -- so that a full server allows the rest
+              redis.call('SET', evicted, run .. ' ' .. evictions)
+            end
             if lacks then
               for i = 5, #KEYS do redis.call('SET', KEYS[i], '') end
             end

@@ -26,7 +26,7 @@ public final class OwnStore implements Store, LinkListener {
             .limit(TABLES)
             .toList();
 
-    private volatile State state = new State(Progress.NONE, Catalog.EMPTY, new Seal(0, 0, 0), System.nanoTime());
+    private volatile State state = new State(Progress.NONE, Catalog.EMPTY, new Seal(0, 0, 0, false), System.nanoTime());
     private int nextListed;
 
     @Override

@@ -9,25 +9,35 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint of the key under which its users were hashed
  * @param catalogDigest names the lists that its profiles are whole for
  * @param wallMillis the books' time when it was made, or zero if an older release made it
+ * @param mayLackErasures a restore may have undone some, so its profiles may only hold bids back
  */
-public record Seal(long fingerprint, long catalogDigest, long wallMillis) {
-    /** What holds for the profiles under both. If they name different lists, it names none. */
+public record Seal(long fingerprint, long catalogDigest, long wallMillis, boolean mayLackErasures) {
+    /** What holds for the profiles under both. If they differ about lists, it names none. */
     public Seal and(Seal other) {
         Seal earlier = wallMillis <= other.wallMillis ? this : other;
-        return catalogDigest == other.catalogDigest ? earlier : new Seal(fingerprint, 0, earlier.wallMillis);
+        return catalogDigest == other.catalogDigest && mayLackErasures == other.mayLackErasures
+                ? earlier
+                : new Seal(fingerprint, 0, earlier.wallMillis, true);
     }
 
     byte[] encode() {
-        return ByteBuffer.allocate(3 * Long.BYTES)
+        return ByteBuffer.allocate(3 * Long.BYTES + 1)
                 .putLong(fingerprint)
                 .putLong(catalogDigest)
                 .putLong(wallMillis)
+                .put((byte) (mayLackErasures ? 1 : 0))
                 .array();
     }
 
     /** Null for no bytes. */
     static @Nullable Seal decode(byte[] bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes);
-        return in.hasRemaining() ? new Seal(in.getLong(), in.getLong(), in.hasRemaining() ? in.getLong() : 0) : null;
+        return in.hasRemaining()
+                ? new Seal(
+                        in.getLong(),
+                        in.getLong(),
+                        in.hasRemaining() ? in.getLong() : 0,
+                        in.hasRemaining() && in.get() != 0)
+                : null;
     }
 }

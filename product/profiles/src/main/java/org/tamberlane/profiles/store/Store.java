@@ -9,6 +9,13 @@ public interface Store extends AutoCloseable {
     /** @param sealedUntilNanos a {@code nanoTime}, which may have passed */
     record State(Progress progress, Catalog catalog, Seal seal, long sealedUntilNanos) {}
 
+    /** It has no memory for more. It stays open, and has some of the profiles and none of the state. */
+    final class FullException extends IOException {
+        public FullException() {
+            super("the store is full; raise its maxmemory, or delete an audience");
+        }
+    }
+
     /** What all of it has reached. */
     Progress progress() throws IOException;
 
@@ -18,6 +25,11 @@ public interface Store extends AutoCloseable {
 
     /** Throws if the store has lost or gained a write since it was opened. It must then be opened again. */
     void write(long[] users, byte[][] profiles, State state) throws IOException;
+
+    /** The same, for profiles that gain no win and no list. Even a full store takes them. */
+    default void tidy(long[] users, byte[][] profiles, State state) throws IOException {
+        write(users, profiles, state);
+    }
 
     /** The next thousand or so, going round for ever. Throws if the store has lost profiles. */
     long[] someUsers() throws IOException, InterruptedException;

@@ -56,6 +56,7 @@ public final class Valkey implements StoreReader {
     static final String SEAL = "seal";
     static final String TOKEN = "token";
     static final String PROGRESS = "fed";
+    static final String FEEDER = "feeder";
     static final String CATALOG = "lists";
 
     private final DefaultEventLoopGroupProvider loops = new DefaultEventLoopGroupProvider(1);

@@ -1,6 +1,7 @@
 package org.tamberlane.profiles.store;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lettuce.core.KeyScanCursor;
 import io.lettuce.core.ScanArgs;
@@ -11,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,9 +40,26 @@ public final class ValkeyStore implements Store {
     /** The client ends each command far sooner, unless it has lost it. */
     private static final long LOST_SECONDS = 10;
 
+    /** So long after its last batch, a node still keeps others from feeding its store. */
+    private static final Duration TENURE = Duration.ofSeconds(10);
+
+    private static final String CLAIM = """
+            local feeder = redis.call('GET', KEYS[1])
+            if feeder and feeder ~= ARGV[1] then return feeder end
+            redis.call('DEL', KEYS[1])
+            redis.call('SET', KEYS[1], ARGV[1], 'PX', ARGV[2])
+            return ARGV[1]
+            """;
+
+    /** A full server refuses a script's first write if that takes memory, and none after a {@code DEL}. */
     private static final String WRITE = """
             if (redis.call('GET', KEYS[1]) or '') ~= ARGV[#ARGV] then
               return redis.error_reply('the store was emptied, failed over or written by another node')
+            end
+            if redis.pcall('SET', KEYS[1], ARGV[1]).err then
+              redis.call('DEL', KEYS[1])
+              redis.call('SET', KEYS[1], ARGV[1])
+              if needsRoom then return 0 end
             end
             for i, key in ipairs(KEYS) do
               if ARGV[i] == '' then redis.call('DEL', key) else redis.call('SET', key, ARGV[i]) end
@@ -50,13 +69,18 @@ public final class ValkeyStore implements Store {
             return now[1] * 1000 + math.floor(now[2] / 1000)
             """;
 
+    private static final String WRITE_IF_ROOM = "local needsRoom = true\n" + WRITE;
+    private static final String WRITE_ANYWAY = "local needsRoom = false\n" + WRITE;
+
     /** A rebuild waits until no canary has gone for this long, since a deletion that goes on would take its first profiles. */
     private static final Duration QUIET = Duration.ofSeconds(3);
 
     private final Valkey valkey;
+    private final byte[] feeder;
     private final List<Bucket> buckets = new ArrayList<>();
     private ScanCursor cursor = ScanCursor.INITIAL;
     private int nextChecked;
+    private volatile boolean lackedRoom;
     private @Nullable Catalog written;
 
     private final class Bucket {
@@ -72,7 +96,7 @@ public final class ValkeyStore implements Store {
         }
 
         /** A value after those of the keys is when the last key expires. */
-        CompletableFuture<Void> write(List<byte[]> keys, List<byte[]> values) {
+        CompletableFuture<Void> write(String script, List<byte[]> keys, List<byte[]> values) {
             byte[] next = UUID.randomUUID().toString().getBytes(US_ASCII);
             keys.addFirst(valkey.key(number, Valkey.TOKEN));
             values.addFirst(next);
@@ -80,23 +104,34 @@ public final class ValkeyStore implements Store {
             token = next;
             return valkey.commands
                     .<Long>eval(
-                            WRITE, ScriptOutputType.INTEGER, keys.toArray(byte[][]::new), values.toArray(byte[][]::new))
+                            script,
+                            ScriptOutputType.INTEGER,
+                            keys.toArray(byte[][]::new),
+                            values.toArray(byte[][]::new))
                     .toCompletableFuture()
-                    .thenAccept(serverMillis ->
-                            clockLeadMillis = serverMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+                    .thenAccept(serverMillis -> {
+                        if (serverMillis == 0) {
+                            lackedRoom = true;
+                        } else {
+                            clockLeadMillis = serverMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+                        }
+                    });
         }
     }
 
-    public ValkeyStore(StoreConfig config) throws IOException, InterruptedException {
+    /** @param feeder tells this node from every other, of any fleet */
+    public ValkeyStore(StoreConfig config, String feeder) throws IOException, InterruptedException {
+        this.feeder = feeder.getBytes(UTF_8);
         valkey = new Valkey(config);
         try {
+            claim();
             while (isLosingKeys()) {
                 Thread.sleep(QUIET);
             }
             for (int number = 0; number < valkey.buckets(); number++) {
                 var bucket = new Bucket(number, await(valkey.get(number, Valkey.TOKEN)));
 
-                await(bucket.write(new ArrayList<>(), new ArrayList<>()));
+                await(bucket.write(WRITE_ANYWAY, new ArrayList<>(), new ArrayList<>()));
                 buckets.add(bucket);
             }
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -142,15 +177,30 @@ public final class ValkeyStore implements Store {
 
     @Override
     public void write(long[] users, byte[][] profiles, State state) throws IOException {
+        writeBy(WRITE_IF_ROOM, users, profiles, state);
+    }
+
+    @Override
+    public void tidy(long[] users, byte[][] profiles, State state) throws IOException {
+        writeBy(WRITE_ANYWAY, users, profiles, state);
+    }
+
+    private void writeBy(String script, long[] users, byte[][] profiles, State state) throws IOException {
+        claim();
+        lackedRoom = false;
         inSmallCommands(
                 users,
                 (bucket, places) -> bucket.write(
+                        script,
                         new ArrayList<>(places.intStream()
                                 .mapToObj(place -> valkey.key(users[place]))
                                 .toList()),
                         new ArrayList<>(places.intStream()
                                 .mapToObj(place -> profiles[place])
                                 .toList())));
+        if (lackedRoom) {
+            throw new FullException();
+        }
         await(CompletableFuture.allOf(
                 buckets.stream().map(bucket -> write(bucket, state)).toArray(CompletableFuture<?>[]::new)));
         written = state.catalog();
@@ -178,6 +228,19 @@ public final class ValkeyStore implements Store {
         valkey.close();
     }
 
+    /** The tokens keep two feeders from doing harm, and this from undoing each other's work. */
+    private void claim() throws IOException {
+        byte[][] keys = {valkey.key(0, Valkey.FEEDER)};
+        byte[] millis = Long.toString(TENURE.toMillis()).getBytes(US_ASCII);
+        byte[] holder = await(valkey.commands
+                .<byte[]>eval(CLAIM, ScriptOutputType.VALUE, keys, feeder, millis)
+                .toCompletableFuture());
+        if (!Arrays.equals(holder, feeder)) {
+            throw new IOException("the store is fed by " + new String(holder, UTF_8)
+                    + "; each region of each fleet needs a store of its own, and one profiles node");
+        }
+    }
+
     private boolean isLosingKeys() throws IOException {
         boolean isLosing = false;
         for (int number = 0; number < valkey.buckets(); number++) {
@@ -200,7 +263,7 @@ public final class ValkeyStore implements Store {
             keys.addFirst(valkey.key(0, Valkey.CATALOG));
             values.addFirst(state.catalog().encode());
         }
-        return bucket.write(keys, values);
+        return bucket.write(WRITE_ANYWAY, keys, values);
     }
 
     /** Few are under way at a time, since a server runs all that one connection has sent before it turns to a bidder's. */

@@ -1,0 +1,11 @@
+# A list that is being replaced outlasts its ttl
+
+**Found by** reading.
+
+**Cause.** A region keeps the old list until the new one has loaded. Only the ledger knew when a list ends, and it forgets a list that is replaced.
+
+**Fix.** The catalog has each list's end, and the feeder empties an old list at that time.
+
+**Test.** `FeederTest.theOldListEndsOnTime`. It was not run on real processes.
+
+**Cost.** It waits for format 8, since an older bidder would work out another digest for such a catalog.

@@ -1,0 +1,142 @@
+package org.tamberlane.profiles;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.books.command.Erasure;
+import org.tamberlane.books.command.Members;
+import org.tamberlane.campaign.Profile;
+import org.tamberlane.profiles.feed.Ask;
+import org.tamberlane.profiles.feed.Batch;
+import org.tamberlane.profiles.feed.Catalog;
+import org.tamberlane.profiles.feed.Progress;
+import org.tamberlane.profiles.store.Store;
+
+class FeederFaultsTest implements Feeder.Source, Store {
+    private static final long NOW = 1_000;
+    private static final long LIST = Profile.keyOf("list");
+    private static final List<Batch.Impression> WIN =
+            List.of(new Batch.Impression(1, Profile.head(Profile.keyOf("cap"), 24), Profile.tail(NOW, 0), 16, 0));
+
+    @TempDir
+    Path dir;
+
+    private final Map<Long, byte[]> profiles = new HashMap<>();
+    private final List<State> states = new ArrayList<>();
+    private ErasureFile erasures;
+    private Feeder feeder;
+    private Batch next;
+    private boolean isFull;
+
+    @BeforeEach
+    void open() throws IOException {
+        erasures = new ErasureFile(dir);
+        erasures.markKnownTo(1);
+        feeder = new Feeder("east", this, this, erasures, new LastCatalog(dir.resolve("lists")));
+    }
+
+    @AfterEach
+    void closeFile() throws IOException {
+        erasures.close();
+    }
+
+    @Test
+    void aFullStoreIsSweptButNeitherSealedNorMovedOn() throws Exception {
+        var listed = new Catalog(List.of(new Catalog.Item(1, LIST, 1)));
+        next = new Batch(
+                0,
+                "",
+                at(0),
+                true,
+                NOW,
+                0,
+                listed,
+                List.of(),
+                List.of(),
+                List.of(new Members(LIST, 1, 0, new long[] {2})),
+                false);
+        feeder.feed();
+        assertThat(profiles.get(2L)).isNotEmpty();
+
+        isFull = true;
+        next = new Batch(0, "", at(1), true, NOW, 0, Catalog.EMPTY, List.of(), WIN, List.of(), false);
+        assertThatThrownBy(feeder::feed).isInstanceOf(FullException.class);
+        assertThat(profiles.get(2L)).isEmpty();
+        assertThat(states.getLast().progress()).isEqualTo(at(0));
+        assertThat(states.getLast().sealedUntilNanos() - System.nanoTime()).isNotPositive();
+    }
+
+    @Test
+    void anErasureThatIsHandedInLateSparesLaterWins() throws Exception {
+        next = new Batch(0, "", at(1), true, NOW, 0, Catalog.EMPTY, List.of(), WIN, List.of(), true);
+        feeder.feed();
+        assertThat(states.getLast().seal().mayLackErasures()).isTrue();
+
+        next = new Batch(
+                0, "", at(1), true, NOW, 0, null, List.of(new Erasure(1, NOW - 1)), List.of(), List.of(), false);
+        feeder.feed();
+        assertThat(Profile.headAt(profiles.get(1L), 0)).isEqualTo(WIN.getFirst().head());
+        assertThat(states.getLast().seal().mayLackErasures()).isFalse();
+    }
+
+    private static Progress at(long winRow) {
+        return new Progress(1, List.of(winRow), 0, 1, 1);
+    }
+
+    @Override
+    public Batch ask(Ask ask) {
+        return Batch.decode(next.encode());
+    }
+
+    @Override
+    public void report(Ask report) {}
+
+    @Override
+    public Progress progress() {
+        return Progress.NONE;
+    }
+
+    @Override
+    public Catalog catalog() {
+        return Catalog.EMPTY;
+    }
+
+    @Override
+    public byte[][] read(long[] users) {
+        return LongStream.of(users)
+                .mapToObj(user -> profiles.getOrDefault(user, new byte[0]))
+                .toArray(byte[][]::new);
+    }
+
+    @Override
+    public void write(long[] users, byte[][] written, State state) throws IOException {
+        if (isFull) {
+            throw new FullException();
+        }
+        tidy(users, written, state);
+    }
+
+    @Override
+    public void tidy(long[] users, byte[][] written, State state) {
+        for (int i = 0; i < users.length; i++) {
+            profiles.put(users[i], written[i]);
+        }
+        states.add(state);
+    }
+
+    @Override
+    public long[] someUsers() {
+        return profiles.keySet().stream().mapToLong(user -> user).toArray();
+    }
+}
