@@ -10,6 +10,6 @@
 
 **Relatives.** From the code, `GET /v1/audiences` has the same gap, and a longer one.
 
-**Suggested fix.** Find and describe the audience in one hold.
+**Fix.** Both calls, and the answer to an upload, find and describe each audience in one hold. The script is the test.
 
-**State.** Open.
+**Cost.** None.

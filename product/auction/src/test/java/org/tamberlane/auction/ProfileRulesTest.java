@@ -1,5 +1,7 @@
 package org.tamberlane.auction;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -213,6 +215,32 @@ class ProfileRulesTest {
         assertThat(answer(ANN)).isEqualTo("c");
         mayLackErasures = false;
         assertThat(answer(ANN)).isEqualTo("for");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 500})
+    void thousandsThatAreRefusedForOneReasonLeaveTimeForTheRest(int prices) {
+        String rules = TWICE + ",'targeting':{'blocked_audiences':['a']}";
+        market.put(IntStream.range(0, 6_000)
+                .mapToObj(n -> Market.offer("c" + n, "2.%03d".formatted(n % prices), rules, Market.BANNER))
+                .toList());
+        market.looksLeft = 0;
+        assertThat(answer("")).as("with no id").isEqualTo("plain");
+        profile.putLong(Profile.keyOf("a")).putLong(0);
+        assertThat(answer(ANN)).as("for a blocked user").isEqualTo("plain");
+        status = User.Status.UNAVAILABLE;
+        assertThat(answer(ANN)).as("with no store").isEqualTo("plain");
+    }
+
+    @Test
+    void aRefusalTakesOutNoCampaignThatWouldPass() {
+        market.add("lenient", "2", "'targeting':{'blocked_audiences':['b']},'unknown_users':'bid'", Market.BANNER);
+        IntStream.range(0, 40).forEach(n -> market.add("c" + n, "3", "'targeting':{'blocked_audiences':['b','a']}", Market.BANNER));
+        profile.putLong(Profile.keyOf("a")).putLong(0);
+        assertThat(answer("")).isEqualTo("lenient");
+        assertThat(answer(ANN)).isEqualTo("lenient");
+        profile.clear();
+        assertThat(answer(ANN)).startsWith("c");
     }
 
     private void won(String campaign, int secondsAgo) {

@@ -76,7 +76,7 @@ public final class UserRoutes {
                 .filter(audience -> audience.id().compareTo(after) > 0)
                 .toList();
         ObjectNode page = Json.MAPPER.createObjectNode();
-        found.stream().limit(limit).map(this::describe).forEach(page.putArray("audiences")::add);
+        found.stream().limit(limit).flatMap(audience -> describe(audience.id()).stream()).forEach(page.putArray("audiences")::add);
         call.reply()
                 .json(
                         200,
@@ -87,7 +87,7 @@ public final class UserRoutes {
 
     private void get(Call call) throws IOException {
         Shards.catchUp(shard, call.seen());
-        send(call, existing(call));
+        send(call, describe(call.id()).orElseThrow(() -> absent(call)));
     }
 
     private void remove(Call call) throws IOException {
@@ -164,7 +164,7 @@ public final class UserRoutes {
                         "another call changed this audience or took its room meanwhile, so this list is not in force");
             }
         }
-        Optional<Audience> now = stored(call);
+        Optional<ObjectNode> now = describe(id);
         if (now.isPresent()) {
             send(call, now.get());
         } else {
@@ -219,9 +219,9 @@ public final class UserRoutes {
         }
     }
 
-    private void send(Call call, Audience audience) throws IOException {
-        call.reply().header("ETag", "\"" + audience.version() + "\"");
-        call.reply().json(200, describe(audience));
+    private static void send(Call call, ObjectNode audience) throws IOException {
+        call.reply().header("ETag", "\"" + audience.get("version") + "\"");
+        call.reply().json(200, audience);
     }
 
     private static void sendDeleted(Call call) throws IOException {
@@ -229,8 +229,9 @@ public final class UserRoutes {
                 .json(200, Json.MAPPER.createObjectNode().put("id", call.id()).put("deleted", true));
     }
 
-    private ObjectNode describe(Audience audience) {
-        return shard.read(books -> {
+    /** In one look at the books, since a replacement drops the list. */
+    private Optional<ObjectNode> describe(String id) {
+        return shard.read(books -> books.state().users().audience(id).map(audience -> {
             long epoch = books.state()
                     .users()
                     .storeEpoch(books.state().epochs().getLast().tag(), audience.fingerprint());
@@ -270,7 +271,7 @@ public final class UserRoutes {
             return isOfOtherKey
                     ? json.put("warning", "it was hashed under another user key, so upload it again")
                     : json;
-        });
+        }));
     }
 
     private Optional<Audience> stored(Call call) {
@@ -279,7 +280,11 @@ public final class UserRoutes {
 
     private Audience existing(Call call) {
         return stored(call)
-                .orElseThrow(() -> new Problem(Problem.Status.NOT_FOUND, "there is no audience '" + call.id() + "'"));
+                .orElseThrow(() -> absent(call));
+    }
+
+    private static Problem absent(Call call) {
+        return new Problem(Problem.Status.NOT_FOUND, "there is no audience '" + call.id() + "'");
     }
 
     private static Duration ttl(String text) {
