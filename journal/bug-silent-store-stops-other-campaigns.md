@@ -10,6 +10,8 @@
 
 **Relatives.** A request with no usable id takes the same path with a healthy store. Such a campaign never reaches `reserve`, which is where an unfunded one leaves the bitmap. So 15,000 archived capped campaigns left none of 900 such requests a bid at an exchange with the `index` profile, whose window started with every slot marked. From reading, a user who has filled the cap of a large advertiser costs as much.
 
-**Suggested fix.** Keep a bitmap of the slots that need a profile, and one of those that need an id. At a request's first `NO_PROFILE` or `UNKNOWN_USER`, have `Sieve` take them all out.
+**Fix.** Each reason for such a refusal is now an exclusion key: no store, no id, a blocked audience, or a cap. After a refusal, `Sieve` takes out all the campaigns that share its key, for the rest of the request.
 
-**State.** Open.
+**Test.** `ProfileRulesTest.thousandsThatAreRefusedForOneReasonLeaveTimeForTheRest`, which got `TOO_COSTLY` before.
+
+**Cost.** A few more keys in the index. Campaigns that tie at the first refused one's price are still listed one by one, though not matched.

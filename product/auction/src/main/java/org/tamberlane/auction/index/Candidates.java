@@ -71,6 +71,13 @@ public final class Candidates {
         return sieve.index();
     }
 
+    /** For the rest of the request, passes over the campaigns that share an exclusion key with the one in a slot. */
+    public void exclude(int slot, long key) {
+        if (Slots.has(sieve.slots(), slot)) {
+            sieve.exclude(key);
+        }
+    }
+
     /** Lets go of the index, whose old pages an idle thread would otherwise keep in memory. */
     public void finish() {
         sieve.start(CampaignIndex.EMPTY, sieve.slots());
@@ -97,6 +104,9 @@ public final class Candidates {
             long drawn = tied.set(last == 0 ? 0 : random.nextInt(last + 1), tied.getLong(last));
             tied.popLong();
             fit.slot = (int) (drawn >>> Integer.SIZE);
+            if (!Slots.has(sieve.slots(), fit.slot)) {
+                continue;
+            }
             fit.address = (int) drawn;
             fit.start(tiedPrice * NANO_USD_PER_MICRO_USD, formatsOfSlot.applyAsInt(fit.slot));
             fetched =

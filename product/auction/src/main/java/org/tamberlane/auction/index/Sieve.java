@@ -66,19 +66,33 @@ final class Sieve {
         spend(REJECTION_COST);
     }
 
-    private void sift() {
-        if (sifted.length < slots.length) {
-            sifted = new long[slots.length];
+    /** Takes out the campaigns that have an exclusion key. */
+    void exclude(long key) {
+        long[] excluded = index.exclusions.slots(key);
+        if (excluded.length > 0) {
+            remove(excluded);
         }
-        System.arraycopy(slots, 0, sifted, 0, slots.length);
-        Arrays.fill(sifted, slots.length, sifted.length, 0);
-        slots = sifted;
+        work.addScanned(4 + excluded.length / 2);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void remove(long[] sparse) {
+        if (slots != sifted) {
+            if (sifted.length < slots.length) {
+                sifted = new long[slots.length];
+            }
+            System.arraycopy(slots, 0, sifted, 0, slots.length);
+Arrays.fill(sifted, slots.length, sifted.length, 0);
+            slots = sifted;
+        }
+        Slots.remove(sifted, sparse, index.unsifted);
+    }
+
+    private void sift() {
         ExclusionKeys.ofRequest(opportunity.request, keys);
-        Slots.remove(sifted, index.exclusions.timetable.idleSlots(opportunity.wallMillis), index.unsifted);
+        remove(index.exclusions.timetable.idleSlots(opportunity.wallMillis));
         for (int i = 0; i < keys.size() && !work.isOutOfTime(); i++) {
-            long[] excluded = index.exclusions.slots(keys.getLong(i));
-            Slots.remove(sifted, excluded, index.unsifted);
-            work.addScanned(4 + excluded.length / 2);
+exclude(keys.getLong(i));
         }
     }
 }

@@ -77,6 +77,7 @@ public final class ExclusionKeys {
                 case Audience.BLOCKED_SEGMENTS ->
                     addBody(words, clause, 0, keys).add(HIDDEN_SEGMENTS);
                 case Audience.BLOCKED_PROVIDERS_SEGMENTS -> keys.add(HIDDEN_SEGMENTS);
+                case ProfileRules.CODE -> ProfileRules.addExclusionKeys(words, clause, keys);
                 case Audience.NO_CATEGORY -> keys.add(HAS_CATEGORIES);
                 default -> {}
             }

@@ -1,5 +1,7 @@
 package org.tamberlane.auction.rules;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.HashCommon;
 import org.tamberlane.auction.request.User;
 import org.tamberlane.campaign.FrequencyCap;
 import org.tamberlane.campaign.Offer;
@@ -28,6 +30,11 @@ public final class ProfileRules {
     private static final int BIDS_ON_UNKNOWN = 1;
     private static final int HAS_AUDIENCES = 2;
     private static final int FLAG_BITS = 2;
+
+    // Exclusion keys. Each cap and each blocked audience has one too.
+    private static final long NEEDS_STORE = Profile.keyOf(" store");
+    private static final long NEEDS_ID = Profile.keyOf(" id");
+    private static final long TARGETS = Profile.keyOf(" targets");
 
     private ProfileRules() {}
 
@@ -68,6 +75,34 @@ public final class ProfileRules {
         };
     }
 
+    /** The {@link ExclusionKeys exclusion key} of the rule by which a campaign has just been refused. */
+    public static long keyOfRefusal(long[] words, int row, Opportunity opportunity) {
+        User user = opportunity.request.context.user;
+        if (user.status() != User.Status.KNOWN) {
+            return user.status() == User.Status.NO_ID ? NEEDS_ID : NEEDS_STORE;
+        }
+        int clause = CampaignRules.find(CODE, words, row);
+        int rule = firstBroken(words, clause, user, opportunity.wallMillis);
+        return rule == clause ? TARGETS : keyOf(words, clause, rule);
+    }
+
+    static void addExclusionKeys(long[] words, int clause, LongArrayList keys) {
+        keys.add(NEEDS_STORE);
+        if ((Clauses.operand(words[clause]) & BIDS_ON_UNKNOWN) == 0) {
+            keys.add(NEEDS_ID);
+        }
+        if ((Clauses.operand(words[clause]) & HAS_AUDIENCES) != 0) {
+            keys.add(TARGETS);
+        }
+        for (int rule = clause + 1; rule < Clauses.end(words, clause); rule += rule < capsEnd(words, clause) ? 2 : 1) {
+            keys.add(keyOf(words, clause, rule));
+        }
+    }
+
+    private static long keyOf(long[] words, int clause, int rule) {
+        return HashCommon.murmurHash3(words[rule] + (rule < capsEnd(words, clause) ? words[rule + 1] : 0));
+    }
+
     /** Counts a bid against the response's later imps. The caps of one owner share a key, and stand together. */
     public static void countBid(long[] words, int row, User user) {
         int clause = CampaignRules.find(CODE, words, row);
@@ -79,24 +114,33 @@ public final class ProfileRules {
     }
 
     private static Verdict judgeKnown(long[] words, int clause, User user, long wallMillis) {
+        int rule = firstBroken(words, clause, user, wallMillis);
+        if (rule < 0) {
+            return capsEnd(words, clause) > clause + 1 ? Verdict.COUNTS : Verdict.PASSES;
+        }
+        if (rule >= capsEnd(words, clause)) {
+            return user.shows(words[rule]) ? Verdict.BLOCKED : Verdict.NO_PROFILE;
+        }
+        return rule == clause ? Verdict.NO_PROFILE : Verdict.CAPPED;
+    }
+
+    /** The place of a rule that the user does not pass, or -1. The clause's own stands for its audiences. */
+    private static int firstBroken(long[] words, int clause, User user, long wallMillis) {
         if ((Clauses.operand(words[clause]) & HAS_AUDIENCES) != 0 && !user.mayBeTargeted()) {
-            return Verdict.NO_PROFILE;
+            return clause;
         }
         for (int blocked = capsEnd(words, clause); blocked < Clauses.end(words, clause); blocked++) {
-            if (!user.shows(words[blocked])) {
-                return Verdict.NO_PROFILE;
-            }
-            if (user.memberships().contains(words[blocked])) {
-                return Verdict.BLOCKED;
+            if (!user.shows(words[blocked]) || user.memberships().contains(words[blocked])) {
+return blocked;
             }
         }
         for (int cap = clause + 1; cap < capsEnd(words, clause); cap += 2) {
             if (user.impressions(words[cap], user.profileMillis(wallMillis) - 1_000L * Clauses.low(words[cap + 1]))
                     >= Clauses.high(words[cap + 1])) {
-                return Verdict.CAPPED;
-            }
-        }
-        return capsEnd(words, clause) > clause + 1 ? Verdict.COUNTS : Verdict.PASSES;
+return cap;
+}
+}
+return -1;
     }
 
     private static int capsEnd(long[] words, int clause) {
