@@ -8,7 +8,7 @@
 A new feeder also took the lists in force from the store's own catalog.
 
 **Fix.** Before each seal, `LossCheck` compares the server's count of evictions with the one that the store has noted, and counts 512 canary keys, or 64 in each bucket of a cluster. A loss deletes the seal and the progress, which starts a rebuild.
-If only some canaries are gone, the rebuild waits until none has gone for 3 s. An `allkeys-*` policy is refused even with no `maxmemory`.
+If only some canaries are gone, the rebuild waits until none has gone for 3 s. At first an `allkeys-*` policy was refused even with no `maxmemory`. A reader, a model, saw that this stops a working fleet at its upgrade. Such a store evicts nothing, and the count of evictions catches a limit that comes and goes, so it is fed again.
 
 A feeder falls back only to lists that this node last had in force, which it keeps in a file. The first version kept them in memory, and a tester showed with `users_restart_drops_old_list` that a restart then dropped the old list during a replacement. Its first batch sweeps no list, as an earlier feeder's seal may still vouch for it.
 

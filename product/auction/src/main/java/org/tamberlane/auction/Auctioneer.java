@@ -237,7 +237,7 @@ public final class Auctioneer {
             if (verdict != ProfileRules.Verdict.PASSES && verdict != ProfileRules.Verdict.COUNTS) {
                 bid.fit.ruleOutFormats(Fit.ALL_FORMATS);
                 work.add(user.entries() / 4);
-candidates.exclude(bid.slot(), ProfileRules.keyOfRefusal(bid.page(), bid.row(), opportunity));
+                candidates.exclude(bid.slot(), ProfileRules.keyOfRefusal(bid.page(), bid.row(), opportunity));
                 NoBidReason refusal =
                         verdict == ProfileRules.Verdict.NO_PROFILE ? NoBidReason.NO_PROFILE : NoBidReason.USER;
                 reason = refusal.compareTo(reason) > 0 ? refusal : reason;

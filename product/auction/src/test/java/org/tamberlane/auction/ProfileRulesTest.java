@@ -1,7 +1,5 @@
 package org.tamberlane.auction;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -13,6 +11,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.auction.privacy.PrivacyTerms;
 import org.tamberlane.auction.request.User;
 import org.tamberlane.campaign.FrequencyCap;
@@ -224,7 +224,8 @@ class ProfileRulesTest {
         market.put(IntStream.range(0, 6_000)
                 .mapToObj(n -> Market.offer("c" + n, "2.%03d".formatted(n % prices), rules, Market.BANNER))
                 .toList());
-        market.looksLeft = 0;
+        market.index = market.writer.tidy();
+        market.looksLeft = 20;
         assertThat(answer("")).as("with no id").isEqualTo("plain");
         profile.putLong(Profile.keyOf("a")).putLong(0);
         assertThat(answer(ANN)).as("for a blocked user").isEqualTo("plain");
@@ -235,7 +236,9 @@ class ProfileRulesTest {
     @Test
     void aRefusalTakesOutNoCampaignThatWouldPass() {
         market.add("lenient", "2", "'targeting':{'blocked_audiences':['b']},'unknown_users':'bid'", Market.BANNER);
-        IntStream.range(0, 40).forEach(n -> market.add("c" + n, "3", "'targeting':{'blocked_audiences':['b','a']}", Market.BANNER));
+        IntStream.range(0, 40)
+                .forEach(n -> market.add("c" + n, "3", "'targeting':{'blocked_audiences':['b','a']}", Market.BANNER));
+        market.index = market.writer.tidy();
         profile.putLong(Profile.keyOf("a")).putLong(0);
         assertThat(answer("")).isEqualTo("lenient");
         assertThat(answer(ANN)).isEqualTo("lenient");

@@ -71,8 +71,10 @@ class LostKeysTest {
     }
 
     @Test
-    void aPolicyThatMayEvictProfilesIsRefusedBeforeThereIsALimit() throws Exception {
+    void aPolicyThatMayEvictProfilesIsRefusedOnceThereIsALimit() throws Exception {
         server.cli("config", "set", "maxmemory-policy", "allkeys-lru");
+        assertThat(progress()).isEqualTo(FED);
+        server.cli("config", "set", "maxmemory", "1gb");
         assertThatThrownBy(this::progress).hasMessageContaining("may evict");
 
         server.cli("config", "set", "maxmemory-policy", "noeviction");

@@ -324,7 +324,9 @@ public final class AdminClient implements AutoCloseable {
         var request = HttpRequest.newBuilder(at(url, path)).header("Authorization", "Bearer " + token);
         complete.accept(request);
         HttpRequest built = request.build();
-        long bytes = built.bodyPublisher().map(HttpRequest.BodyPublisher::contentLength).orElse(0L);
+        long bytes = built.bodyPublisher()
+                .map(HttpRequest.BodyPublisher::contentLength)
+                .orElse(0L);
         Duration limit = built.timeout().orElse(ANSWER_LIMIT.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND));
         return new Attempt(url, bytes > Lane.SMALL_BYTES, watch(url).ask(built, limit));
     }

@@ -76,7 +76,10 @@ public final class UserRoutes {
                 .filter(audience -> audience.id().compareTo(after) > 0)
                 .toList();
         ObjectNode page = Json.MAPPER.createObjectNode();
-        found.stream().limit(limit).flatMap(audience -> describe(audience.id()).stream()).forEach(page.putArray("audiences")::add);
+        found.stream()
+                .limit(limit)
+                .flatMap(audience -> describe(audience.id()).stream())
+                .forEach(page.putArray("audiences")::add);
         call.reply()
                 .json(
                         200,
@@ -279,8 +282,7 @@ public final class UserRoutes {
     }
 
     private Audience existing(Call call) {
-        return stored(call)
-                .orElseThrow(() -> absent(call));
+        return stored(call).orElseThrow(() -> absent(call));
     }
 
     private static Problem absent(Call call) {

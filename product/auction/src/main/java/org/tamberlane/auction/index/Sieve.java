@@ -82,7 +82,7 @@ final class Sieve {
                 sifted = new long[slots.length];
             }
             System.arraycopy(slots, 0, sifted, 0, slots.length);
-Arrays.fill(sifted, slots.length, sifted.length, 0);
+            Arrays.fill(sifted, slots.length, sifted.length, 0);
             slots = sifted;
         }
         Slots.remove(sifted, sparse, index.unsifted);
@@ -92,7 +92,7 @@ Arrays.fill(sifted, slots.length, sifted.length, 0);
         ExclusionKeys.ofRequest(opportunity.request, keys);
         remove(index.exclusions.timetable.idleSlots(opportunity.wallMillis));
         for (int i = 0; i < keys.size() && !work.isOutOfTime(); i++) {
-exclude(keys.getLong(i));
+            exclude(keys.getLong(i));
         }
     }
 }

@@ -1,7 +1,7 @@
 package org.tamberlane.auction.rules;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.tamberlane.auction.request.User;
 import org.tamberlane.campaign.FrequencyCap;
 import org.tamberlane.campaign.Offer;
@@ -131,16 +131,16 @@ public final class ProfileRules {
         }
         for (int blocked = capsEnd(words, clause); blocked < Clauses.end(words, clause); blocked++) {
             if (!user.shows(words[blocked]) || user.memberships().contains(words[blocked])) {
-return blocked;
+                return blocked;
             }
         }
         for (int cap = clause + 1; cap < capsEnd(words, clause); cap += 2) {
             if (user.impressions(words[cap], user.profileMillis(wallMillis) - 1_000L * Clauses.low(words[cap + 1]))
                     >= Clauses.high(words[cap + 1])) {
-return cap;
-}
-}
-return -1;
+                return cap;
+            }
+        }
+        return -1;
     }
 
     private static int capsEnd(long[] words, int clause) {

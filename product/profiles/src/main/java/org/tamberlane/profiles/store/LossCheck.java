@@ -36,7 +36,7 @@ final class LossCheck {
             local isOlder = ARGV[1] == 'opening' and canaries == 0 and not before and redis.call('EXISTS', token, fed) == 2
             local isLost = (lacks and not isOlder) or (runBefore == run and evictionsBefore ~= evictions and not policy:find('volatile'))
             if isLost then redis.call('DEL', token, fed, seal) end
-            if policy:find('allkeys') then
+            if policy:find('allkeys') and info('memory', 'maxmemory') ~= '0' then
               redis.call('DEL', seal)
               return redis.error_reply('the store may evict profiles, which would lift caps; set maxmemory-policy to noeviction')
             end
