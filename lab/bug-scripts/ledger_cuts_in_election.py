@@ -74,7 +74,7 @@ def check() -> str:
     refused = [answer for answer in answers if answer.status != 200]
     figure = f"{len(refused)} of {len(answers)} cuts were refused; the slowest answer took "
     figure += f"{max(answer.seconds for answer in answers):.1f} s"
-    require(not refused, figure)
+    require(not refused, f"{figure}, with {lost} lost: {[round(answer.seconds, 2) for answer in refused]}")
     return figure
 
 

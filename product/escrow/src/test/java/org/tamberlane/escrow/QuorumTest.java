@@ -353,6 +353,19 @@ class QuorumTest {
         assertThat(stepsIn(edit, 2_000)).contains(Step.SEND).doesNotContain(Step.NO_MAJORITY);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {200, 250, 300})
+    void aCutOffNodeThatPausesBrieflyStillRefusesACutWithinHalfASecond(int pauseMillis) {
+        leader = null;
+        carries = within("a");
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        edit.propose(100, true, nowNanos);
+        nowNanos += pauseMillis * MILLI;
+        replicas.get("a").tick(nowNanos);
+
+        assertThat(stepsIn(edit, 470 - pauseMillis)).endsWith(Step.NO_MAJORITY);
+    }
+
     @Test
     void anEditThatCutsNothingWaitsForAMajorityThatAnswersLate() {
         PendingEdit edit = arriveWhileAnswersTake(1_500);

@@ -109,6 +109,17 @@ public final class PendingEmbargo {
                 && attendance.isAlone(self, ALONE_NANOS, nowNanos);
     }
 
+    /** A pause is no reason for a cut to wait past its time, once a round trip since has brought no word from anyone. */
+    boolean isUnheard(String self, long nowNanos) {
+        return !mayBeLate
+                && !noted
+                && nowNanos - startNanos > PROMPT_NANOS
+                && nowNanos - wokeNanos > Terms.ROUND_TRIP_MILLIS * Terms.NANOS_PER_MILLI
+                && !isWaking(nowNanos)
+                && nowNanos - startNanos <= REFUSAL_NANOS
+                && attendance.isAlone(self, Attendance.SILENCE_NANOS, nowNanos);
+    }
+
     /** For an edit that is committed, and so needs only its notes. */
     boolean isUnanswered(long nowNanos) {
         return !awaitsFirstNotes(nowNanos)

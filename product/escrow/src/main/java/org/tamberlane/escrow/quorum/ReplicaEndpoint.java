@@ -124,6 +124,7 @@ public final class ReplicaEndpoint {
     boolean mustRefuse(PendingEmbargo pending, long nowNanos) {
         // In an election the survivors are few and busy, and an edit must outlast it.
         return pending.lacksMajority(nowNanos)
+                || pending.isUnheard(self, nowNanos)
                 || (pending.isAloneAtDeadline(self, nowNanos) && view.get().leader() != null);
     }
 
