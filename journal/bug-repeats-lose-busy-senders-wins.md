@@ -10,6 +10,12 @@
 
 **Relatives.** This is what remains of [repeats that keep new wins unread](bug-repeats-keep-new-wins-unread.md), whose script sends 200 wins a second of another shard, with no delay. `docs/bidder.md` gives the rule of 256, but not the loss.
 
-**Suggested fix.** Judge each connection by its own share of repeats. That needs receipts that say which notices were repeats.
+**Options.** The tester suggested receipts that say which notices were repeats. That changes the protocol, and a connection would be judged only once the flood's slow receipts came. A bidder can guess sooner by itself.
 
-**State.** Open.
+**Fix.** While a shard sees mostly repeats, each thread remembers 65,536 of its bids in a table. A notice is surplus only if it is in that table or past its window. A connection floods only if over one in nine of its latest requests were surplus, so one retry among new wins doesn't set it aside. The earlier entry had rejected such a cache, as a replayed log repeats nothing that it has seen. Those wins are past their window, though. If memory still reaches 20,000 notices, every notice counts as surplus, as before.
+
+**Tests.** `TrafficTest` and `NoticeCommitterTest.slowWinsLowerTheShareOfBidsAndSlowRepeatsAreHeldBackInstead` failed first. The script then lost 0 of 7,900, and the earlier one 0 of 1,774.
+
+**Cost.** 256 KB for each request thread. A flood of timely repeats that other bidders took first can hold 20,000 places, and not 5,000.
+
+**Left open.** A new win still waits on a connection that mixes it with many repeats, and on any busy one past those 20,000.

@@ -13,7 +13,7 @@ public interface RequestHandler {
         URGENT,
         /** It showed a key or a token. Such requests get only a share of each turn. */
         PATIENT,
-        /** The same, and most of its sort are needless just now, as in a flood of repeats. */
+        /** The same, and it is likely needless, as in a flood of repeats. */
         SURPLUS,
         /** It showed neither. These share with the patient ones, and their connections are the first to be dropped. */
         KEYLESS

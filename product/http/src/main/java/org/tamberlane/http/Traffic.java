@@ -8,6 +8,11 @@ final class Traffic {
     /** More than a usual head, which is where a key shows. */
     private static final int MOST_KEYLESS_BYTES = 16 * 1024;
 
+    /** A surplus request outweighs this many others, as a flood's connection may carry several shards' notices. */
+    private static final int SURPLUS_WEIGHT = 8;
+
+    private static final int MOST_SURPLUS = 256;
+
     /** The best kind of request that it has sent, or {@link Kind#PATIENT} if only a head has shown a key. */
     private Kind best = Kind.KEYLESS;
 
@@ -19,7 +24,9 @@ final class Traffic {
 
     private boolean pipelines;
     private boolean sentNotice;
-    private boolean surplusInRead;
+
+    /** Below zero after many requests that were not surplus, so that an odd repeat is no flood. */
+    private int surplus;
 
     /** Read since it last showed a key. */
     private long keylessBytes;
@@ -30,7 +37,6 @@ final class Traffic {
     void startRead(int bytes) {
         keylessBytes += Math.max(bytes, Rations.BYTES_PER_REQUEST);
         others = 0;
-        surplusInRead = false;
     }
 
     void sawRequest(Kind kind) {
@@ -40,8 +46,8 @@ final class Traffic {
             others++;
         }
         patient = others > (best == Kind.URGENT ? 1 : 0);
-        surplusInRead |= kind == Kind.SURPLUS;
-        sentNotice |= kind == Kind.PATIENT || surplusInRead;
+        surplus = Math.clamp(surplus + (kind == Kind.SURPLUS ? SURPLUS_WEIGHT : -1L), -MOST_SURPLUS, MOST_SURPLUS);
+        sentNotice |= kind == Kind.PATIENT || kind == Kind.SURPLUS;
         headKind = null;
         if (kind != Kind.KEYLESS) {
             sawKey();
@@ -104,9 +110,9 @@ final class Traffic {
         return best == Kind.URGENT && !isPatient();
     }
 
-    /** In its last read. */
+    /** In a good share of its latest requests. */
     boolean broughtSurplus() {
-        return surplusInRead;
+        return surplus > 0;
     }
 
     boolean bringsNotices() {

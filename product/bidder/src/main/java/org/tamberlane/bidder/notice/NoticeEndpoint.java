@@ -37,6 +37,7 @@ public final class NoticeEndpoint {
     private final Predicate<NoticeFields> isPastWindow;
     private final IntUnaryOperator formatOfShard;
     private final LongSupplier clockCorrectionMillis;
+    private final Surplus surplus;
     private final Meters meters;
     private final Function<String, ExchangeMeters> newMeters;
     private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
@@ -54,6 +55,7 @@ public final class NoticeEndpoint {
         winSender = senderOf(NoticeUrls.WIN, answers);
         lossSender = senderOf(NoticeUrls.LOSS, answers);
         this.isPastWindow = isPastWindow;
+        surplus = new Surplus(isPastWindow);
         this.formatOfShard = formatOfShard;
         this.clockCorrectionMillis = clockCorrectionMillis;
         this.meters = meters;
@@ -87,7 +89,7 @@ public final class NoticeEndpoint {
         if (log != null) {
             log.notice(notice, target);
         }
-        return committersByShard.get(notice.shard()).seesMostlyRepeats() ? Kind.SURPLUS : Kind.PATIENT;
+        return surplus.includes(notice, committersByShard.get(notice.shard())) ? Kind.SURPLUS : Kind.PATIENT;
     }
 
     public boolean isOurs(Target target, NoticeUrls urls) {

@@ -15,6 +15,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,6 +28,7 @@ import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.message.TakenBy;
@@ -255,6 +257,17 @@ class NoticeCommitterTest {
         assertThat(committer.bidShare() == 1).isEqualTo(repeats);
         assertThat(committer.isFlooded()).isEqualTo(repeats);
         assertThat(committer.isFull()).isFalse();
+
+        var surplus = new Surplus(notice -> notice.number() == 999);
+        IntPredicate isSurplus = number -> surplus.includes(new NoticeFields().set(win(number)), committer);
+        assertThat(IntStream.range(1_000, 2_000).filter(isSurplus))
+                .as("new wins")
+                .isEmpty();
+        assertThat(IntStream.range(999, 2_000).filter(isSurplus))
+                .as("an old win and repeats")
+                .hasSize(repeats ? 1_001 : 0);
+        IntStream.range(0, NoticeCommitter.SHED_LOSSES_AT).forEach(number -> submit(win(number)));
+        assertThat(isSurplus.test(5_000)).as("any win, once memory fills").isEqualTo(repeats);
     }
 
     @Test

@@ -1,0 +1,35 @@
+package org.tamberlane.bidder.notice;
+
+import java.util.function.Predicate;
+import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.notice.NoticeCommitter;
+
+/** One thread's guess at which notices make up a flood of repeats. The ledger says only how many of them did. */
+final class Surplus {
+    private static final int SLOT_BITS = 16;
+    private static final long SPREAD = 0x9E3779B97F4A7C15L;
+
+    private final int[] seen = new int[1 << SLOT_BITS];
+    private final Predicate<NoticeFields> isPastWindow;
+
+    Surplus(Predicate<NoticeFields> isPastWindow) {
+        this.isPastWindow = isPastWindow;
+    }
+
+    /** If memory fills all the same, the repeats are of wins that others took, and any notice may be one. */
+    boolean includes(NoticeFields notice, NoticeCommitter committer) {
+        return committer.seesMostlyRepeats()
+                && (comesAgain(notice)
+                        || isPastWindow.test(notice)
+                        || committer.noticesInMemory() >= NoticeCommitter.SHED_LOSSES_AT);
+    }
+
+    private boolean comesAgain(NoticeFields notice) {
+        long sender = (notice.lease() * SPREAD + notice.shard()) * SPREAD + notice.thread();
+        long hash = (sender * SPREAD + notice.number()) * SPREAD;
+        int slot = (int) (hash >>> -SLOT_BITS);
+        int before = seen[slot];
+        seen[slot] = Long.hashCode(hash) | 1;
+        return seen[slot] == before;
+    }
+}
