@@ -290,7 +290,6 @@ class GivenUpEditsTest extends ApiTest {
         shard.beforeSubmit = _ -> {
             if (tries.incrementAndGet() == 3) {
                 shutOutput(sent.join());
-                passLedgerSeconds(1);
             }
             elsewhere(CUT);
         };
@@ -302,11 +301,26 @@ class GivenUpEditsTest extends ApiTest {
     }
 
     @Test
-    void noStreamOfCutsKeepsOutOneWhoseSenderWaits() {
+    void anEndlessStreamOfCutsGetsARaiseRefused() {
         shard.beforeSubmit = _ -> {
-            passLedgerSeconds(1);
+            api.pass(Duration.ofSeconds(1));
             elsewhere(CUT);
             shard.catchUp();
+        };
+
+        assertThat(api.patch("a", "{\"daily_budget\": 900}").expect(503).text("detail"))
+                .contains("kept coming between");
+        assertThat(stored()).isEqualTo("5.00 paused");
+    }
+
+    @Test
+    void oneWhoseSenderWaitsIsMadeInTheFirstGapOfAStreamOfCuts() {
+        var tries = new AtomicInteger();
+        shard.beforeSubmit = _ -> {
+            if (tries.incrementAndGet() < 50) {
+                elsewhere(CUT);
+                shard.catchUp();
+            }
         };
 
         api.patch("a", "{\"daily_budget\": 900}").expect(200);
