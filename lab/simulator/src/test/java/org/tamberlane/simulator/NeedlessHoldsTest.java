@@ -235,6 +235,22 @@ class NeedlessHoldsTest {
         assertThat(heldNanoUsd("sale")).isZero();
     }
 
+    @Test
+    void aDrainOfTheOnlyBrokerStrandsNoUnbidMoney() {
+        start(new Geography(List.of(List.of(0)), 1, List.of(0, 0)), 1);
+        put("sale", 1, Campaign.Status.ACTIVE);
+        bids("sale", 3).forEach(bid -> win(world.bidders().getFirst(), bid));
+        world.scheduler().runFor(2_000);
+        assertThat(heldNanoUsd("sale")).isPositive();
+
+        world.brokers().getFirst().drain();
+        world.scheduler().runFor(5_000);
+
+        assertThat(heldNanoUsd("sale")).isZero();
+        world.brokers().getFirst().start();
+        assertThat(bids("sale", 1)).hasSize(1);
+    }
+
     private void start(Geography geography, long seed) {
         long noonMillis = Instant.parse("2027-01-04T12:00:00Z").toEpochMilli();
         var settings = new BooksSettings(Duration.ofSeconds(10), Duration.ofHours(1));
