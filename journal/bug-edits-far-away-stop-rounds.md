@@ -10,6 +10,9 @@
 
 **Relatives.** This is what remains of [edits that hold up late wins](bug-edits-hold-up-late-wins.md), whose script has one ledger node and no delay. A failed round has already taken free money from the shards. Any edit will do, such as a top-up.
 
-**Suggested fix.** Compare the budgets, or the last version that outdated the shares, in place of the version.
+**Fix.** Each shard keeps the last version that lowered, added or removed a budget. A round needs every shard to have reached each other's such version, and no more. It already went by the least of the shards' budgets.
+Comparing the budgets would miss one that was removed and added again, which the lagging shard has yet to see. Requiring equal such versions could stop rounds for good, since a shard may skip versions.
 
-**State.** Open.
+**Test.** `GroupTest.aRoundWaitsForACutToBeCopiedAndForNoOtherEdit`.
+
+**Cost.** A number in a group's page and balance, at format 8. A stream of cuts still ends rounds.

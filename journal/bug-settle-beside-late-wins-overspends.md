@@ -10,6 +10,11 @@
 
 **Relatives.** [The earlier fix](bug-settle-ignores-other-shares.md) covers only wins that come after the command. From the code, any deferred win will do, such as a late one or one after a final loss. New grants are safe, as they count write-offs. A `Conclude` that is on its way when the command starts can also spend what the command then charges.
 
-**Suggested fix.** Let the amount that is to be settled count as deferred, so that one round gives out all the ceilings. Reading the ceiling again for each 1,000 wins would only narrow the gap.
+**Fix.** The command first puts a hold on the groups in the shard that it will charge. That shard then withholds its balance after `Divide`, so no round of theirs is concluded, while shares still move. It then ends the rounds that are under way in the other shards, and only then reads the ceilings.
+The hold lasts 10 s, so a command that dies blocks little. A shard that has since let a round through refuses the next batch, and the command holds and reads again. Safety thus rests on no timing.
 
-**State.** Open.
+Counting the write-offs as deferred, as the tester suggested, was rejected: rounds know no stated budget, and no day older than a week. Only refusing a batch after any round would starve the command, as late wins start four rounds a second.
+
+**Test.** `GroupSettlementTest.norWhileTheCommandRuns` failed first, with and without a stall that outlasts the hold.
+
+**Cost.** Format 8, which deferred wins need too. Two more commits for each shard, and the groups' deferred wins wait meanwhile.

@@ -351,6 +351,19 @@ class GroupTest {
     }
 
     @Test
+    void aRoundWaitsForACutToBeCopiedAndForNoOtherEdit() {
+        List<Story> shards = List.of(story, new Story());
+        shards.forEach(shard -> write(shard, group(ORDER, null, 4L), true));
+
+        write(story, group(ORDER, null, 5L), true);
+        story.restart();
+        assertThat(survey(shards, true).dueRounds()).hasSize(1);
+
+        write(story, group(ORDER, null, 4L), true);
+        assertThat(survey(shards, true).dueRounds()).isEmpty();
+    }
+
+    @Test
     void aLargeBidTakesTheOtherShardsFreeMoneySoThatTheyCallBackWhatLiesIdle() {
         assertThat(ShareRound.isDue(List.of(partOf100(45, 5, 97), partOf100(45, 5, 0))))
                 .isTrue();
@@ -370,6 +383,7 @@ class GroupTest {
     private static GroupBalance partOf100(long free, long leased, long wanted) {
         return new GroupBalance(
                 ORDER,
+                1,
                 1,
                 new GroupBalance.Rounds(1, 0, 1, 0, false),
                 1,

@@ -6,19 +6,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.EpochCommand.ChargeWriteOffs.Step;
 import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.report.UnsettledDay;
 import org.tamberlane.books.state.GroupBook;
 import org.tamberlane.campaign.GroupId;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.Format;
 
 /** Keeps the settling of a restore within the budgets of advertisers and orders, summed over all shards. */
 final class GroupSettlement {
@@ -44,18 +49,33 @@ final class GroupSettlement {
         return statedNanoUsd;
     }
 
-    /** Takes the other shards' shares of old days, which a late win could otherwise spend beside what this one is given. */
-    void gatherFor(Shard shard, List<UnsettledDay> itsDays) {
+    /**
+     * Keeps the other shards' late wins from the money of these days' groups, and returns the command that charges some of
+     * their wins from it. Those shards also lose their shares of old days.
+     */
+    Function<List<Notice>, Command> reserveFor(Shard shard, List<UnsettledDay> itsDays) {
         List<GroupCommand.Amounts> nothing = amounts(itsDays, _ -> 0);
+        shard.catchUp();
+        boolean holds = shard.read(books -> books.state().timeline().format() >= Format.HARD_GROUPS);
+        if (holds) {
+            var _ = shard.submit(new EpochCommand.ChargeWriteOffs(List.of(), nothing, Step.HOLD, 0));
+            shard.catchUp();
+        }
+        long heldAtMillis = shard.read(books -> books.state().timeline().ledgerMillis());
         for (Shard other : shards.all()) {
             if (!other.equals(shard) && !nothing.isEmpty()) {
-                var _ = other.submit(new EpochCommand.ChargeWriteOffs(List.of(), nothing));
+                var _ = other.submit(
+                        new EpochCommand.ChargeWriteOffs(List.of(), nothing, holds ? Step.END_ROUNDS : Step.UNHELD, 0));
             }
         }
+        shards.all().forEach(Shard::catchUp);
+        List<GroupCommand.Amounts> ceilings = ceilings(shard, itsDays);
+        return wins ->
+                new EpochCommand.ChargeWriteOffs(wins, ceilings, holds ? Step.CHARGE : Step.UNHELD, heldAtMillis);
     }
 
     /** The most that one shard's charged and held money may come to by its own books, beside all that the group has now. */
-    List<GroupCommand.Amounts> ceilings(Shard shard, List<UnsettledDay> itsDays) {
+    private List<GroupCommand.Amounts> ceilings(Shard shard, List<UnsettledDay> itsDays) {
         return amounts(itsDays, budget -> {
             // First, so that whatever is charged meanwhile only lowers the ceiling.
             long own = read(budget, shard::equals, book -> book.committedNanoUsd(budget.span))

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +30,11 @@ import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.Reports;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.GroupBalance;
-import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.books.history.CampaignChange.Statement;
@@ -81,9 +82,8 @@ record SettleRoute(Shards shards) {
                     .toList();
             statedByShard.put(ofShard.getKey(), stated);
             state(ofShard.getKey(), actor, stated, false);
-            groups.gatherFor(ofShard.getKey(), ofShard.getValue());
-            shards.all().forEach(Shard::catchUp);
-            charge(ofShard.getKey(), ofShard.getValue(), groups.ceilings(ofShard.getKey(), ofShard.getValue()));
+
+            charge(ofShard.getKey(), ofShard.getValue(), groups);
         }
         // Before they close, as a day may then be final at once.
         List<UnsettledDay> after = unsettledDays();
@@ -166,10 +166,10 @@ record SettleRoute(Shards shards) {
         shard.catchUp();
     }
 
-    private static void charge(Shard shard, List<UnsettledDay> days, List<GroupCommand.Amounts> ceilings)
-            throws IOException {
+    private static void charge(Shard shard, List<UnsettledDay> days, GroupSettlement groups) throws IOException {
         Set<CampaignDay> asked = days.stream().map(CampaignDay::of).collect(toSet());
         List<Notice> wins = new ArrayList<>();
+        var charger = new Charger(shard, () -> groups.reserveFor(shard, days));
         shard.scanWins(days.stream().mapToLong(UnsettledDay::fromRow).min().orElseThrow(), (_, row) -> {
             if (row.recorded().isWrittenOffByRestore()
                     && asked.contains(
@@ -177,15 +177,49 @@ record SettleRoute(Shards shards) {
                 wins.add(row.notice());
             }
             if (wins.size() == MOST_IN_A_COMMAND) {
-                commit(shard, new EpochCommand.ChargeWriteOffs(List.copyOf(wins), ceilings));
+                charger.charge(List.copyOf(wins));
                 wins.clear();
             }
         });
-        commit(shard, new EpochCommand.ChargeWriteOffs(wins, ceilings));
+        if (!wins.isEmpty()) {
+            charger.charge(wins);
+        }
+        charger.charge(List.of());
+    }
+
+    /** Reserves its groups' money anew whenever its hold has been broken. */
+    private static final class Charger {
+        private static final int MOST_TRIES = 5;
+
+        private final Shard shard;
+        private final Supplier<Function<List<Notice>, Command>> reserve;
+        private Function<List<Notice>, Command> reserved;
+
+        Charger(Shard shard, Supplier<Function<List<Notice>, Command>> reserve) {
+            this.shard = shard;
+            this.reserve = reserve;
+            reserved = reserve.get();
+        }
+
+        void charge(List<Notice> wins) {
+            for (int tries = 0; tries < MOST_TRIES; tries++) {
+                Result result = shard.submit(reserved.apply(wins));
+                if (!(result instanceof Result.Late)) {
+                    requireDone(result);
+                    return;
+                }
+                reserved = reserve.get();
+            }
+            throw new UnavailableException(
+                    "the ledger is too slow to hold an order's money for the settlement; run it again");
+        }
     }
 
     private static void commit(Shard shard, Command command) {
-        Result result = shard.submit(command);
+        requireDone(shard.submit(command));
+    }
+
+    private static void requireDone(Result result) {
         if (!(result instanceof Result.Done)) {
             throw new IllegalStateException("the books did not take a step of the settlement: " + result);
         }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.books.Books;
@@ -17,10 +18,12 @@ import org.tamberlane.campaign.GroupId;
 final class BooksShard implements Shard {
     private final Books books = new Books();
     private final List<WinRow> wins = new ArrayList<>();
+    Consumer<Command> beforeSubmit = _ -> {};
 
     @Override
-    public synchronized Result submit(Command command, Runnable beforeLateSend) {
-        return books.apply(List.of(command), wins::add).getFirst();
+    public Result submit(Command command, Runnable beforeLateSend) {
+        beforeSubmit.accept(command);
+        return read(_ -> books.apply(List.of(command), wins::add).getFirst());
     }
 
     @Override

@@ -102,6 +102,31 @@ class GroupSettlementTest {
         assertThat(List.of(charged(hats), charged(shoes))).containsExactly(19L, 1L);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norWhileTheCommandRuns(boolean stalls) throws IOException {
+        order(null, "1");
+        String hats = member(0, 100);
+        String shoes = member(1, 100);
+        restore();
+        win(hats, 20);
+        order(null, "20");
+        var first = (BooksShard) shards.all().getFirst();
+        first.beforeSubmit = command -> {
+            if (command instanceof EpochCommand.ChargeWriteOffs charge
+                    && !charge.wins().isEmpty()) {
+                first.beforeSubmit = _ -> {};
+                passSeconds(stalls ? 40 : 0);
+                win(shoes, 5);
+            }
+        };
+
+        settle();
+        divide();
+
+        assertThat(List.of(charged(hats), charged(shoes))).containsExactly(stalls ? 15L : 20L, stalls ? 5L : 0L);
+    }
+
     @Test
     void anAcceptedWriteOffStaysUntilMoreIsStated() throws IOException {
         order(null, "10");
@@ -191,7 +216,11 @@ class GroupSettlementTest {
         now = now.plus(Duration.ofDays(days));
         everywhere(new TimeCommand.WallTime("a", now.toEpochMilli(), List.of("a")));
         everywhere(new TimeCommand.ConfirmTime(now.toEpochMilli()));
-        for (int second = 0; second < 4_000; second++) {
+        passSeconds(4_000);
+    }
+
+    private void passSeconds(int seconds) {
+        for (int second = 0; second < seconds; second++) {
             shards.all()
                     .forEach(shard -> shard.submit(new TimeCommand.Step(
                             shard.read(books -> books.state().timeline().ledgerMillis()), 1_000)));

@@ -3,6 +3,7 @@ package org.tamberlane.books.command;
 import java.util.List;
 import org.tamberlane.books.history.CampaignChange.Statement;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -81,11 +82,28 @@ public sealed interface EpochCommand extends Command {
         }
     }
 
-    /** Charges those of these wins that a restore wrote off, and that their days' stated budgets have room for. */
-    record ChargeWriteOffs(List<Notice> wins, List<GroupCommand.Amounts> ceilings) implements EpochCommand {
+    /**
+     * Charges those of these wins that a restore wrote off, and that their days' stated budgets have room for.
+     *
+     * @param heldAtMillis a ledger time after the hold began, and before the ceilings were worked out
+     */
+    record ChargeWriteOffs(List<Notice> wins, List<GroupCommand.Amounts> ceilings, Step step, long heldAtMillis)
+            implements EpochCommand {
+        /** What keeps a round from giving the ceilings' money to another shard's deferred wins. The order is part of the format. */
+        public enum Step {
+            /** Nothing, as in format 7. */
+            UNHELD,
+            /** No further round of these groups is concluded for a while. */
+            HOLD,
+            /** For the other shards: nor is one that is under way. */
+            END_ROUNDS,
+            /** If the hold was broken, it charges nothing and is {@link Result.Late}. With no wins, it ends the hold. */
+            CHARGE
+        }
+
         /** With no ceiling for its charged and held money in this shard, a group keeps to its share. */
         public ChargeWriteOffs(List<Notice> wins) {
-            this(wins, List.of());
+            this(wins, List.of(), Step.UNHELD, 0);
         }
 
         @Override
@@ -96,10 +114,17 @@ public sealed interface EpochCommand extends Command {
         @Override
         public void write(WireWriter out) {
             out.records(wins, Notice::write).records(ceilings, GroupCommand.Amounts::write);
+            if (out.has(Format.HARD_GROUPS)) {
+                out.choice(step).number(heldAtMillis);
+            }
         }
 
         static ChargeWriteOffs read(WireReader in) {
-            return new ChargeWriteOffs(in.records(Notice::read), in.records(GroupCommand.Amounts::read));
+            return new ChargeWriteOffs(
+                    in.records(Notice::read),
+                    in.records(GroupCommand.Amounts::read),
+                    in.more() ? in.choice(Step.values()) : Step.UNHELD,
+                    in.more() ? in.amount() : 0);
         }
     }
 

@@ -9,10 +9,12 @@ import org.tamberlane.escrow.wire.WireWriter;
 /**
  * How one group's money stands in one shard.
  *
+ * @param soundFromVersion no later edit has lowered, added or removed a budget
  * @param today the epoch day in the group's zone, by this shard's wall time
  * @param lines one for each budget that it has: the total, and those of yesterday, today and tomorrow
  */
-public record GroupBalance(GroupId group, long version, Rounds rounds, int today, Demand demand, List<Line> lines) {
+public record GroupBalance(
+        GroupId group, long version, long soundFromVersion, Rounds rounds, int today, Demand demand, List<Line> lines) {
     /** The span of a total budget. That of a daily budget is its epoch day. */
     public static final int LIFETIME = Integer.MAX_VALUE;
 
@@ -101,7 +103,7 @@ public record GroupBalance(GroupId group, long version, Rounds rounds, int today
                         .number(line.taken)
                         .number(line.committed)
                         .number(line.deferred));
-        out.flag(demand.defersWins).number(demand.leased);
+        out.flag(demand.defersWins).number(demand.leased).number(balance.soundFromVersion);
     }
 
     static GroupBalance read(WireReader in) {
@@ -129,6 +131,6 @@ public record GroupBalance(GroupId group, long version, Rounds rounds, int today
                 awaitsLostBids,
                 in.more() && in.flag(),
                 in.more() ? in.amount() : 0);
-        return new GroupBalance(group, version, rounds, today, demand, lines);
+        return new GroupBalance(group, version, in.more() ? in.amount() : version, rounds, today, demand, lines);
     }
 }

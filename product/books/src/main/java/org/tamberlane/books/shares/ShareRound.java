@@ -36,7 +36,7 @@ public final class ShareRound {
         this.nonce = nonce;
     }
 
-    /** Turns each shard's balances into each group's, and leaves out a group that some shard lacks or has another version of. */
+    /** Turns each shard's balances into each group's, and leaves out a group that some shard lacks, or lacks a cut of. */
     public static List<List<GroupBalance>> byGroup(List<List<GroupBalance>> byShard) {
         return byShard.stream()
                 .flatMap(List::stream)
@@ -45,8 +45,8 @@ public final class ShareRound {
                 .stream()
                 .filter(group -> group.size() == byShard.size())
                 .filter(group -> group.stream()
-                        .allMatch(
-                                balance -> balance.version() == group.getFirst().version()))
+                        .allMatch(balance ->
+                                group.stream().allMatch(other -> other.version() >= balance.soundFromVersion())))
                 .toList();
     }
 

@@ -60,10 +60,7 @@ final class EpochHandler {
                 outcomes.restoreWriteOffs.state(budgets);
                 yield Result.DONE;
             }
-            case EpochCommand.ChargeWriteOffs wins -> {
-                outcomes.restoreWriteOffs.charge(wins, winLog);
-                yield Result.DONE;
-            }
+            case EpochCommand.ChargeWriteOffs wins -> outcomes.restoreWriteOffs.apply(wins, winLog);
             case EpochCommand.Upgrade upgrade -> {
                 raiseFormat(upgrade.format());
                 if (epochs.upgradeMark == 0 && timeline.format() >= Format.RANDOM_EPOCHS) {

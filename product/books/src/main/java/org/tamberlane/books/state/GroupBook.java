@@ -46,6 +46,10 @@ public final class GroupBook extends Page {
 
     /** A day's share and bill are kept for this long at least, which is well past the last round that divides it. */
     private static final int KEPT_DAYS = 7;
+    /** How long a {@code ledger settle} that has died keeps deferred wins waiting. */
+    private static final long HOLD_MILLIS = 10_000;
+
+    private static final long NOT_HELD = Long.MAX_VALUE;
 
     final int number;
     final List<CampaignBook> members = new ArrayList<>();
@@ -71,6 +75,12 @@ public final class GroupBook extends Page {
 
     private Group group;
     private Rounds rounds = Rounds.NONE;
+    /** No edit since this version has lowered, added or removed a budget. */
+    private long soundFromVersion;
+    /** From this ledger time on it has let no round be concluded, for the sake of a {@code ledger settle}. */
+    private long heldFromMillis = NOT_HELD;
+
+    private long heldUntilMillis;
 
     // Every grant asks whether a member waits, and must not scan them all.
     private long changesAtLastScan = -1;
@@ -82,6 +92,7 @@ public final class GroupBook extends Page {
     GroupBook(int number, Group group, boolean shared, Timeline timeline, Zones zones) {
         this.number = number;
         this.group = group;
+        this.soundFromVersion = group.version();
         this.shared = shared;
         this.timeline = timeline;
         this.zones = zones;
@@ -239,7 +250,7 @@ public final class GroupBook extends Page {
                         committedNanoUsd(span),
                         deferredBySpan.get((int) span)))
                 .toList();
-        return new GroupBalance(group.id(), group.version(), rounds, today, demand(), lines);
+        return new GroupBalance(group.id(), group.version(), soundFromVersion, rounds, today, demand(), lines);
     }
 
     /** Whether it lets this member bid. One in another zone came in while the daily budget was on its way to its shard. */
@@ -298,6 +309,7 @@ public final class GroupBook extends Page {
     void set(Group changed, int fromDay) {
         beforeChange();
         if (!keepsSharesSound(changed, fromDay)) {
+            soundFromVersion = changed.version();
             outdateShares();
         }
         Map<Integer, Long> budgetsBefore = new HashMap<>();
@@ -371,6 +383,31 @@ public final class GroupBook extends Page {
         return true;
     }
 
+    void holdConclusions() {
+        beforeChange();
+        heldFromMillis = Math.min(heldFromMillis, timeline.ledgerMillis());
+        heldUntilMillis = timeline.ledgerMillis() + HOLD_MILLIS;
+    }
+
+    boolean isHeldSince(long ledgerMillis) {
+        return heldFromMillis <= ledgerMillis;
+    }
+
+    void letHoldEnd() {
+        beforeChange();
+        heldUntilMillis = 0;
+    }
+
+    /** Whether the round that has just divided it may be concluded, which breaks a hold that has run out. */
+    boolean allowConclusion() {
+        if (timeline.ledgerMillis() < heldUntilMillis) {
+            return false;
+        }
+        beforeChange();
+        heldFromMillis = NOT_HELD;
+        return true;
+    }
+
     GroupSum enter(int span) {
         GroupSum sum = sumBySpan.computeIfAbsent(span, _ -> new GroupSum());
         sum.members++;
@@ -406,6 +443,9 @@ public final class GroupBook extends Page {
         GroupCommand.writeGroup(out, group);
         out.flag(shared).record(rounds, Rounds::write).record(changes, GroupChanges::write);
         storedAmounts().forEach(amounts -> Amounts.writeBySpan(out, amounts));
+        if (soundFromVersion != group.version() || heldFromMillis != NOT_HELD) {
+            out.number(soundFromVersion).number(heldFromMillis).number(heldUntilMillis);
+        }
     }
 
     static GroupBook read(WireReader in, int number, Timeline timeline, Zones zones) {
@@ -413,6 +453,11 @@ public final class GroupBook extends Page {
         book.rounds = in.record(Rounds::read);
         book.changes = in.record(GroupChanges::read);
         book.storedAmounts().forEach(amounts -> amounts.putAll(Amounts.readBySpan(in)));
+        if (in.more()) {
+            book.soundFromVersion = in.amount();
+            book.heldFromMillis = in.number();
+            book.heldUntilMillis = in.amount();
+        }
         return book;
     }
 

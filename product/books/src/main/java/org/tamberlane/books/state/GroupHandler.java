@@ -165,7 +165,10 @@ final class GroupHandler {
                             shares.nanoUsdBySpan(),
                             division.waiting().contains(shares.group()))) {
                 recallIfShort(book);
-                balances.add(book.balance(shares.nanoUsdBySpan().keySet()));
+                // A round is concluded only with every shard's balance.
+                if (book.allowConclusion()) {
+                    balances.add(book.balance(shares.nanoUsdBySpan().keySet()));
+                }
             }
         }
         return new Result.Balances(balances);

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.command.GroupCommand;
+import org.tamberlane.books.command.Result;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.books.history.CampaignChange.Statement;
@@ -54,7 +55,32 @@ final class RestoreWriteOffs {
         }
     }
 
-    void charge(EpochCommand.ChargeWriteOffs command, WinSink winLog) {
+    Result apply(EpochCommand.ChargeWriteOffs command, WinSink winLog) {
+        List<GroupBook> shared = command.ceilings().stream()
+                .map(each -> campaigns.groups.get(each.group()))
+                .filter(group -> group != null && group.isShared())
+                .toList();
+        switch (command.step()) {
+            case UNHELD -> charge(command, winLog);
+            case HOLD -> shared.forEach(GroupBook::holdConclusions);
+            case END_ROUNDS -> {
+                shared.forEach(GroupBook::outdateShares);
+                charge(command, winLog);
+            }
+            case CHARGE -> {
+                if (!shared.stream().allMatch(group -> group.isHeldSince(command.heldAtMillis()))) {
+                    return new Result.Late(timeline.ledgerMillis());
+                }
+                charge(command, winLog);
+                if (command.wins().isEmpty()) {
+                    shared.forEach(GroupBook::letHoldEnd);
+                }
+            }
+        }
+        return Result.DONE;
+    }
+
+    private void charge(EpochCommand.ChargeWriteOffs command, WinSink winLog) {
         var notice = new NoticeFields();
         Map<GroupId, Map<Integer, Long>> ceilings = new HashMap<>();
         command.ceilings().forEach(each -> ceilings.put(each.group(), each.nanoUsdBySpan()));
