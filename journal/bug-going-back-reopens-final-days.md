@@ -2,8 +2,6 @@
 
 **Found by** an independent tester, a model.
 
-**State.** Open.
-
 **The promise.** A final day never changes. After more than a horizon on a false date, campaigns return to the day after the last final one (`docs/ledger.md`).
 
 **How it showed.** `ops_going_back_reopens_final_days.py` repeats it. The ledger was confirmed three days ahead, from 9 to 12 January. After the horizon, the 9th, 10th and 11th were reported as final. After `ledger confirm-time --back`, the 10th was no longer final and was charged $5, and the 11th got 404. With a false date one day ahead, no final line changed.
@@ -12,4 +10,11 @@
 
 **Relatives.** These are from the code. `MonthlyTotals` has already counted the budgets of the skipped days, and counts them again when they end. `Chain.find` takes dates to be in order, so once a campaign is edited on the real date, `/v1/changes?from=` with the false date misses the edits of that date.
 
-**Suggested fix.** Show a skipped date as final only once the ledger's running time has passed it, and keep it out of the monthly totals until then. Returning to the day after the skipped ones would keep the promise too, but would leave campaigns on the false date.
+**Fix.** A skipped date is final with the day *after* it, since only then can no campaign return to it. `Days.lastFinal` now decides both the report and the return. From format 8 such dates join their month at that time too.
+Going by the ledger's running time, as the tester suggested, would never make them final after a real outage of that length.
+
+**Tests.** `FalseDateTest.aSkippedDateIsFinalOnlyOnceNoCampaignCanReturnToIt`, which failed first, and `aMonthCountsASkippedDatesBudgetOnce`.
+
+**Cost.** After an outage of a whole day, that empty day is final a day later.
+
+**Left.** The order of dates that `/v1/changes?from=` relies on.

@@ -1,6 +1,6 @@
 # An exchange's losses are doubted though only 0.5% of its wins followed one
 
-**State:** Open. **Found by** an independent tester, a model.
+**Found by** an independent tester, a model.
 
 **Promise.** A final loss frees its money at once, unless 20 wins have followed their losses and are over 1% of the exchange's recent wins.
 
@@ -11,4 +11,8 @@
 
 **Relatives.** The count is dropped again whenever halving brings the contradicted wins to zero.
 
-**Suggested fix.** Count the wins of every source that reports losses, under a new format.
+**Fix.** From format 8 every source's wins are counted, and the count is never dropped.
+
+**Test.** `BillingWindowsTest.winsAfterLossesAreWeighedAgainstTheWinsBeforeThemToo`, which failed first.
+
+**Cost.** A few bytes for each source. An exchange with a long clean record that starts to send false losses is doubted after up to 100 of their wins in each region and shard, and not 20.

@@ -20,6 +20,6 @@ The first open period stays back meanwhile, so bidders still claim those wins an
 
 Two relatives showed on the way. `holdUntilClosing` held a long account's unreported money until the last *ordinary* period closed, long before its bids were due. And a spooled win's horizon was looked up by its leading stamp, so a shorter `horizon` reached back too. Both now go by the bid's permit.
 
-**Tests.** `ShorterWindowTest`. The simulator now has `CHANGED_LONG_WINDOWS`, with long bids under a long win window that changes. It guards the other rules there, but did not find this one missing in ten minutes of seeds, so it has no mutant.
+**Tests.** `ShorterWindowTest`. The simulator now has `CHANGED_LONG_WINDOWS`, with long bids under a long win window that changes. It guards the other rules there, but did not find this one missing in ten minutes of seeds, so it has no mutant. Its model promises a long bid only its billing window, without the win window after it.
 
 **Cost.** Format 8. What is leased for a long window at the shortening is held as if it had been bid. Until the last such bid is over, claims keep money for open periods too, as after any change of the window.

@@ -94,6 +94,7 @@ public final class Reports {
                         book.today()
                                 .date()
                                 .minusDays(state.timeline().settings().historyDays()),
+                        book.lastFinalDate(),
                         spend(book, day -> day.epochDay() <= book.today().epochDay()),
                         spend(book, day -> day.epochDay() > book.today().epochDay())));
     }

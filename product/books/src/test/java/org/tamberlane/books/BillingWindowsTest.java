@@ -134,4 +134,19 @@ class BillingWindowsTest {
         story.lose(broker.bid());
         assertThat(story.held()).isEqualTo(9_000 - 21 * 200 - 1);
     }
+
+    @Test
+    void winsAfterLossesAreWeighedAgainstTheWinsBeforeThemToo() {
+        var story = new Story(10_000);
+        Story.Holder broker = story.holder().want(9_000);
+        for (int i = 0; i < 4_041; i++) {
+            assertThat(story.books.state().doubtedSources()).isEmpty();
+            Bid bid = broker.bid();
+            if (i >= 4_000) {
+                story.lose(bid);
+            }
+            story.win(bid, 1);
+        }
+        assertThat(story.books.state().doubtedSources()).containsExactly(Bid.NO_SOURCE);
+    }
 }

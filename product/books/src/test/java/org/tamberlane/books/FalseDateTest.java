@@ -6,9 +6,16 @@ import static org.tamberlane.books.Story.campaign;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.report.Totals;
+import org.tamberlane.campaign.Currencies;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.wire.Format;
 
@@ -61,6 +68,68 @@ class FalseDateTest {
         assertThat(story.spend().day()).isEqualTo("2027-01-05");
         assertThat(story.spend("2027-01-04").isFinal()).isTrue();
         assertThat(story.spend("2027-01-04").totals().chargedNanoUsd()).isEqualTo(DOLLAR);
+    }
+
+    @Test
+    void aSkippedDateIsFinalOnlyOnceNoCampaignCanReturnToIt() {
+        story.confirm("2027-01-07T12:00:00Z");
+        story.pass(4_000_000);
+        assertThat(story.spend("2027-01-04").isFinal()).isTrue();
+        assertThat(story.spend("2027-01-05").isFinal()).isFalse();
+
+        story.confirm("2027-01-08T12:00:00Z");
+        assertThat(story.spend("2027-01-06").isFinal()).isFalse();
+        story.pass(4_000_000);
+        assertThat(story.spend("2027-01-06").isFinal()).isTrue();
+        story.confirm(AGAIN);
+        assertThat(story.spend("2027-01-06").isFinal()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMonthCountsASkippedDatesBudgetOnce(boolean returns) {
+        for (int day : returns ? List.of(7, 5, 6, 7, 8) : List.of(7, 8)) {
+            story.confirm("2027-01-0%dT12:00:00Z".formatted(day));
+            story.pass(4_000_000);
+            story.put(campaign(Story.ID, 10, null, "UTC", null, "2027-01-0%dT12:30:00Z".formatted(day)));
+            // The flight's end moves the final days to the history.
+            story.confirm("2027-01-0%dT14:00:00Z".formatted(day));
+            story.restart();
+        }
+
+        assertThat(story.books
+                        .state()
+                        .months()
+                        .matching(_ -> true)
+                        .getFirst()
+                        .rows()
+                        .map(row -> row.budget().longValueExact()))
+                .containsExactly(40 * DOLLAR);
+    }
+
+    @Test
+    void ratesThatWereSetOnAFalseDateKeepTheirAge() {
+        story.confirm(NEXT_YEAR);
+        story.apply(new EditCommand.SetRates(new TreeMap<>(Map.of(Currencies.of("EUR"), 1_250_000_000_000L)), 0, 1));
+        story.pass(4_000);
+        story.restart();
+        story.confirm(AGAIN);
+
+        assertThat(Instant.ofEpochMilli(
+                        story.books.state().timeline().terms().rates().setMillis()))
+                .isEqualTo("2027-01-04T12:00:06Z");
+    }
+
+    @Test
+    void aRestoreLeavesItsBackupsFalseDate() {
+        story.win(story.holder().want(1).bid(), 1);
+        story.confirm(NEXT_YEAR);
+        story.apply(new EpochCommand.Restore(Instant.parse(AGAIN).toEpochMilli(), 0, 7));
+        story.wall(AGAIN);
+
+        assertThat(Instant.ofEpochMilli(story.books.reports().wallMillis())).isEqualTo(AGAIN);
+        assertThat(story.spend().day()).isEqualTo("2027-01-04");
+        assertThat(story.charged()).isEqualTo(1);
     }
 
     @Test

@@ -40,7 +40,7 @@ final class BooksMutants {
                         new Edit(SUMS, "+ rows.get(campaign, LIFETIME_LATE_WRITE_OFFS)", "")),
                 new Mutant(
                                 "no money waits for a longer window than it was leased for",
-                                new Edit(TIMELINE, "return !pastWindows.isEmpty() &&", "return false &&"))
+                                new Edit(TIMELINE, "(!pastWindows.isEmpty() &&", "(false &&"))
                         .in(Scenario.WINDOWS),
                 new Mutant(
                                 "money waits for a longer window though it is reported under a shorter",

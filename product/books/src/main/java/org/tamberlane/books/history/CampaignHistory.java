@@ -24,6 +24,7 @@ public final class CampaignHistory {
     private final Chain replaced;
     private final @Nullable CampaignChange lastBudgetChange;
     private final LocalDate keptFrom;
+    private final LocalDate lastFinal;
     private final List<DaySpend> recentDays;
 
     /** Tomorrow, once it has opened, and any date that a wrong clock opened. */
@@ -37,6 +38,7 @@ public final class CampaignHistory {
             Chain replaced,
             @Nullable CampaignChange lastBudgetChange,
             LocalDate keptFrom,
+            LocalDate lastFinal,
             List<DaySpend> recentDays,
             List<DaySpend> laterDays) {
         this.log = log;
@@ -46,6 +48,7 @@ public final class CampaignHistory {
         this.replaced = replaced;
         this.lastBudgetChange = lastBudgetChange;
         this.keptFrom = keptFrom;
+        this.lastFinal = lastFinal;
         this.recentDays = recentDays;
         this.laterDays = laterDays;
     }
@@ -123,13 +126,13 @@ public final class CampaignHistory {
         return Chain.readRecord(log, address, CampaignChange::read);
     }
 
-    /** Adds a day, and the empty ones between it and the next that the campaign had, which are final with it. */
-    private static void add(
+    /** Adds a day, and the empty ones between it and the next that the campaign had, which it can return to until a later one is final. */
+    private void add(
             DaySpend day, LocalDate next, LocalDate first, LocalDate last, NavigableMap<LocalDate, DaySpend> found) {
         found.put(day.day(), day);
         LocalDate date = day.day().isBefore(first) ? first : day.day().plusDays(1);
         for (; date.isBefore(next) && !date.isAfter(last); date = date.plusDays(1)) {
-            found.putIfAbsent(
+            found.put(
                     date,
                     new DaySpend(
                             day.campaign(),
@@ -140,7 +143,7 @@ public final class CampaignHistory {
                             0,
                             new TreeMap<>(),
                             Refused.NONE,
-                            day.isFinal()));
+                            day.isFinal() && date.isBefore(lastFinal)));
         }
     }
 }

@@ -55,7 +55,11 @@ public final class CampaignRecords {
 
     /** @param recentDays those that are not yet in the log, oldest first */
     public CampaignHistory view(
-            History history, LocalDate keptFrom, List<DaySpend> recentDays, List<DaySpend> laterDays) {
+            History history,
+            LocalDate keptFrom,
+            LocalDate lastFinal,
+            List<DaySpend> recentDays,
+            List<DaySpend> laterDays) {
         return new CampaignHistory(
                 history.log(),
                 history.firstShown(),
@@ -64,6 +68,7 @@ public final class CampaignRecords {
                 replaced,
                 lastBudgetChange,
                 keptFrom,
+                lastFinal,
                 recentDays,
                 laterDays);
     }

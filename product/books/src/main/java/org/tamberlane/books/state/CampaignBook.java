@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.tamberlane.books.history.FinalDay;
 import org.tamberlane.books.history.History;
 import org.tamberlane.books.history.MonthlyTotals;
 import org.tamberlane.books.report.OrderOfDays;
+import org.tamberlane.books.report.Refused;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.GroupId;
@@ -65,6 +67,12 @@ public final class CampaignBook extends Page {
 
     /** As in {@link OrderOfDays}. Zero if it has always had its order. */
     int firstDayInOrder;
+
+    /** The last day that moved to the history, if it skipped dates. The campaign may yet return to those, so no month has them. */
+    @Nullable
+    Skip skip;
+
+    record Skip(int afterEpochDay, long budgetNanoUsd) {}
 
     CampaignBook(
             Timeline timeline,
@@ -188,6 +196,10 @@ public final class CampaignBook extends Page {
         return days.all();
     }
 
+    public LocalDate lastFinalDate() {
+        return LocalDate.ofEpochDay(days.lastFinal(timeline.oldestStampMillis()));
+    }
+
     public CampaignRecords records() {
         return records;
     }
@@ -274,6 +286,17 @@ public final class CampaignBook extends Page {
         days.removeFinal(
                 timeline.oldestStampMillis(), day -> accountsOf(day).findAny().isPresent(), (day, next) -> {
                     budget.noteRemoval(day);
+                    if (skip != null && day.epochDay() > skip.afterEpochDay + 1) {
+                        addTo(
+                                months,
+                                new FinalDay(
+                                        LocalDate.ofEpochDay(skip.afterEpochDay + 1L),
+                                        skip.budgetNanoUsd,
+                                        new TreeMap<>(),
+                                        Refused.NONE,
+                                        day.epochDay() - skip.afterEpochDay - 2L));
+                    }
+                    skip = null;
                     long skipped = ChronoUnit.DAYS.between(day.date(), next.date()) - 1;
                     if (deleted && day.budgetNanoUsd() == 0 && !day.hasBills() && day.credits.size() == 0) {
                         return;
@@ -281,14 +304,24 @@ public final class CampaignBook extends Page {
                     var ended = new FinalDay(
                             day.date(), day.budgetNanoUsd(), day.totalsByExchange(), day.refused(), skipped);
                     records.add(history, timeline.format(), number(), ended);
-                    if (timeline.format() >= Format.MONTHLY_TOTALS) {
-                        months.add(
-                                terms.advertiser(),
-                                orderOfDays().on(day.date()),
-                                ended,
-                                timeline.format() >= Format.HARD_GROUPS ? this::groupBudgetsOn : _ -> Map.of());
+                    if (skipped > 0 && timeline.format() >= Format.UNDONE_DATES) {
+                        skip = new Skip(day.epochDay(), day.budgetNanoUsd());
+                        addTo(
+                                months,
+                                new FinalDay(
+                                        day.date(), day.budgetNanoUsd(), day.totalsByExchange(), day.refused(), 0));
+                    } else if (timeline.format() >= Format.MONTHLY_TOTALS) {
+                        addTo(months, ended);
                     }
                 });
+    }
+
+    private void addTo(MonthlyTotals months, FinalDay day) {
+        months.add(
+                terms.advertiser(),
+                orderOfDays().on(day.date()),
+                day,
+                timeline.format() >= Format.HARD_GROUPS ? this::groupBudgetsOn : _ -> Map.of());
     }
 
     @Override

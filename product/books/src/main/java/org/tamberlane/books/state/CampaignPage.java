@@ -27,7 +27,7 @@ final class CampaignPage {
         out.record(book.days, (item, all) -> all.writeOrder(item))
                 .number(book.listedWallMillis)
                 .number(budget.lifetimeCarries);
-        boolean hasEnd = book.deleted || book.firstDayInOrder != 0;
+        boolean hasEnd = book.deleted || book.firstDayInOrder != 0 || book.skip != null;
         boolean hasMore =
                 book.leftZoneName != null || book.sharedDays.recalledDay != 0 || !budget.unspent.isEmpty() || hasEnd;
         if (budget.finalLateWriteOffsNanoUsd > 0 || hasMore) {
@@ -42,8 +42,11 @@ final class CampaignPage {
         if (hasEnd) {
             out.flag(book.deleted);
         }
-        if (book.firstDayInOrder != 0) {
+        if (book.firstDayInOrder != 0 || book.skip != null) {
             out.number(book.firstDayInOrder);
+        }
+        if (book.skip != null) {
+            out.number(book.skip.afterEpochDay()).number(book.skip.budgetNanoUsd());
         }
     }
 
@@ -79,6 +82,7 @@ final class CampaignPage {
         }
         book.deleted = in.more() && in.flag();
         book.firstDayInOrder = in.more() ? in.index() : 0;
+        book.skip = in.more() ? new CampaignBook.Skip(in.index(), in.amount()) : null;
         return book;
     }
 }

@@ -143,17 +143,24 @@ final class Days {
         for (Day day : byDate) {
             known = timeline.isSteady() && day.startMillis() <= wallMillis && wallMillis < day.endMillis ? day : known;
         }
-        long epochDay =
-                Math.max(known == null ? zone.dateAt(wallMillis).toEpochDay() : known.epochDay(), newestRemoved + 1L);
-        for (Day day : byDate) {
-            epochDay = day.isFinal(timeline.oldestStampMillis()) ? Math.max(epochDay, day.epochDay() + 1L) : epochDay;
-        }
+        long epochDay = Math.max(
+                known == null ? zone.dateAt(wallMillis).toEpochDay() : known.epochDay(),
+                lastFinal(timeline.oldestStampMillis()) + 1L);
         if (epochDay >= today.epochDay()) {
             return null;
         }
         Day resumed = Day.on(sums, epochDay, zone, today.budgetNanoUsd());
         resumed.endMillis = known != null && known.epochDay() == epochDay ? known.endMillis : resumed.endMillis;
         return resumed;
+    }
+
+    /** No date up to this epoch day can be today again. */
+    int lastFinal(long oldestStampMillis) {
+        int last = newestRemoved;
+        for (Day day : byDate) {
+            last = day.isFinal(oldestStampMillis) ? Math.max(last, day.epochDay()) : last;
+        }
+        return last;
     }
 
     /** Hands over the oldest days, each with the next, while they are final. Forgets unused false dates. */

@@ -48,6 +48,14 @@ final class Epochs {
         return restores.size();
     }
 
+    /** Tells this ledger from others, and outlasts restores. Zero if nothing does, as once its founding may be forgotten. */
+    long lineage() {
+        if (restores.size() == MOST_RESTORES) {
+            return 0;
+        }
+        return foundingTag == Bid.UNTAGGED ? upgradeMark : foundingTag;
+    }
+
     long tag() {
         return restores.isEmpty() ? foundingTag : restores.getLast().tag();
     }

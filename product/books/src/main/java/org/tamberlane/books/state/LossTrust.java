@@ -23,7 +23,7 @@ final class LossTrust {
     final BidSet doubted = BidSet.ofRuns();
 
     private final Timeline timeline;
-    /** Only those that have had a win after a loss of late. */
+    /** Before {@link Format#COUNTED_WINS}, only those that have had a win after a loss of late. */
     private final Int2ObjectLinkedOpenHashMap<Evidence> bySource = new Int2ObjectLinkedOpenHashMap<>();
 
     private static final class Evidence {
@@ -47,7 +47,8 @@ final class LossTrust {
 
     /** Takes each new win. */
     void won(NoticeFields win, boolean wasFreed) {
-        Evidence evidence = wasFreed && timeline.format() >= Format.DOUBTED_LOSSES
+        boolean countsAll = timeline.format() >= Format.COUNTED_WINS;
+        Evidence evidence = countsAll || (wasFreed && timeline.format() >= Format.DOUBTED_LOSSES)
                 ? bySource.computeIfAbsent(win.source(), _ -> new Evidence())
                 : bySource.get(win.source());
         if (evidence == null) {
@@ -60,7 +61,7 @@ final class LossTrust {
         }
         evidence.isDoubted = evidence.contradicted >= LEAST_CONTRADICTED
                 && evidence.contradicted * WINS_PER_CONTRADICTED * (evidence.isDoubted ? 2 : 1) > evidence.wins;
-        if (evidence.contradicted == 0) {
+        if (evidence.contradicted == 0 && !countsAll) {
             bySource.remove(win.source());
         }
     }

@@ -20,6 +20,10 @@ public final class RateEdits {
 
     /** Of the last write, changed or not. Zero if that came before {@link Format#FENCED_USERS}, when versions were marks. */
     private long mark;
+    /** The ledger time of that write, if it has a mark. */
+    private long setLedgerMillis;
+    /** Whether it came while the shard awaited its time, and so has the date of the outage's start. */
+    private boolean awaitsDate;
 
     RateEdits(Timeline timeline, EditOrder order) {
         this.timeline = timeline;
@@ -47,6 +51,8 @@ public final class RateEdits {
         long version = stored.version();
         if (timeline.format() >= Format.FENCED_USERS) {
             mark = order.nextMark();
+            setLedgerMillis = timeline.ledgerMillis();
+            awaitsDate = timeline.wallClock.awaitsTime();
             earlierRates.putAll(stored.picoUsdByCurrency());
             version = same ? version : Math.max(version + 1, timeline.restoreWait.leastVersion());
         } else if (!same) {
@@ -56,12 +62,36 @@ public final class RateEdits {
         return Result.DONE;
     }
 
+    /** After the wall time has gone back, the table is at least as old as the ledger has run since. */
+    void followBack() {
+        if (timeline.format() >= Format.UNDONE_DATES) {
+            redate(Math.min(timeline.rates.setMillis(), latestSetMillis()));
+        }
+    }
+
+    void dateIfTimeIsKnown() {
+        if (awaitsDate && !timeline.wallClock.awaitsTime()) {
+            awaitsDate = false;
+            redate(latestSetMillis());
+        }
+    }
+
+    private long latestSetMillis() {
+        return Math.max(0, timeline.wallMillis() - (mark == 0 ? 0 : timeline.ledgerMillis() - setLedgerMillis));
+    }
+
+    private void redate(long setMillis) {
+        timeline.rates = new RateTable(timeline.rates.version(), setMillis, timeline.rates.picoUsdByCurrency());
+    }
+
     void write(WireWriter out) {
-        RateTable.writeRates(out.number(mark), earlierRates);
+        RateTable.writeRates(out.number(mark).number(setLedgerMillis).flag(awaitsDate), earlierRates);
     }
 
     void read(WireReader in) {
         mark = in.amount();
+        setLedgerMillis = in.amount();
+        awaitsDate = in.flag();
         earlierRates.putAll(RateTable.readRates(in));
     }
 }

@@ -25,6 +25,7 @@ final class TimeHandler {
     private final Outcomes outcomes;
     private final UserBook users;
     private final UserEdits userEdits;
+    private final RateEdits rateEdits;
 
     TimeHandler(ShardState state) {
         timeline = state.timeline;
@@ -37,6 +38,7 @@ final class TimeHandler {
         outcomes = state.outcomes;
         users = state.users;
         userEdits = state.userEdits;
+        rateEdits = state.rateEdits;
     }
 
     Result apply(TimeCommand command) {
@@ -44,12 +46,7 @@ final class TimeHandler {
             case TimeCommand.Step step -> step(step);
             case TimeCommand.WallTime time -> hear(time);
             case TimeCommand.ConfirmTime confirmed -> {
-                if (timeline.wallClock.confirm(confirmed.wallMillis())) {
-                    campaigns.goBack();
-                    if (timeline.format() >= Format.STAMPED_USERS) {
-                        users.afterTimeWentBack(timeline.ledgerMillis());
-                    }
-                }
+                confirm(confirmed.wallMillis());
                 campaigns.calendar.advance(CAMPAIGNS_PER_WALL_TIME);
             }
             case TimeCommand.Configure configure ->
@@ -57,7 +54,18 @@ final class TimeHandler {
 
             case TimeCommand.LearnZones learn -> campaigns.zones.learn(learn.zones());
         }
+        rateEdits.dateIfTimeIsKnown();
         return Result.DONE;
+    }
+
+    private void confirm(long wallMillis) {
+        if (timeline.wallClock.confirm(wallMillis)) {
+            campaigns.goBack();
+            if (timeline.format() >= Format.STAMPED_USERS) {
+                users.afterTimeWentBack(timeline.ledgerMillis());
+            }
+            rateEdits.followBack();
+        }
     }
 
     private void step(TimeCommand.Step step) {
@@ -92,7 +100,16 @@ final class TimeHandler {
             users.keyVotes().count(time);
         }
         if (timeline.isSteady()) {
+            boolean followsRestore = !timeline.wallClock.isSet()
+                    && timeline.restoreWait.isOn()
+                    && timeline.format() >= Format.UNDONE_DATES;
             timeline.wallClock.report(time, !leases.all().isEmpty());
+            if (followsRestore) {
+                // The backup may be from a false date.
+                timeline.wallClock.clocksMillis().stream()
+                        .filter(timeline.wallClock::isPast)
+                        .forEach(this::confirm);
+            }
             timeline.keyVotes.count(time);
             userEdits.followWallTime();
         } else if (timeline.medianClock.hear(

@@ -81,6 +81,14 @@ public final class WallClock {
         return counts.length < majority() ? millis : Math.max(millis, median(counts));
     }
 
+    /** The time by one machine's monotonic clock, if it has reported since it booted. Of several replicas there, the latest counts. */
+    public OptionalLong countedAt(ClockReading now) {
+        return byReplica.values().stream()
+                .filter(clock -> clock.state == State.COUNTING && now.follows(clock.last))
+                .mapToLong(clock -> clock.countedMillis + now.monotonicMillis() - clock.last.monotonicMillis())
+                .max();
+    }
+
     /** The first wall time, plus the steps of ledger time since. No later reading of a clock moves it. */
     long reachedMillis() {
         return reachedMillis;

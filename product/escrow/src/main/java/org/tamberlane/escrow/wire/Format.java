@@ -239,6 +239,15 @@ public final class Format {
     /** A turn of a stop switch names who made it, and the books keep the latest turns. */
     public static final int NAMED_TURNS = 8;
 
+    /** Rates keep their age when the time is set, and a restore leaves its backup's false date. */
+    public static final int UNDONE_DATES = 8;
+
+    /** All of a source's recent wins count in judging its losses. */
+    public static final int COUNTED_WINS = 8;
+
+    /** A block of the win log or the history names its ledger, shard and log. */
+    public static final int OWNED_BLOCKS = 8;
+
     /**
      * No shard runs below this, since a leader's first entry raises it. So the constants up to here matter only where stored
      * bytes are read, and where old entries are replayed.

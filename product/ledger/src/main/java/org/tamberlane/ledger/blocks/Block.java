@@ -15,13 +15,17 @@ import org.tamberlane.escrow.wire.WireReader;
  * The wins of one log entry, or one record of the history. Every replica writes the same bytes at the same offset.
  *
  * <pre>
- * checksum of the rest (4) | total length (4) | version (1) | own offset (8) | cluster's wall time (8) | rows
+ * checksum of the rest (4) | total length (4) | version (1) | owner (2) | own offset (6) | owner (2) | cluster's wall time (6) | rows
  * </pre>
+ *
+ * <p>The owner's two halves name its ledger, shard and log. Before format 8 they are {@link #NO_OWNER}.
  *
  * @param bytes holds the block from {@code start}, among others
  */
 public record Block(byte[] bytes, int start) {
     static final int HEADER_BYTES = 25;
+    static final int NO_OWNER = 0;
+    private static final long SIX_BYTES = (1L << 48) - 1;
     private static final byte VERSION = 1;
     private static final int LENGTH_AT = 4;
     private static final int VERSION_AT = 8;
@@ -29,7 +33,7 @@ public record Block(byte[] bytes, int start) {
     private static final int TIME_AT = 17;
 
     /** A block for each payload, side by side in one array. */
-    static List<Block> of(long offset, long timeMillis, List<byte[]> payloads) {
+    static List<Block> of(int owner, long offset, long timeMillis, List<byte[]> payloads) {
         ByteBuffer bytes = ByteBuffer.allocate(
                 payloads.stream().mapToInt(rows -> HEADER_BYTES + rows.length).sum());
         List<Block> blocks = new ArrayList<>(payloads.size());
@@ -42,6 +46,7 @@ public record Block(byte[] bytes, int start) {
                     .putLong(offset + start)
                     .putLong(timeMillis)
                     .put(rows);
+            bytes.putShort(start + OFFSET_AT, (short) (owner >> Short.SIZE)).putShort(start + TIME_AT, (short) owner);
             bytes.putInt(start, checksum(bytes.array(), start, length));
             blocks.add(new Block(bytes.array(), start));
         }
@@ -97,7 +102,7 @@ public record Block(byte[] bytes, int start) {
     }
 
     public long offset() {
-        return ByteBuffer.wrap(bytes).getLong(start + OFFSET_AT);
+        return ByteBuffer.wrap(bytes).getLong(start + OFFSET_AT) & SIX_BYTES;
     }
 
     public long endOffset() {
@@ -121,7 +126,12 @@ public record Block(byte[] bytes, int start) {
     }
 
     long timeMillis() {
-        return ByteBuffer.wrap(bytes).getLong(start + TIME_AT);
+        return ByteBuffer.wrap(bytes).getLong(start + TIME_AT) & SIX_BYTES;
+    }
+
+    int owner() {
+        ByteBuffer header = ByteBuffer.wrap(bytes);
+        return header.getChar(start + OFFSET_AT) << Short.SIZE | header.getChar(start + TIME_AT);
     }
 
     boolean isSoundAt(long offset) {

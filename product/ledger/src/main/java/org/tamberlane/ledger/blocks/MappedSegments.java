@@ -71,7 +71,7 @@ public final class MappedSegments implements AutoCloseable {
         }
     }
 
-    private static @Nullable Block read(Mapping mapping, long start, long offset) {
+    private @Nullable Block read(Mapping mapping, long start, long offset) {
         long position = offset - start;
         long left = mapping.bytes.byteSize() - position;
         if (left < Block.HEADER_BYTES) {
@@ -83,7 +83,7 @@ public final class MappedSegments implements AutoCloseable {
                 return null;
             }
             var block = new Block(copy(mapping, position, header.length()), 0);
-            return block.isSoundAt(offset) ? block : null;
+            return block.isSoundAt(offset) && segments.mayOwn(block) ? block : null;
         } catch (InternalError e) {
             // This is how Java reports a mapped file that was cut short, or a disk that can't be read.
             return null;

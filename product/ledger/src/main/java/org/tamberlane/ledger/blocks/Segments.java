@@ -1,5 +1,6 @@
 package org.tamberlane.ledger.blocks;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -51,6 +52,7 @@ public final class Segments implements Closeable {
     private long writingStart = -1;
     private long writingSinceMillis;
     private volatile long firstOffset;
+    private volatile int owner = Block.NO_OWNER;
 
     /** @param suffix {@link #WINS} or {@link #HISTORY} */
     public Segments(Path folder, String suffix) throws IOException {
@@ -76,6 +78,20 @@ public final class Segments implements Closeable {
         } else if (!found.equals(proper)) {
             Files.delete(found);
         }
+    }
+
+    /** From now on, new blocks name this shard's log, and those that name another count as damaged. A ledger of zero ends that. */
+    public void belongTo(long ledger, int shard) {
+        int named = (int) (HashCommon.mix(ledger + suffix.hashCode()) >>> 34) + shard + 1;
+        owner = ledger == 0 ? Block.NO_OWNER : named;
+    }
+
+    int owner() {
+        return owner;
+    }
+
+    boolean mayOwn(Block block) {
+        return block.owner() == owner || block.owner() == Block.NO_OWNER || owner == Block.NO_OWNER;
     }
 
     Path folder() {
@@ -121,7 +137,9 @@ public final class Segments implements Closeable {
             byte[] bytes = read(file, offset - start, Math.min(left, READ_BYTES));
             int firstLength = bytes.length < Block.HEADER_BYTES ? 0 : new Block(bytes, 0).length();
             boolean firstIsLonger = firstLength > bytes.length && firstLength <= left;
-            return Block.parse(firstIsLonger ? read(file, offset - start, firstLength) : bytes, offset);
+            return Block.parse(firstIsLonger ? read(file, offset - start, firstLength) : bytes, offset).stream()
+                    .takeWhile(this::mayOwn)
+                    .toList();
         }
     }
 

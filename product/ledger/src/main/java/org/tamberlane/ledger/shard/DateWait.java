@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.books.state.WallClock;
 
 /**
  * Keeps edits back after an outage that may have crossed a midnight, until the books have the time. Otherwise a budget
@@ -35,6 +37,11 @@ final class DateWait {
     DateWait(long nowNanos) {
         sinceNanos = nowNanos;
         askedNanos = nowNanos;
+    }
+
+    /** The time as far as the leader can know it, or zero. Its wall clock may be slow by just as much as an outage took. */
+    static long ownMillis(WallClock books, ClockReading now) {
+        return books.isSet() ? books.countedAt(now).orElse(0) : now.wallMillis();
     }
 
     /** Ask at every tick. The leader's own clock can only end the wait early. */

@@ -1,6 +1,7 @@
 package org.tamberlane.ledger.shard;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -15,8 +16,12 @@ public final class MachineClock {
 
     private final long boot;
 
-    public MachineClock() throws IOException {
-        boot = UUID.fromString(Files.readString(BOOT_ID).strip()).getLeastSignificantBits();
+    public MachineClock() {
+        try {
+            boot = UUID.fromString(Files.readString(BOOT_ID).strip()).getLeastSignificantBits();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public ClockReading read() {

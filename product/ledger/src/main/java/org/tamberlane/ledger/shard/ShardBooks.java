@@ -218,6 +218,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
                 LOG.warn("Shard {} was restored from a backup, and bidding is stopped: {}", shard, restored);
             }
             books.state().timeline().terms().requireFit(shards);
+            noteOwner();
             noteTime();
             isMigrated = books.state().timeline().format() >= Format.OLDEST_LIVE;
             formatToWrite = books.state().timeline().formatToWrite();
@@ -364,6 +365,11 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         }
     }
 
+    private void noteOwner() {
+        winLog.segments().belongTo(books.state().timeline().lineage(), shard);
+        history.blocks().segments().belongTo(books.state().timeline().lineage(), shard);
+    }
+
     private void noteTime() {
         wallMillis = books.reports().wallMillis();
         isClockSet = books.state().timeline().wallClock().isSet();
@@ -397,6 +403,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
             formatToWrite = books.state().timeline().formatToWrite();
             upgradeMark = books.state().upgradeMark();
             noteEpoch();
+            noteOwner();
             winLog.moveEnd(winLogEnd);
             history.blocks().moveEnd(books.state().history().end());
         } finally {

@@ -66,6 +66,8 @@ public final class ShardLeader {
 
     private record Received(String peer, Message message) {}
 
+    private final MachineClock clock = new MachineClock();
+
     private record Office(long term, Leader leader, DateWait dateWait) {}
 
     public ShardLeader(
@@ -154,7 +156,9 @@ public final class ShardLeader {
         }
 
         long booksMillis = books.withBooks(now -> now.state().timeline().wallMillis());
-        adminEntries.holdEdits(held.dateWait().isOn(booksMillis, System.currentTimeMillis(), System.nanoTime()));
+        long ownMillis =
+                books.withBooks(now -> DateWait.ownMillis(now.state().timeline().wallClock(), clock.read()));
+        adminEntries.holdEdits(held.dateWait().isOn(booksMillis, ownMillis, System.nanoTime()));
         append(held, adminEntries.takeLarge(), List.of());
         List<Command> own = books.withBooks(_ -> nextEntry(held));
         append(held, adminEntries.takeSmall(!own.isEmpty(), System.nanoTime()), own);

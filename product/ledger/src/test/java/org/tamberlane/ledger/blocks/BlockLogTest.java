@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.api.parallel.Resources;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockLogTest {
@@ -221,6 +222,23 @@ class BlockLogTest {
         restarted.awaitWhole();
 
         assertThatThrownBy(() -> rows(restarted, 0)).hasMessageContaining("damaged at offset 0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, 1", "8, 0"})
+    void aFileOfAnotherShardOrLedgerCountsAsDamageAndIsRepaired(long ledger, int shard) throws Exception {
+        BlockLog copy = copyOfSource();
+        source.segments().belongTo(7, 0);
+        source.append(2 * HOUR, "e".getBytes(UTF_8));
+        copy.segments().belongTo(ledger, shard);
+        long offset = copy.endOffset();
+        copy.append(2 * HOUR, "x".getBytes(UTF_8));
+        copy.segments().belongTo(7, 0);
+
+        try (var mapped = new MappedSegments(copy.segments())) {
+            assertThat(mapped.read(offset)).isNull();
+        }
+        assertThat(rows(copy, 0)).isEqualTo("abcde");
     }
 
     private BlockLog copyOfSource() throws IOException {

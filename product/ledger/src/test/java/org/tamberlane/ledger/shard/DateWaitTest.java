@@ -6,7 +6,11 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.tamberlane.books.Books;
+import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.books.state.WallClock;
+import org.tamberlane.escrow.message.KeyPins;
 
 class DateWaitTest {
     private static final long MIDNIGHT = Instant.parse("2027-01-05T00:00:00Z").toEpochMilli();
@@ -41,6 +45,24 @@ class DateWaitTest {
         assertThat(isOn(BEFORE, BEFORE - 3_600_000, 900)).isTrue();
         report("c");
         assertThat(isOn(BEFORE, BEFORE - 3_600_000, 910)).isFalse();
+    }
+
+    @Test
+    void aWallClockThatIsSlowByTheOutageHidesNoMidnight() {
+        var books = new Books();
+        books.apply(
+                List.of(new TimeCommand.WallTime(
+                        "a", new ClockReading(BEFORE, 1, 0), 0, List.of("a"), null, KeyPins.NONE, 0)),
+                _ -> {});
+        WallClock clock = books.state().timeline().wallClock();
+
+        assertThat(isOn(BEFORE, DateWait.ownMillis(clock, new ClockReading(BEFORE, 1, AFTER - BEFORE)), 0))
+                .isTrue();
+        assertThat(isOn(BEFORE, DateWait.ownMillis(clock, new ClockReading(BEFORE, 2, 0)), 0))
+                .as("after a boot")
+                .isTrue();
+        assertThat(isOn(BEFORE, DateWait.ownMillis(clock, new ClockReading(AFTER, 1, 3_000)), 0))
+                .isFalse();
     }
 
     @Test
