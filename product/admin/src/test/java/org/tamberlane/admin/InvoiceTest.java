@@ -84,18 +84,60 @@ class InvoiceTest extends ApiTest {
     }
 
     @Test
-    void aRangeOfWinsThatHasBegunToExpireIsRefused() {
-        api.get("/v1/wins?from=2019-12-01").expect(200);
-        api.shardOf("a").expireWinsBefore(1);
+    void aRangeOfWinsThatHasBegunToExpireIsRefused() throws IOException {
+        expireALateWin();
 
-        for (String range : List.of("from=2019-12-01", "from=2019-12-31T23:00:00Z", "day=2019-12-31")) {
+        for (String range : List.of("from=2019-12-01", "from=2020-01-04T22:00:00Z", "day=2020-01-04")) {
             assertThat(api.get("/v1/wins?" + range).expect(410).text("detail")).contains("win_retention");
         }
-        api.get("/v1/wins?from=2020-01-01T00:00:01Z").expect(200);
-        api.get("/v1/wins?from=2019-12-01&day=2020-01-04").expect(200);
         String cursor =
                 api.get("/v1/wins").expect(200).lines().getLast().get("cursor").asText();
         api.get("/v1/wins?from=2019-12-01&after=" + cursor).expect(200);
+    }
+
+    @Test
+    void aWholeRangeOfWinsIsServedThoughOthersHaveExpired() throws IOException {
+        expireALateWin();
+
+        for (String range : List.of(
+                "from=2020-01-05",
+                "day=2020-01-05",
+                "from=2019-12-01&day=2020-01-05",
+                "from=2020-01-04T23:00:01Z",
+                "day=2020-01-03",
+                "from=2020-01-01&to=2020-01-03",
+                "day=2020-01-04&exchange=two",
+                "day=2020-01-04&campaign=idle")) {
+            api.get("/v1/wins?" + range).expect(200);
+        }
+    }
+
+    @Test
+    void aMoveWestHidesNoExpiredWin() throws IOException {
+        api.close();
+        api = new TestApi(dir);
+        api.put(campaign("a").put("time_zone", "Asia/Tokyo"));
+        new TestWins(api).add("a", "one", MILL, Instant.parse("2020-01-03T16:00:00Z"));
+        api.patch("a", "{\"time_zone\": \"UTC\"}").expect(200);
+        api.setWallTime(START.plus(Duration.ofDays(3)));
+        api.shardOf("a").catchUp();
+        api.shardOf("a").expireWinsBefore(1);
+
+        api.get("/v1/wins?day=2020-01-04").expect(410);
+    }
+
+    /** It came at 23:00 UTC on January 4, when the next date had begun for a campaign that wins nothing. */
+    private void expireALateWin() throws IOException {
+        api.close();
+        api = new TestApi(dir);
+        api.put(campaign("a"));
+        api.put(campaign("idle").put("time_zone", "Asia/Tokyo"));
+        var wins = new TestWins(api);
+        wins.add("a", "one", MILL, Instant.parse("2020-01-04T23:00:00Z"));
+        wins.add("a", "one", MILL, Instant.parse("2020-01-04T23:30:00Z"));
+        api.setWallTime(START.plus(Duration.ofDays(3)));
+        api.get("/v1/wins?from=2019-12-01").expect(200);
+        api.shardOf("a").expireWinsBefore(1);
     }
 
     @Test

@@ -48,7 +48,7 @@ public record WinRoutes(Shards shards) {
         }
         if (after.isEmpty()) {
             for (Shard shard : asked) {
-                WinFilter.requireKept(call.query(), shard);
+                WinFilter.requireKept(call, shard);
             }
         }
         WinCursor cursor = after.isPresent()
@@ -69,7 +69,7 @@ public record WinRoutes(Shards shards) {
                 // Its wins may have expired while the earlier shards were sent.
                 boolean isFirst = cursor.nextRow(index) == fromRow;
                 if (isFirst && after.isEmpty()) {
-                    WinFilter.requireKept(call.query(), shard);
+                    WinFilter.requireKept(call, shard);
                 } else if (isFirst && fromRow > 0) {
                     cursor.requireKept(index, fromRow);
                 }

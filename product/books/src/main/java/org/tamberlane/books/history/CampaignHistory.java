@@ -53,6 +53,11 @@ public final class CampaignHistory {
         this.laterDays = laterDays;
     }
 
+    /** Earlier days are past the history. */
+    public LocalDate keptFrom() {
+        return keptFrom;
+    }
+
     public DaySpend today() {
         return recentDays.getLast();
     }
