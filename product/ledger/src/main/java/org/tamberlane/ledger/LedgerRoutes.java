@@ -3,6 +3,7 @@ package org.tamberlane.ledger;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -10,11 +11,13 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.EditKeys;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.admin.shard.UnavailableException;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.state.Timeline;
 import org.tamberlane.consensus.LogStatus;
 import org.tamberlane.consensus.gate.Gate;
@@ -32,11 +35,11 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
     List<Route> routes() {
         return List.of(
                 Route.get(PATH + "members", this::members).in(Lane.STATUS),
-                new Route("POST", PATH + "add", Role.OPERATE, List.of("node"), this::add),
-                new Route("POST", PATH + "remove", Role.OPERATE, List.of("node"), this::remove),
-                new Route("POST", PATH + "replace", Role.OPERATE, List.of("old", "new"), this::replace),
+                new Route("POST", PATH + "add", Role.OPERATE, List.of("node"), once(this::add)),
+                new Route("POST", PATH + "remove", Role.OPERATE, List.of("node"), once(this::remove)),
+                new Route("POST", PATH + "replace", Role.OPERATE, List.of("old", "new"), once(this::replace)),
                 new Route("POST", PATH + "vouch", Role.OPERATE, List.of("node"), this::vouch),
-                new Route("POST", PATH + "confirm-time", Role.OPERATE, List.of("back"), this::confirmTime),
+                new Route("POST", PATH + "confirm-time", Role.OPERATE, List.of("back"), once(this::confirmTime)),
                 new Route("POST", PATH + "upgrade", Role.OPERATE, List.of(), this::upgrade),
                 new Route(
                         "POST",
@@ -79,18 +82,36 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
         return row;
     }
 
-    private void add(Call call) throws IOException {
+    /** For a change whose repeat could undo a later one. Under a key, it succeeds only once the first shard remembers that. */
+    private Route.Handler once(Route.Handler change) {
+        return call -> {
+            if (EditKeys.given(call).isEmpty()) {
+                change.handle(call);
+            } else {
+                long key =
+                        EditKeys.of(call, TextNode.valueOf(call.request().uri().toString()));
+                HostedShard first = shards.getFirst();
+                first.catchUp();
+                if (!first.read(books -> books.state().knowsKey(key))) {
+                    change.handle(call);
+                    // The books remember an edit that stores nothing by its attempt.
+                    var _ = first.submit(new EditCommand.Edit(call.actor(), List.of()).withAttempt(key));
+                }
+            }
+            members(call);
+        };
+    }
+
+    private void add(Call call) {
         String joining = required(call, "node");
         new Membership(self, shards).add(joining);
         LOG.info("{} added the member {}", call.actor(), joining);
-        members(call);
     }
 
     private void remove(Call call) throws IOException {
         String leaving = required(call, "node");
         new Membership(self, shards).remove(leaving);
         LOG.info("{} removed the member {}", call.actor(), leaving);
-        members(call);
     }
 
     private void replace(Call call) throws IOException {
@@ -98,7 +119,6 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
         String joining = required(call, "new");
         new Membership(self, shards).replace(leaving, joining);
         LOG.info("{} replaced the member {} with {}", call.actor(), leaving, joining);
-        members(call);
     }
 
     private void vouch(Call call) throws IOException {
@@ -122,7 +142,7 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
         members(call);
     }
 
-    private void confirmTime(Call call) throws IOException {
+    private void confirmTime(Call call) {
         try {
             Instant time = TimeConfirmation.confirm(shards, call.query().flag("back"));
             LOG.info("{} confirmed that the time is {}", call.actor(), time);
@@ -130,7 +150,6 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
             Thread.currentThread().interrupt();
             throw new UnavailableException("this node is stopping", e);
         }
-        members(call);
     }
 
     private void upgrade(Call call) throws IOException {

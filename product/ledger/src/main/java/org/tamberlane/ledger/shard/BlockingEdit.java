@@ -69,7 +69,7 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
 
     @Override
     public Result submit(Command asked, Runnable beforeLateSend) {
-        Command command = asked instanceof EditCommand.Edit write
+        Command command = asked instanceof EditCommand.Edit write && write.attempt() == Command.NO_KEY
                 ? write.withAttempt(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
                 : asked;
         var made = new Proposal(command, books.encode(List.of(command)));
