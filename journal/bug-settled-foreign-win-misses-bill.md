@@ -10,6 +10,8 @@
 
 **Relatives.** In 2,440 sequences of notices in five currencies, the same showed for a win at its bid whose multiplier came before its price. A doubted price keeps its estimate too. Some estimates are a billionth too low, though the manual allows only for one that is too high.
 
-**Suggested fix.** Log a correction of zero dollars when a notice settles a foreign win and its bill differs from the estimate.
+**Fix.** From format 8, a notice that changes only the foreign bill logs a correction of zero dollars. The audit, which called every such line an offence, now accepts one that changes a foreign bill.
 
-**State.** Open.
+**Tests.** The simulator's `RATES` scenario now sends some wins without their multiplier too, and failed first.
+
+**Cost.** One more line for such a win. Wins that were settled before the upgrade keep their estimates.

@@ -12,7 +12,20 @@ public record WinLine(
         long cost,
         long charged,
         long writtenOff,
-        List<String> flags) {
+        List<String> flags,
+        boolean changesOnlyBill) {
+    public WinLine(
+            String bidId,
+            String requestId,
+            CampaignDay campaignDay,
+            String noticeTime,
+            long cost,
+            long charged,
+            long writtenOff,
+            List<String> flags) {
+        this(bidId, requestId, campaignDay, noticeTime, cost, charged, writtenOff, flags, false);
+    }
+
     public WinLine(
             String bidId,
             String requestId,
@@ -38,6 +51,14 @@ public record WinLine(
                 Dollars.nanoUsd(json.required("cost")),
                 Dollars.nanoUsd(json.required("charged")),
                 Dollars.nanoUsd(json.required("written_off")),
-                json.required("flags").valueStream().map(JsonNode::asText).toList());
+                json.required("flags").valueStream().map(JsonNode::asText).toList(),
+                isZero(json, "cost")
+                        && isZero(json, "charged")
+                        && !isZero(json, "exchange_cost")
+                        && !json.path("exchange_currency").asText().equals("USD"));
+    }
+
+    private static boolean isZero(JsonNode json, String amount) {
+        return json.path(amount).asDouble() == 0;
     }
 }

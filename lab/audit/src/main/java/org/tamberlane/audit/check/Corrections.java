@@ -37,10 +37,14 @@ final class Corrections {
     /** Only a missing or doubted price or a zero may be replaced, and by another doubted one only if that is lower. Any other correction charges what was written off. */
     private void correct(WinLine correction) {
         WinLine win = correctableByBidId.get(correction.bidId());
+        if (win == null && correction.changesOnlyBill()) {
+            // No flag shows that a win awaits its multiplier.
+            return;
+        }
         boolean allowed = win != null
                 && (win.campaignDay().equals(correction.campaignDay()) || followsFinalDay(win, correction))
                 && (correction.cost() == 0
-                        ? win.charged() == 0 && correction.charged() > 0
+                        ? correction.changesOnlyBill() || (win.charged() == 0 && correction.charged() > 0)
                         : correction.has("unpriced")
                                 ? win.has("unpriced") && correction.cost() < 0
                                 : mayBeRepriced(win));

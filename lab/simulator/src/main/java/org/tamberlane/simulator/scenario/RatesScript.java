@@ -158,6 +158,8 @@ final class RatesScript extends Script implements Observer {
             costByBid.put(bid.id(), exactly(cpm, rate, 1000 * Rates.OF_DOLLAR, RoundingMode.CEILING));
             if (dice.chance(0.3)) {
                 send(Notice.Kind.UNPRICED_WIN, bid, bidCpm, rate);
+            } else if (cpm % 3 == 0) {
+                send(Notice.Kind.WIN_WITHOUT_MULTIPLIER, bid, cpm, rate);
             }
             do {
                 send(Notice.Kind.WIN, bid, cpm, rate);

@@ -62,7 +62,10 @@ final class WinTotals {
         long doubted =
                 after.doubtedNanoUsd(notice, timeline.format()) - before.doubtedNanoUsd(notice, timeline.format());
         addDoubted(unpaid ? Math.max(0, doubted) : doubted, book, day);
-        if (after.totals().equals(before.totals())) {
+        // A foreign bill that was worked out from the dollars may change though they don't.
+        if (after.totals().equals(before.totals())
+                && (timeline.format() < Format.DOUBTED_PRICES
+                        || correction(notice, before, after, book).exchangeCostNanos() == 0)) {
             return;
         }
         Totals change = after.totals().minus(before.totals());
@@ -72,10 +75,14 @@ final class WinTotals {
             day.credits.add(exchange, more.minus(change));
         }
         count(exchange, more, book, day);
+        winLog.add(correction(notice, before, after, book));
+    }
+
+    private WinRow correction(NoticeFields notice, RecordedWin before, RecordedWin after, CampaignBook book) {
         Notice sent = notice.notice();
         var asRecorded = new Notice(
                 after.basis(), sent.bid(), after.costNanoUsd(), sent.timeMillis(), TakenBy.NONE, sent.billedNanos());
-        winLog.add(new WinRow(book.id, asRecorded, after, before, timeline.ledgerMillis()));
+        return new WinRow(book.id, asRecorded, after, before, timeline.ledgerMillis());
     }
 
     /** A repeat that names another campaign, exchange or amount than the first must not take back what isn't there. */
