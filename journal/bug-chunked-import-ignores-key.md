@@ -10,6 +10,8 @@
 
 **Relatives.** From reading: `BulkRoutes.admit` does the same, so the cuts of a chunked file of up to 4 KiB get no embargo on arrival (A46).
 
-**Suggested fix.** When a keyed file has no declared length, read up to 64 KiB and one byte first, and go by what came.
+**Fix.** A keyed file with no declared length is first read to 64 KiB and a byte, and judged by what came. That gives a tiny one its embargo too.
 
-**State.** Open.
+**Tests.** `KeyedRepeatsTest.aChunkedFileKeepsItsKey` failed first.
+
+**Cost.** Without a majority, such a file is refused only once that much of it has come.

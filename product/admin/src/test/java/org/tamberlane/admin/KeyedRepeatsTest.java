@@ -1,8 +1,11 @@
 package org.tamberlane.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.admin.TestApi.campaign;
 
+import java.io.IOException;
+import java.net.Socket;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -165,5 +168,22 @@ class KeyedRepeatsTest extends ApiTest {
                 fence,
                 KEY,
                 key);
+    }
+
+    @Test
+    void aChunkedFileKeepsItsKey() throws IOException {
+        String file = "id,status,daily_budget\na,active,500\n";
+        for (String budget : new String[] {"500.00", "10.00"}) {
+            try (Socket call = api.ask("PATCH /v1/campaigns HTTP/1.1\r\nHost: ledger\r\nContent-Type: text/csv\r\n"
+                    + "Transfer-Encoding: chunked\r\nIdempotency-Key: k")) {
+                call.getOutputStream()
+                        .write("%x\r\n%s\r\n0\r\n\r\n"
+                                .formatted(file.length(), file)
+                                .getBytes(UTF_8));
+                assertThat(call.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+            }
+            assertThat(api.get("/v1/campaigns/a").text("daily_budget")).isEqualTo(budget);
+            api.patch("a", "{\"status\": \"paused\", \"daily_budget\": 10}").expect(200);
+        }
     }
 }

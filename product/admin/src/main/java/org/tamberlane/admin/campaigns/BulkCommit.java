@@ -51,15 +51,17 @@ final class BulkCommit {
     private final Writer writer;
     private final IntConsumer onProgress;
     private final Tally tally;
+    private final boolean isKeyedFile;
     private volatile boolean isFirstRound = true;
     private volatile boolean wasFenced;
 
     /** {@code onProgress} hears the number of rows done, on the calling thread. */
-    BulkCommit(Shards shards, Writer writer, Tally tally, IntConsumer onProgress) {
-        this.tally = tally;
-        this.shards = shards;
+    BulkCommit(KeyedFile file, IntConsumer onProgress) {
+        tally = file.tally();
+        isKeyedFile = file.isOne();
+        shards = file.shards();
 
-        this.writer = writer;
+        writer = file.writer();
         this.onProgress = onProgress;
     }
 
@@ -97,7 +99,7 @@ final class BulkCommit {
      * nodes it reaches. It is as urgent as a single edit, and waits for no credit.
      */
     private boolean isRepeatable(List<Planned> plan) {
-        return KeyedFile.isOne(writer.call())
+        return isKeyedFile
                 && plan.stream().mapToLong(Planned::rewrittenBytes).sum() <= 4 * Lane.SMALL_BYTES
                 && plan.stream().mapToLong(Planned::touchedBytes).sum() <= IN_FLIGHT_TOUCHED_BYTES;
     }

@@ -6,6 +6,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
@@ -72,15 +73,22 @@ public final class BulkRoutes {
 
     /** A file stays in memory until it is committed: as text, and as a plan. */
     private void admit(Call call, Edit.Mode mode) throws IOException {
-        var writer = new Writer(
-                shards, call, new Fence(call, stalls), gates, call.query().flag("refuse_steep_raises"));
+        var fence = new Fence(call, stalls);
         LongPredicate allowsVersion = conditions(call);
         InputStream body = call.body(CampaignFile.MAX_MIB);
         long fileBytes = call.declaredBytes().orElse((long) CampaignFile.MAX_MIB << 20);
+        boolean isKeyed = EditKeys.given(call).isPresent();
+        if (isKeyed && call.declaredBytes().isEmpty()) {
+            byte[] start = body.readNBytes(Lane.SMALL_BYTES + 1);
+            boolean isWhole = start.length <= Lane.SMALL_BYTES;
+            fileBytes = isWhole ? start.length : fileBytes;
+            body = new SequenceInputStream(
+                    new ByteArrayInputStream(start), isWhole ? InputStream.nullInputStream() : body);
+        }
+        var writer = new Writer(shards, call, fence, gates, call.query().flag("refuse_steep_raises"));
+        var keyed = new KeyedFile(shards, writer, new Tally(), isKeyed && fileBytes <= Lane.SMALL_BYTES);
         try (var urgent = new UrgentRows()) {
-            if (fileBytes <= UrgentRows.MOST_BYTES
-                    && EditKeys.given(call).isPresent()
-                    && !call.query().flag("dry_run")) {
+            if (fileBytes <= UrgentRows.MOST_BYTES && isKeyed && !call.query().flag("dry_run")) {
                 byte[] file = body.readAllBytes();
                 urgent.embargo(shards, call.advertisers(), fileType(call), file);
                 body = new ByteArrayInputStream(file);
@@ -88,7 +96,7 @@ public final class BulkRoutes {
             // Before a larger file is read, so that a refusal is quick.
             shards.catchUpOrRefuse(call.seen());
             call.ticket().moveTo(Lane.BULK, 2 * fileBytes + Math.min(fileBytes / 2, CampaignFile.MAX_ROWS) * ROW_BYTES);
-            write(call, body, new BulkPlan(shards, writer, mode, allowsVersion, call.ticket()::take), writer);
+            write(call, body, new BulkPlan(shards, writer, mode, allowsVersion, call.ticket()::take), keyed);
         }
     }
 
@@ -112,7 +120,7 @@ public final class BulkRoutes {
         return plan;
     }
 
-    private void write(Call call, InputStream body, BulkPlan planner, Writer writer) throws IOException {
+    private void write(Call call, InputStream body, BulkPlan planner, KeyedFile file) throws IOException {
         boolean dryRun = call.query().flag("dry_run");
         boolean showProgress = call.query().flag("progress");
         List<Row> rows = fileType(call).read(body, planner.storedIds(), call.ticket()::take);
@@ -120,13 +128,11 @@ public final class BulkRoutes {
             Tally.sendDryRun(check(call, planner, rows, UNCHANGED), Planned::kind, Planned::change, call.reply());
             return;
         }
-        var tally = new Tally();
-        var file = new KeyedFile(shards, writer, tally);
         List<Planned> plan = checkUnmade(call, planner, file, file.unmade(rows));
         if (showProgress) {
-            commitWithProgress(call, planner, tally, plan);
+            commitWithProgress(call, planner, file, plan);
         } else {
-            call.reply().json(200, commit(call, planner, tally, plan, _ -> {}));
+            call.reply().json(200, commit(call, planner, file, plan, _ -> {}));
         }
     }
 
@@ -146,18 +152,21 @@ public final class BulkRoutes {
     }
 
     /** The status is sent before the outcome is known, so the last line gives it: the tally, or a problem. */
-    private void commitWithProgress(Call call, BulkPlan planner, Tally tally, List<Planned> plan) throws IOException {
-        var progress = new Progress(call.reply().stream(Table.Format.JSONL.contentType()), tally.rows() + plan.size());
+    private void commitWithProgress(Call call, BulkPlan planner, KeyedFile file, List<Planned> plan)
+            throws IOException {
+        var progress = new Progress(
+                call.reply().stream(Table.Format.JSONL.contentType()),
+                file.tally().rows() + plan.size());
         progress.accept(0);
         try {
-            progress.send(commit(call, planner, tally, plan, progress));
+            progress.send(commit(call, planner, file, plan, progress));
         } catch (Problem problem) {
             progress.send(problem.json());
         }
     }
 
-    private ObjectNode commit(Call call, BulkPlan planner, Tally tally, List<Planned> plan, IntConsumer onProgress) {
-        var commit = new BulkCommit(shards, planner.writer(), tally, onProgress);
+    private ObjectNode commit(Call call, BulkPlan planner, KeyedFile file, List<Planned> plan, IntConsumer onProgress) {
+        var commit = new BulkCommit(file, onProgress);
         try {
             List<Row> overtaken = commit.commit(plan);
             long start = System.nanoTime();

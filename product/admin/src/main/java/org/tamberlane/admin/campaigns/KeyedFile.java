@@ -8,7 +8,6 @@ import java.util.stream.Collectors;
 import org.tamberlane.admin.http.Advertisers;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.EditKeys;
-import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.command.CampaignWrite;
@@ -20,19 +19,17 @@ import org.tamberlane.campaign.json.InvalidFieldException;
 /**
  * A small file under an idempotency key. Each shard's rows are one command with a key of its own, as are those of them that
  * must be sent again. So a repeat can tell which rows have been made, whatever has happened to their campaigns since.
+ *
+ * @param isOne false for any other file
  */
-record KeyedFile(Shards shards, Writer writer, Tally tally) {
-    static boolean isOne(Call call) {
-        return EditKeys.given(call).isPresent() && call.declaredBytes().orElse(Long.MAX_VALUE) <= Lane.SMALL_BYTES;
-    }
-
+record KeyedFile(Shards shards, Writer writer, Tally tally, boolean isOne) {
     static long keyOf(Call call, List<Row> rows) {
         return EditKeys.ofRows(call, rows.stream().map(Row::json).toList());
     }
 
     /** Counts the rows that this node's replicas know to have been made, and returns the others. */
     List<Row> unmade(List<Row> rows) {
-        if (!isOne(writer.call())) {
+        if (!isOne) {
             return rows;
         }
         Map<Shard, List<Row>> byShard;

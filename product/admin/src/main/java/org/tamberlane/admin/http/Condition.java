@@ -6,7 +6,7 @@ import org.tamberlane.admin.shard.Position;
 
 /**
  * What a caller can ask of a write by a header. The {@link Router} refuses one that its route would pass over. No key is refused:
- * every edit honours it, and the ledger's own calls name a state to reach, so they are safe to repeat.
+ * the last release's commands send one with the ledger's own calls too.
  */
 public enum Condition {
     VERSION("If-Match", "If-None-Match"),
