@@ -385,6 +385,7 @@ paths:
   /v1/changes:
     get:
       summary: Who changed each field of each campaign, and when; kept for 92 days
+      description: With campaign=fleet/bidding, the last 1,000 turns of the stop switches instead.
       x-role: read
       parameters:
         - $ref: "#/components/parameters/campaign"

@@ -1,6 +1,7 @@
 package org.tamberlane.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.admin.TestApi.START;
 import static org.tamberlane.admin.TestApi.campaign;
 
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.status.NodeReport;
 import org.tamberlane.status.StatusFrame;
@@ -110,6 +112,24 @@ class ConsoleStatesTest extends BrowserTest {
     }
 
     @Test
+    void anExpiredAudienceIsNamed(@TempDir Path dir) throws IOException {
+        keepUsers(dir);
+        api.call("PUT", "/v1/audiences/buyers/members?ttl=1s", "ann").expect(200);
+        api.put(campaign("shoes")).expect(201);
+        api.patch("shoes", "{\"targeting\": {\"audiences\": [\"buyers\"]}}").expect(200);
+        MemoryShard home = api.shards.getFirst();
+        wait.until(_ -> {
+            home.catchUp();
+            home.commit(new TimeCommand.Step(
+                    home.read(books -> books.state().timeline().ledgerMillis()), 500, false));
+            return api.get("/v1/audiences/buyers").text("members").equals("0");
+        });
+        open("read", "campaigns/shoes");
+        awaitText(".money", "Free");
+        assertThat(text(".verdict")).contains("expired", "buyers");
+    }
+
+    @Test
     void anImportsPreviewShowsANewCampaignsAmounts(@TempDir Path dir) throws IOException {
         choose(
                 dir.resolve("new.jsonl"),
@@ -140,6 +160,18 @@ class ConsoleStatesTest extends BrowserTest {
         press("Check it again");
         awaitText("main", "sale daily_budget 50.00 200.00");
         assertThat(api.get("/v1/campaigns/sale").text("daily_budget")).isEqualTo("50.00");
+    }
+
+    @Test
+    void theFleetsPageSaysWhoStoppedAndStartedAnExchangeAndWhen() {
+        fleet.stop("exchange", "one");
+        api.setWallTime(START.plusSeconds(120));
+        api.call("PUT", "/v1/bidding", "{\"enabled\": true, \"exchange\": \"one\"}")
+                .expect(200);
+        open("read", "");
+        awaitText("main", """
+                2020-01-04 12:02 on-call Started for the exchange one
+                2020-01-04 12:00 on-call Stopped for the exchange one""");
     }
 
     private void choose(Path file, String content) throws IOException {

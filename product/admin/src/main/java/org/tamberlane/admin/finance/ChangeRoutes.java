@@ -2,6 +2,8 @@ package org.tamberlane.admin.finance;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -17,17 +19,23 @@ import org.tamberlane.admin.http.Table;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.Reports;
+import org.tamberlane.books.command.Turn;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.books.history.CampaignHistory;
 import org.tamberlane.books.history.GroupChanges;
 import org.tamberlane.books.state.GroupBook;
+import org.tamberlane.books.state.PastTurns;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.Money;
 
-/** Who changed each campaign, and when. */
+/** Who changed each campaign, group and stop switch, and when. */
 public record ChangeRoutes(Shards shards) {
     private static final List<String> WHO_AND_WHEN = List.of("campaign", "version", "time", "actor", "day");
+    private static final List<String> WHAT = List.of("field", "previous", "value");
+
+    /** No campaign's id has a slash. */
+    private static final String SWITCHES = "fleet/bidding";
 
     private interface Printer {
         void print(String campaign, CampaignChange change, Table table) throws IOException;
@@ -44,8 +52,12 @@ public record ChangeRoutes(Shards shards) {
     private void fields(Call call) throws IOException {
         Optional<String> onlyField = call.query().text("field");
         Optional<String> onlyActor = call.query().text("actor");
+        if (call.query().text("campaign").equals(Optional.of(SWITCHES))) {
+            turns(call, onlyField, onlyActor);
+            return;
+        }
         Iterator<Iterable<GroupChanges.Change>> ofGroups = groupChanges(call).iterator();
-        Table all = send(call, List.of("field", "previous", "value"), (campaign, change, table) -> {
+        Table all = send(call, WHAT, (campaign, change, table) -> {
             if (onlyActor.map(change.actor()::equals).orElse(true)) {
                 for (FieldChange field : FieldChange.of(campaign, change)) {
                     if (onlyField.map(field::isWithin).orElse(true)) {
@@ -73,6 +85,35 @@ public record ChangeRoutes(Shards shards) {
             }
         }
         all.finish();
+    }
+
+    /** Every turn reaches the first shard. */
+    private void turns(Call call, Optional<String> onlyField, Optional<String> onlyActor) throws IOException {
+        if (call.advertisers().isLimited()) {
+            throw new Problem(Problem.Status.FORBIDDEN, "this token is limited to some advertisers");
+        }
+        DayRange range = DayRange.of(call.query()).orElse(DayRange.ALL);
+        List<PastTurns.Dated> all = Shards.catchUp(shards.all().getFirst(), call.seen())
+                .read(books -> books.state().pastTurns());
+        Table table = table(call, WHAT);
+        for (PastTurns.Dated each : all) {
+            Turn turn = each.turn();
+            FieldChange field = FieldChange.of(turn);
+            Instant time = Instant.ofEpochMilli(each.wallMillis());
+            LocalDate day = LocalDate.ofInstant(time, ZoneOffset.UTC);
+            if (range.contains(day)
+                    && onlyActor.map(turn.actor()::equals).orElse(true)
+                    && onlyField.map(field::isWithin).orElse(true)) {
+                table.text(SWITCHES).number(turn.number());
+                table.text(time.toString()).text(turn.actor()).text(day.toString());
+                table.text(field.name()).text(field.previous()).text(field.value());
+            }
+        }
+        table.finish();
+    }
+
+    private static Table table(Call call, List<String> columns) throws IOException {
+        return call.table(Stream.concat(WHO_AND_WHEN.stream(), columns.stream()).toList());
     }
 
     private Stream<Iterable<GroupChanges.Change>> groupChanges(Call call) {
@@ -122,8 +163,7 @@ public record ChangeRoutes(Shards shards) {
         DayRange range = DayRange.of(call.query()).orElse(DayRange.ALL);
         Iterator<CampaignHistory> histories =
                 histories(call, call.query().text("campaign")).iterator();
-        Table table = call.table(
-                Stream.concat(WHO_AND_WHEN.stream(), columns.stream()).toList());
+        Table table = table(call, columns);
         while (histories.hasNext()) {
             CampaignHistory history = histories.next();
             for (CampaignChange change : history.changes(range.first(), range.last())) {

@@ -8,10 +8,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.campaigns.Difference;
 import org.tamberlane.admin.http.HeavyWork;
+import org.tamberlane.books.command.Turn;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.books.history.CampaignChange.Settings;
 import org.tamberlane.books.history.GroupChanges;
+import org.tamberlane.campaign.json.Json;
 
 /**
  * One field of a campaign's JSON that an edit changed. A list is shown as JSON, and an absent field as null.
@@ -51,6 +53,13 @@ record FieldChange(
         return Difference.between(change.before(), change.after()).stream()
                 .map(each -> new FieldChange(each.field(), text(each.from()), text(each.to())))
                 .toList();
+    }
+
+    static FieldChange of(Turn turn) {
+        String scope = Json.name(turn.id().scope());
+        String name = turn.id().name();
+        return new FieldChange(
+                name.isEmpty() ? scope : scope + "." + name, null, turn.stopped() ? "stopped" : "started");
     }
 
     /** Whether it is this field, or a member of it. */

@@ -45,7 +45,7 @@ public record BiddingRoutes(Shards shards, StopSwitches switches, Stalls stalls,
         var fence = new Fence(call, stalls);
         ObjectNode json = call.jsonAtOnce();
         Switch turn = new Value(json, "").object(this::read);
-        Switch once = turn.withKey(EditKeys.of(call, json));
+        Switch once = turn.withKey(EditKeys.of(call, json)).by(call.actor());
         if (turn.stopped()
                 && turn.scope() != Scope.EVERYTHING
                 && switches.onThisNode().stream().map(turn::applyTo).anyMatch(BiddingRoutes::namesTooMany)) {

@@ -12,7 +12,7 @@ export function effectsOfSave(before, entered, saved) {
       ? [`The ad ${ad.id} has changed, so its review is pending again at ${reset.join(", ")}.`]
       : [];
   });
-  const moves = before.time_zone === saved.time_zone ? [] : [moveTo(saved.time_zone)];
+  const moves = saved.creatives && before.time_zone !== saved.time_zone ? [moveTo(saved.time_zone)] : [];
   return [...resets, ...moves, ...(saved.warnings ?? []).map((/** @type {any} */ warning) => warning.detail)];
 }
 

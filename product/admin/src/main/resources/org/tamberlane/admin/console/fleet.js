@@ -3,7 +3,7 @@ import { call } from "./api.js";
 import { bars, sparkline } from "./charts.js";
 import { el, figure, fill, pill, set } from "./dom.js";
 import { count, millis, percent } from "./format.js";
-import { stopSwitch } from "./switch.js";
+import { pastTurns, stopSwitch } from "./switch.js";
 
 const MOST_NODES_NAMED = 8;
 
@@ -32,10 +32,11 @@ const REGION_STATES = {
 /** @type {(root: HTMLElement) => import("./main.js").Page} */
 export function fleetPage(root) {
   const switches = stopSwitch();
+  const turns = pastTurns();
   const live = el("span.muted.claim");
   const body = el("div.stack");
   const part = el("div.stack", el("div.row.apart", el("h1", "Fleet"), live), switches.banner, body);
-  fill(root, part, switches.controls);
+  fill(root, part, switches.controls, turns.part);
   async function refreshTraffic() {
     const [traffic, status] = await Promise.all([call("traffic", {}, JSON.parse), call("nodes")]);
     live.textContent = `Live from ${status.seen_from}, with the last two minutes`;
@@ -51,6 +52,7 @@ export function fleetPage(root) {
         everyMillis: 3000,
         run: switches.refresh,
       },
+      turns,
     ],
   };
 }

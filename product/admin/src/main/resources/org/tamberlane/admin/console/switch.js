@@ -1,9 +1,12 @@
 /** The stop switch, for a token that may work it. */
-import { call, isOperator, positionOf } from "./api.js";
-import { el, fill, set } from "./dom.js";
+import { call, callLines, isOperator, positionOf } from "./api.js";
+import { el, fill, set, table } from "./dom.js";
 import { button } from "./editors.js";
 import { keepUnsettledInView } from "./notices.js";
 import { outcomeOf } from "./outcome.js";
+import { localTime } from "./zones.js";
+
+const SHOWN_TURNS = 20;
 
 /** @typedef {{region?: string, exchange?: string}} Scope */
 
@@ -64,4 +67,23 @@ export function stopSwitch() {
     turn(false, kind.value ? { [kind.value]: name.value.trim() } : {});
   };
   return { banner, controls, refresh: async () => show(await call("bidding")) };
+}
+
+/** Who turned the switches lately. @type {() => import("./main.js").Refresh} */
+export function pastTurns() {
+  const part = set(el("section.card"), { hidden: "" });
+  async function run() {
+    // A node of an older release has no such record.
+    const { lines } = await callLines("changes?campaign=fleet/bidding", Infinity).catch((error) =>
+      error.status === 404 ? { lines: [] } : Promise.reject(error),
+    );
+    const rows = lines.slice(-SHOWN_TURNS).map(({ time, actor, field, value }) => {
+      const [kind, ...name] = field.split(".");
+      const what = `${value === "stopped" ? "Stopped" : "Started"} ${where({ [kind]: name.join(".") })}`;
+      return [localTime(time, "UTC").replace("T", " "), actor || "–", what];
+    });
+    fill(part, el("h2", "Its latest turns"), table(["Time in UTC", "By", "What"], rows.reverse())).hidden =
+      rows.length === 0;
+  }
+  return { about: "the stop switch's turns", part, everyMillis: 5000, run };
 }

@@ -213,6 +213,7 @@ public sealed interface EditCommand extends Command {
      * @param name the region or exchange; ignored for everything
      * @param after a start ends only the {@link Turn} of this number, unless it is {@link #ANY_TURN}
      * @param fence a start is {@link Result.Fenced} if the switch was stopped after this
+     * @param actor as for a {@link Turn}
      */
     record Switch(
             Scope scope,
@@ -220,11 +221,12 @@ public sealed interface EditCommand extends Command {
             boolean stopped,
             long key,
             long after,
-            @Nullable EditPosition fence) implements EditCommand {
+            @Nullable EditPosition fence,
+            String actor) implements EditCommand {
         public static final long ANY_TURN = -1;
 
         public Switch(Scope scope, String name, boolean stopped, long key) {
-            this(scope, name, stopped, key, ANY_TURN, null);
+            this(scope, name, stopped, key, ANY_TURN, null, "");
         }
 
         public Switch(Scope scope, String name, boolean stopped) {
@@ -232,15 +234,19 @@ public sealed interface EditCommand extends Command {
         }
 
         public Switch withKey(long newKey) {
-            return new Switch(scope, name, stopped, newKey, after, fence);
+            return new Switch(scope, name, stopped, newKey, after, fence, actor);
         }
 
         public Switch onlyAfter(long number) {
-            return new Switch(scope, name, stopped, key, number, fence);
+            return new Switch(scope, name, stopped, key, number, fence, actor);
         }
 
         public Switch withFence(@Nullable EditPosition newFence) {
-            return new Switch(scope, name, stopped, key, after, newFence);
+            return new Switch(scope, name, stopped, key, after, newFence, actor);
+        }
+
+        public Switch by(String newActor) {
+            return new Switch(scope, name, stopped, key, after, fence, newActor);
         }
 
         public Turn.Id id() {
@@ -285,6 +291,9 @@ public sealed interface EditCommand extends Command {
             if (out.has(Format.FENCED_EDITS)) {
                 out.optional(fence, EditPosition::write);
             }
+            if (out.has(Format.NAMED_TURNS) && !actor.isEmpty()) {
+                out.text(actor);
+            }
         }
 
         static Switch read(WireReader in) {
@@ -294,7 +303,8 @@ public sealed interface EditCommand extends Command {
                     in.flag(),
                     readKey(in),
                     in.more() ? in.number() : ANY_TURN,
-                    in.more() ? in.optional(EditPosition::read) : null);
+                    in.more() ? in.optional(EditPosition::read) : null,
+                    in.more() ? in.text() : "");
         }
     }
 

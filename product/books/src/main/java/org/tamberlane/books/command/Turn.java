@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.tamberlane.books.command.EditCommand.Switch;
 import org.tamberlane.escrow.message.Stops;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -15,8 +16,13 @@ import org.tamberlane.escrow.wire.WireWriter;
  *
  * @param number odd while it is stopped
  * @param key of the command that made it, so that a shard which copies the turn knows that command for a repeat
+ * @param actor who made it. Empty for the ledger itself, and before {@link Format#NAMED_TURNS}
  */
-public record Turn(Id id, long number, long key) {
+public record Turn(Id id, long number, long key, String actor) {
+    public Turn(Id id, long number, long key) {
+        this(id, number, key, "");
+    }
+
     /** One switch. The fleet's has no name. */
     public record Id(Switch.Scope scope, String name) {
         public static final Id SHARD = new Id(Switch.Scope.SHARD, "");
@@ -51,9 +57,12 @@ public record Turn(Id id, long number, long key) {
 
     public static void write(WireWriter out, Turn turn) {
         turn.id.write(out).number(turn.number).number(turn.key);
+        if (out.has(Format.NAMED_TURNS) && !turn.actor.isEmpty()) {
+            out.text(turn.actor);
+        }
     }
 
     public static Turn read(WireReader in) {
-        return new Turn(Id.read(in), in.amount(), in.number());
+        return new Turn(Id.read(in), in.amount(), in.number(), in.more() ? in.text() : "");
     }
 }

@@ -236,6 +236,10 @@ public final class ShardState {
         return switches.inForce();
     }
 
+    public List<PastTurns.Dated> pastTurns() {
+        return switches.past.all();
+    }
+
     public List<Turn> turns() {
         return switches.turns();
     }

@@ -95,6 +95,9 @@ public final class SnapshotLayout {
                 users.writeAdded(out);
             });
         }
+        if (state.timeline.format() >= Format.NAMED_TURNS) {
+            state.switches.past.write(header);
+        }
         state.campaigns.accounts.sums.noteSnapshot();
         return new Snapshot(header.toBytes(), pages);
     }
@@ -201,6 +204,9 @@ public final class SnapshotLayout {
                 state.userEdits.read(in);
                 state.users.readAdded(in);
             });
+        }
+        if (state.timeline.format() >= Format.NAMED_TURNS) {
+            state.switches.past.read(header);
         }
         return state;
     }

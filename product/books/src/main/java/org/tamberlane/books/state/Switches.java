@@ -35,6 +35,8 @@ final class Switches {
     /** Without the shard's own stop, from the format that numbers turns. */
     Stops stops = Stops.NONE;
 
+    final PastTurns past = new PastTurns();
+
     Switches(Timeline timeline, RecentEdits recentEdits, EditOrder order) {
         this.order = order;
         this.timeline = timeline;
@@ -103,15 +105,21 @@ final class Switches {
         if (!isOrdered()) {
             stops = flip.applyTo(stops);
         } else if (flip.stopped()) {
-            set(new Turn(flip.id(), number + 1 + number % 2, flip.key()));
+            set(new Turn(flip.id(), number + 1 + number % 2, flip.key(), flip.actor()));
         } else if (number % 2 == 1 && (flip.after() == Switch.ANY_TURN || flip.after() == number)) {
-            set(new Turn(flip.id(), number + 1, flip.key()));
+            set(new Turn(flip.id(), number + 1, flip.key(), flip.actor()));
         }
         return Result.DONE;
     }
 
     private void set(Turn turn) {
-        turnById.put(turn.id(), turn);
+        boolean isNamed = timeline.format() >= Format.NAMED_TURNS;
+        Turn last = turnById.put(turn.id(), isNamed ? turn : new Turn(turn.id(), turn.number(), turn.key()));
+        // One stop comes twice if another shard gave it a higher number.
+        boolean isRenumbered = last != null && turn.key() != Command.NO_KEY && turn.key() == last.key();
+        if (isNamed && !isRenumbered && !turn.id().equals(Turn.Id.SHARD)) {
+            past.add(turn, timeline.wallMillis());
+        }
         if (turn.stopped() && order.isKept()) {
             markById.put(turn.id(), order.nextMark());
         }
