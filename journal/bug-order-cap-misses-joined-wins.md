@@ -10,6 +10,6 @@
 
 **Relatives.** From reading: each ledger node has its own cache, so regions can disagree. This is what is left of [the moved cap](bug-moved-cap-forgets-wins.md).
 
-**Suggested fix.** Keep the order in `Known`, and decode again when it differs.
+**Fix.** The cache keeps the groups too, and is renewed when they differ. The script is the test.
 
-**State.** Open.
+**Cost.** One comparison for each campaign in a batch.

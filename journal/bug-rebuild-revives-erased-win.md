@@ -10,6 +10,8 @@
 
 **Relatives.** From reading: such a bid's win also counts if its notice comes after the erasure, or if the store was not level. The bid must precede the erasure by less than the clock's lead.
 
-**Suggested fix.** Date an erasure 1.5 s ahead, and answer only when that time has passed.
+**Fix.** An erasure is dated 1.5 s further ahead, and is answered once that time has passed. The script is the test.
 
-**State.** Open.
+Dating a win by its place in the log would need no wait. But it would miss a notice that comes after the erasure, and drift could move a later win before it.
+
+**Cost.** An erasure takes about 1.8 s, where it took 0.3.

@@ -10,6 +10,8 @@
 
 **Relatives.** From reading: ten campaigns with caps of 3 leave their advertiser 16 of 30 wins. `mostByKey` is for the whole batch, so another user's win can set the size. This is what is left of [the moved cap](bug-moved-cap-forgets-wins.md).
 
-**Suggested fix.** Give a counter with no cap `MOST_SPARE_WINS` always.
+**Fix.** A counter with no cap always keeps 100 wins, and a batch trims a key to the largest size that it names.
 
-**State.** Open.
+**Tests.** The script, and `CountersTest`, which had asserted the old size.
+
+**Cost.** A busy user has up to 100 entries for each order and advertiser, where it had as few as 16.

@@ -25,6 +25,9 @@ public final class Profile {
     /** The head of an erasure. It hides the older entries of the id's other spellings. */
     public static final long ERASED = keyOf(" erased");
 
+    /** A bidder whose clock is no further ahead of the books dates its bids by that clock. */
+    public static final long MOST_CLOCK_LEAD_MILLIS = 1_500;
+
     private static final int DROPPED_BIT = 1 << 11;
     private static final int HOURS_MASK = DROPPED_BIT - 1;
     private static final int SERIAL_BITS = 22;

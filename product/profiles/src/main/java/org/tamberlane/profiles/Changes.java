@@ -50,7 +50,7 @@ final class Changes {
         }
         for (Batch.Impression each : batch.impressions()) {
             touch(each.user()).add(new Entry(each.head(), each.tail()));
-            mostByKey.put(Profile.key(each.head()), each.most());
+            mostByKey.merge(Profile.key(each.head()), each.most(), Math::max);
             if (each.lostFromMillis() != 0) {
                 resentByUser
                         .computeIfAbsent(each.user(), _ -> new ArrayList<>(1))

@@ -21,6 +21,7 @@ import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.books.users.Audience;
 import org.tamberlane.books.users.UserBook;
+import org.tamberlane.campaign.Profile;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.escrow.token.UserHasher;
 import org.tamberlane.escrow.wire.Format;
@@ -53,8 +54,10 @@ record ErasureRoute(UserShard home, Stalls stalls) {
         // This node's clock only narrows down a time that the books bear out.
         long leadMillis = System.currentTimeMillis() - nowMillis;
         boolean agrees = leadMillis >= -MOST_LEAD_MILLIS && leadMillis < MOST_LAG_MILLIS;
-        long lagMillis = agrees ? Math.max(leadMillis, 0) : MOST_LAG_MILLIS;
-        long doubtMillis = (agrees ? Math.abs(leadMillis) : MOST_LAG_MILLIS) + MARGIN_MILLIS;
+        long lagMillis = agrees
+                ? Math.min(Math.max(leadMillis, 0) + Profile.MOST_CLOCK_LEAD_MILLIS, MOST_LAG_MILLIS)
+                : MOST_LAG_MILLIS;
+        long doubtMillis = lagMillis + (agrees ? Math.max(-leadMillis, 0) : 0) + MARGIN_MILLIS;
         long erasedMillis = LongStream.concat(users.stream().mapToLong(user -> user), hasher.spellings(call.id(), true))
                 .map(user -> home.read(state -> pastListsOf(user, nowMillis + lagMillis, state.users())))
                 .max()

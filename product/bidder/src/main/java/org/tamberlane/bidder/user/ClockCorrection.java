@@ -2,13 +2,14 @@ package org.tamberlane.bidder.user;
 
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import org.tamberlane.campaign.Profile;
 
 /** What to add to this machine's wall clock to get the books' time. A seal's time can only lag, so the highest of late is believed. */
 final class ClockCorrection {
     private static final long SPAN_NANOS = Duration.ofSeconds(15).toNanos();
 
     // Between these, the difference may be no more than a seal's age and the ledger's own error.
-    private static final long LEAST_MILLIS = -1_500;
+    private static final long LEAST_MILLIS = -Profile.MOST_CLOCK_LEAD_MILLIS;
     private static final long MOST_MILLIS = 250;
 
     /** No two live seals differ by as much, unless the books' time has been taken back. */

@@ -31,7 +31,8 @@ final class CappedWins {
     private final HostedShard shard;
     private final Map<Integer, Known> countersByCampaign = new ConcurrentHashMap<>();
 
-    private record Known(long revision, Counters counters) {}
+    /** Joining an order that has no cap makes no new revision. */
+    private record Known(long revision, List<GroupId> groups, Counters counters) {}
 
     record Win(long bidMillis, boolean isBeforeTurn, Batch.Impression impression) {}
 
@@ -108,9 +109,10 @@ final class CappedWins {
 
     /** Publishing may copy a large offer while the books wait, so that is done once for each revision. */
     private Counters countersOf(int campaign) {
-        Known known = countersByCampaign.getOrDefault(campaign, new Known(-1, new Counters(List.of(), 0)));
+        Known known = countersByCampaign.getOrDefault(campaign, new Known(-1, List.of(), new Counters(List.of(), 0)));
         Known latest = shard.read(books -> Optional.ofNullable(books.state().campaign(campaign))
-                        .filter(book -> book.listing().revision() != known.revision)
+                        .filter(book -> book.listing().revision() != known.revision
+                                || !groupsOf(book.packed().outline()).equals(known.groups))
                         .map(book -> Map.entry(book.published(), book.packed().outline())))
                 .map(found -> decode(found.getKey(), found.getValue()))
                 .orElse(known);
@@ -118,13 +120,18 @@ final class CappedWins {
         return latest.counters;
     }
 
-    private static Known decode(Definition definition, Campaign outline) {
-        List<GroupId> groups = Stream.concat(
+    private static List<GroupId> groupsOf(Campaign outline) {
+        return Stream.concat(
                         Stream.ofNullable(outline.order()).map(GroupId::order),
                         Stream.of(GroupId.advertiser(outline.advertiser())))
                 .toList();
+    }
+
+    private static Known decode(Definition definition, Campaign outline) {
+        List<GroupId> groups = groupsOf(outline);
         return new Known(
                 definition.sequence(),
+                groups,
                 Counters.of(
                         outline.id(),
                         groups,

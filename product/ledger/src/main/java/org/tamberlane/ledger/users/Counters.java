@@ -19,8 +19,8 @@ record Counters(List<Counter> all, int cappedHours) {
 
     private static final int LEAST_KEPT_WINS = 16;
 
-    /** For an owner with no cap, whose wins must not crowd a profile. */
-    private static final int MOST_SPARE_WINS = 100;
+    /** For an owner with no cap, whose wins must not crowd a profile. Its campaigns must all give the same number. */
+    private static final int SPARE_WINS = 100;
 
     /** What a profile keeps for the caps of one campaign, order or advertiser. */
     record Counter(long key, int hours, int most) {
@@ -41,8 +41,7 @@ record Counters(List<Counter> all, int cappedHours) {
         Counter widest = byKey.values().stream().reduce(least, Counter::widest);
         Stream.concat(Stream.of(""), groups.stream().map(FrequencyCap::nameOf))
                 .map(group -> FrequencyCap.key(group, campaign))
-                .forEach(key ->
-                        byKey.putIfAbsent(key, new Counter(key, widest.hours, Math.min(widest.most, MOST_SPARE_WINS))));
+                .forEach(key -> byKey.putIfAbsent(key, new Counter(key, widest.hours, SPARE_WINS)));
         return new Counters(List.copyOf(byKey.values()), caps.isEmpty() ? 0 : widest.hours);
     }
 }

@@ -12,15 +12,15 @@ class CountersTest {
     private static final List<GroupId> GROUPS = List.of(GroupId.order("spring"), GroupId.advertiser("acme"));
 
     @Test
-    void aWinIsFiledAlikeWhicheverOwnerHasTheCap() {
+    void aWinIsFiledUnderEveryOwnerAndThoseWithNoCapKeepAHundred() {
         List<FrequencyCap> caps = Stream.of("", "ORDER spring", "ADVERTISER acme")
                 .map(owner -> new FrequencyCap(20, "7d", owner))
                 .toList();
-        List<Counters.Counter> expected = caps.stream()
-                .map(cap -> new Counters.Counter(cap.key("sale"), 7 * 24, 40))
-                .toList();
 
         for (FrequencyCap cap : caps) {
+            List<Counters.Counter> expected = caps.stream()
+                    .map(each -> new Counters.Counter(each.key("sale"), 7 * 24, each.equals(cap) ? 40 : 100))
+                    .toList();
             assertThat(Counters.of("sale", GROUPS, List.of(cap)).all()).containsExactlyInAnyOrderElementsOf(expected);
         }
     }
