@@ -1,0 +1,15 @@
+# A win that comes while the ledger waits for the time is backdated, and misses its cap
+
+**Found by** an independent tester, a model. **State:** Open. It is a regression, as 996f03a2 passes the script.
+
+**Promise.** A cap counts each win within 2 s of its 204, from the time of its notice (R36, U16, U18). A ledger that waits for the time takes wins (L30).
+
+**How it showed.** In `ops_awaited_time_backdates_capped_wins`, the machines boot after an outage of three hours, and every clock is right. A timely win of a long window comes before `ledger confirm-time`.
+Six seconds later, under a cap of one an hour, its user got 22 and 23 of 40 bids in two runs. The win log keeps a `notice_time` that is three hours early. A win after the confirmation had the right time, and stopped all bids.
+
+**Cause.** `UserFeed.answer` checks `isSet` but not `awaitsTime`, so seals go on with the time at which the outage began. `ClockCorrection` takes that for the truth, and `NoticeEndpoint` moves the notice back by the whole outage.
+A bidder that has just started does so at once. A longer cap ends early by that much.
+
+**Relatives.** [A list's `ttl`](bug-confirm-time-ends-new-list.md) suffers from the same stale time.
+
+**Suggested fix.** Put no time in a seal while the shard awaits it. Bidders already ignore a zero.
