@@ -1,6 +1,6 @@
 # `ledger confirm-time` ends a list that was uploaded while the ledger waited
 
-**Found by** an independent tester, a model. **State:** Open. It is a regression, as 996f03a2 passes the script.
+**Found by** an independent tester, a model. It was a regression, as 996f03a2 passes the script.
 
 **Promise.** A list is empty only after its `ttl` (U30), `blocked_audiences` refuses its users (U33), and a ledger that waits for the time takes edits (L30).
 
@@ -12,4 +12,8 @@ So the outage, which came before the upload, is taken off the `ttl`. A list with
 
 **Relatives.** From reading, `ledger upgrade` to format 8 gives every list its end by the same stale time.
 
-**Suggested fix.** Give a list no end in wall time while the shard awaits the time, so that it gets one at the confirmation. Where a majority's clocks are ahead of the books, do the same, or refuse a `ttl` with 503.
+**Fix.** A list's end is counted from the later of the books' time and a majority's clocks. If those clocks are wrongly ahead, ledger time still ends the list. While the shard waits and the clocks disagree, it gets no end yet.
+
+**Test.** `UserBookTest.aListThatIsUploadedWhileTheBooksAreBehindOutlastsTheirCorrection`, which failed before.
+
+**Cost.** None. From reading, an upload in the second before the first clock reports after an outage still gets the stale time.

@@ -220,6 +220,15 @@ class WriteConditionsTest {
         row.undo.send(api).expect(503);
     }
 
+    @Test
+    void aStopAppliesWhateverVersionItNames() {
+        assertThat(json("PUT", "/v1/bidding", "{'enabled': false}")
+                        .send(api, "If-Match", "*")
+                        .expect(200)
+                        .text("enabled"))
+                .isEqualTo("false");
+    }
+
     /** As the ledger's own routes are. */
     @Test
     void aRouteThatDeclaresNoConditionsRefusesThemAll() {

@@ -38,13 +38,17 @@ public record BiddingRoutes(Shards shards, StopSwitches switches, Stalls stalls,
         return List.of(
                 Route.get("/v1/bidding", call -> send(call, switches.read(call.seen())))
                         .scoped(),
-                new Route("PUT", "/v1/bidding", Role.OPERATE, List.of(), this::turn).honouring(Condition.FENCE));
+                new Route("PUT", "/v1/bidding", Role.OPERATE, List.of(), this::turn).honouring(Condition.values()));
     }
 
     private void turn(Call call) throws IOException {
         var fence = new Fence(call, stalls);
         ObjectNode json = call.jsonAtOnce();
         Switch turn = new Value(json, "").object(this::read);
+        // A switch has no version, but no header may keep a stop from applying.
+        if (!turn.stopped()) {
+            Condition.VERSION.refuseIn(call);
+        }
         Switch once = turn.withKey(EditKeys.of(call, json)).by(call.actor());
         if (turn.stopped()
                 && turn.scope() != Scope.EVERYTHING

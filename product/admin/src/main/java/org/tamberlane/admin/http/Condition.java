@@ -1,7 +1,6 @@
 package org.tamberlane.admin.http;
 
 import java.util.List;
-import java.util.Optional;
 import org.tamberlane.admin.shard.Position;
 
 /**
@@ -20,8 +19,12 @@ public enum Condition {
         this.headers = List.of(headers);
     }
 
-    /** The header by which the call asks for it, if it does. */
-    Optional<String> headerIn(Call call) {
-        return headers.stream().filter(name -> call.header(name).isPresent()).findFirst();
+    /** Throws if the call asks for it. */
+    public void refuseIn(Call call) {
+        for (String header : headers) {
+            if (call.header(header).isPresent()) {
+                throw Problem.invalid(header, "cannot go with this call, which would pass it over");
+            }
+        }
     }
 }

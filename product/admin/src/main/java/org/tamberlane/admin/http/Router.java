@@ -97,10 +97,8 @@ public final class Router {
 
     private void requireHonoured(Route route, Call call) {
         for (Condition condition : Condition.values()) {
-            String header = condition.headerIn(call).orElse(null);
-
-            if (header != null && !route.conditions().contains(condition)) {
-                throw Problem.invalid(header, "cannot go with this call, which would pass it over");
+            if (!route.conditions().contains(condition)) {
+                condition.refuseIn(call);
             }
         }
         // With no fence, only a sender who is still there shows that a write is not late.

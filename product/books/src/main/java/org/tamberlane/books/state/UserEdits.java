@@ -3,6 +3,7 @@ package org.tamberlane.books.state;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -63,10 +64,13 @@ public final class UserEdits {
         };
     }
 
-    /** A list gets its end in wall time at the first call after it was set. */
+    /** A list gets its end in wall time at the first call after it was set. The books may be behind the clocks then, and leap later. */
     void followWallTime() {
-        if (timeline.format() >= Format.STAMPED_USERS) {
-            users.followWallTime(timeline.wallMillis(), timeline.wallClock.nowMillis() - timeline.ledgerMillis());
+        WallClock clock = timeline.wallClock;
+        OptionalLong clocksMillis = clock.isSet() ? clock.clocksMillis() : OptionalLong.empty();
+        if (timeline.format() >= Format.STAMPED_USERS && (clocksMillis.isPresent() || !clock.awaitsTime())) {
+            long latestMillis = Math.max(clock.nowMillis(), clocksMillis.orElse(0));
+            users.followWallTime(timeline.wallMillis(), latestMillis - timeline.ledgerMillis());
         }
     }
 

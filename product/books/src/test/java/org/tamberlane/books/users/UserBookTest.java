@@ -110,6 +110,18 @@ class UserBookTest {
     }
 
     @Test
+    void aListThatIsUploadedWhileTheBooksAreBehindOutlastsTheirCorrection() throws IOException {
+        long startMillis = 1_800_000_000_000L;
+        long trueMillis = startMillis + 10_000_000;
+        apply(report(startMillis, 1_000), report(trueMillis, 2_000), page(1, 0, 10), set(1, 1, 100_000));
+        apply(new TimeCommand.ConfirmTime(trueMillis), report(trueMillis + 1_000, 3_000));
+        assertThat(members()).containsExactly(10);
+
+        apply(report(trueMillis + 101_000, 103_000));
+        assertThat(members()).isEmpty();
+    }
+
+    @Test
     void erasuresAndWinsKeepTheirOrderWhenTheTimeIsTakenBack() throws IOException {
         var onFalseDate = new UserCommand.Erase(List.of(new Erasure(10, 900)), Conditions.NONE);
         apply(onFalseDate);
@@ -168,6 +180,11 @@ class UserBookTest {
 
     private static SetAudience set(long list, int pages, long ttlMillis) {
         return new SetAudience("a", list, pages, ttlMillis, 0);
+    }
+
+    private static Command report(long wallMillis, long monotonicMillis) {
+        return new TimeCommand.WallTime(
+                "a", new ClockReading(wallMillis, 1, monotonicMillis), 0, List.of("a"), null, KeyPins.NONE, 0);
     }
 
     private static Command vote(String replica, long userKey) {
