@@ -23,7 +23,7 @@ And 2,568 idle connections closed that of a cut which had connected just before 
 **What was rejected.** Closing the newest connection lets a crowd hold the port shut. Slowing `accept` to give each connection a least age overflows the kernel's backlog, which costs quick callers a second.
 
 **Still open.** Until it sends its token, a caller at the crowd's own address can't be told from it. A crowd there that keeps opening three quarters of the port's limit within one handshake still closes it.
-TLS handshakes on the admin and link ports still run on those ports' one thread, and a flood of new ones was not tried.
+TLS handshakes on the admin and link ports still run on those ports' one thread, and a flood of new ones was not tried. A test that counted the links' thread's garbage for each hello could not show it: BoringSSL does the work natively, and the thread made only 8 KB.
 
 **Test.** `LimitsTest.aReadTokenCannotFillThePort`, `ConnectionLimitTest`, `WebServerTest.inputWithNoKeyIsHeldToItsShareOfTheThread` and `SharedScrapeTest`.
 

@@ -2,6 +2,7 @@ package org.tamberlane.books;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -128,6 +129,20 @@ class AbsurdEntryTest {
                 .as("what other shards copy")
                 .isEmpty();
         assertThat(story.books.state().timeline().ledgerMillis()).isEqualTo(100);
+    }
+
+    @Test
+    void aWinWhoseCommandFailsBeforeItsRowIsNotCharged() {
+        var win = new NoticeMessage.Notices(0, 1, List.of(new Notice(Notice.Kind.WIN, bid, 1, 0)));
+        byte[] entry = CommandCodec.encode(List.of(new NoticeCommand.Settle("broker", win)));
+
+        List<Result> results = story.books.applyLogged(entry, _ -> {
+            throw new IllegalStateException("a bug");
+        });
+
+        assertThat(results).first().isInstanceOf(Result.Failed.class);
+        long charged = story.books.state().campaign(bid.campaign()).today().chargedNanoUsd();
+        expectToFail(() -> assertThat(charged).isZero());
     }
 
     private static Story withTwoCampaigns() {

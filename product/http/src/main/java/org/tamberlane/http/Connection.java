@@ -118,7 +118,7 @@ final class Connection {
             return;
         }
         lastRead = lastRead == LastRead.PEEK || socket.wasReadFull() ? LastRead.PART : LastRead.ALL;
-        boolean wasKeyed = traffic.isKeyed();
+        Kind bestBefore = traffic.best();
         traffic.startRead(to - from);
         int handled = 0;
         for (Request next; (next = peek(requests)) != null; requests.advance(), handled++) {
@@ -148,8 +148,12 @@ final class Connection {
         if (traffic.isMixed()) {
             worker.gathering.sawNoticesAmongBids();
         }
-        if (!wasKeyed && traffic.isKeyed()) {
-            socket.markKeyed();
+        if (traffic.best() != bestBefore) {
+            if (traffic.best() == Kind.URGENT) {
+                socket.markKeyed();
+            } else {
+                socket.markToken();
+            }
         }
     }
 

@@ -97,6 +97,10 @@ final class Traffic {
         best = best == Kind.KEYLESS ? Kind.PATIENT : best;
     }
 
+    Kind best() {
+        return best;
+    }
+
     boolean isKeyed() {
         return best != Kind.KEYLESS;
     }

@@ -230,6 +230,32 @@ class ConnectionEndTest extends ListenerRig {
         assertThat(newest.send(echo("c")).read().body()).isEqualTo("c");
     }
 
+    @Test
+    void connectionsThatShowOnlyATokenCannotFillTheListener() throws Exception {
+        listener.close();
+        maxConnections = 10;
+        listener = start(Duration.ofMinutes(1));
+        List<RawClient> crowd = new ArrayList<>();
+        for (int i = 0; i < maxConnections; i++) {
+            crowd.add(connect());
+            assertThat(crowd.getLast()
+                            .send(RawClient.post("/patient", "", ""))
+                            .read()
+                            .status())
+                    .isEqualTo(410);
+        }
+        RawClient exchange = crowd.get(7);
+        assertThat(exchange.send(echo("a")).read().body()).isEqualTo("a");
+        // Its first answer may leave before its key is noted.
+        assertThat(exchange.send(echo("a")).read().body()).isEqualTo("a");
+
+        established();
+        established();
+
+        assertThat(exchange.send(echo("b")).read().body()).isEqualTo("b");
+        assertThat(crowd.getFirst().send(echo("c")).read().body()).isEqualTo("c");
+    }
+
     private RawClient established() throws Exception {
         RawClient client = connect();
         assertThat(client.send(echo("a")).read().body()).isEqualTo("a");

@@ -75,6 +75,7 @@ public final class Acceptor {
         sockets.poller.watch(fd(), 0, Poller.READ);
         while (!stopping) {
             int mostOpen = cap.getAsInt();
+            open.setPlaces(mostOpen);
             if (open.count() >= mostOpen + CLOSING_SOCKETS) {
                 LockSupport.parkNanos(LOOK_NANOS);
             } else if (!acceptOne()) {

@@ -391,6 +391,11 @@ public final class ClientSocket {
         all.markKeyed(this);
     }
 
+    /** The same, if not too many others are kept for a token alone. */
+    public void markToken() {
+        all.markToken(this);
+    }
+
     /** Call it once, when the input has ended. */
     public void close() {
         if (tls != null) {

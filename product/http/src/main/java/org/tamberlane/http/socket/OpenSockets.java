@@ -11,6 +11,10 @@ public final class OpenSockets {
     /** Shut down here, and still to be read to their end and closed by their threads. */
     private final Set<ClientSocket> dropped = new HashSet<>();
 
+    /** Those that a token alone protects. Anyone who has seen an ad has one, so they get only a share of the places. */
+    private final Set<ClientSocket> keptByToken = new HashSet<>();
+
+    private volatile int mostKeptByToken;
     private volatile int count;
 
     public int count() {
@@ -22,8 +26,19 @@ public final class OpenSockets {
         count = count + 1;
     }
 
+    void setPlaces(int places) {
+        mostKeptByToken = (int) (places * 3L / 4);
+    }
+
+    synchronized void markToken(ClientSocket socket) {
+        if (keptByToken.size() < mostKeptByToken && keyless.remove(socket)) {
+            keptByToken.add(socket);
+        }
+    }
+
     synchronized void markKeyed(ClientSocket socket) {
         keyless.remove(socket);
+        keptByToken.remove(socket);
     }
 
     /** Drops sockets that have shown no key, until only {@code most} of any kind are left. */
@@ -38,6 +53,7 @@ public final class OpenSockets {
     void close(ClientSocket socket) {
         synchronized (this) { // First, so that no later holder of the same number is shut down.
             keyless.remove(socket);
+            keptByToken.remove(socket);
             dropped.remove(socket);
             count = count - 1;
         }
