@@ -217,8 +217,10 @@ final class Throttle {
         if (perMilli * SLOWED_MILLIS / 2 >= 2 * bid) {
             return perMilli * (SLOWED_MILLIS / 2 + LEASED_MILLIS) - bidInLast.applyAsDouble(SLOWED_MILLIS);
         }
-        // So slow a plan makes one bid at a time.
-        return bid / perMilli < money.holdMillis() && bidInLast.applyAsDouble(bid / perMilli) == 0 ? bid : 0;
+        // So slow a plan makes one bid at a time. What cheaper bids have left over buys none.
+        return bid / perMilli < money.holdMillis() && bidInLast.applyAsDouble(bid / perMilli) == 0
+                ? bid + (double) (money.leased() % Math.max(1, money.bid()))
+                : 0;
     }
 
     /** About the lead with which the next day starts. */
