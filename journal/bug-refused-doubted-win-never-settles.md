@@ -10,6 +10,8 @@
 
 **Relatives.** From reading: an unpriced notice with a smaller multiplier than its bid's does the same.
 
-**Suggested fix.** Compare a further notice with the stated cost, without the doubted part.
+**Fix.** An unpriced win counts for its whole bid whatever it states, so a cheaper unpriced notice is no news to `RefusedBills`. Only a believable price is.
 
-**State.** Open.
+**Test.** `DeferredWinsTest.aNoticeIsDeferredOnlyUntilItsFirstRound` has each kind of win, before and past the horizon. The tester's case failed first.
+
+**Cost.** None.

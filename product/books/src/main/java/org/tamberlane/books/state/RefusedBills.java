@@ -64,7 +64,8 @@ final class RefusedBills {
             return false;
         }
         RecordedWin before = known.refused(notice);
-        return before == null || before.isRepricedBy(notice, timeline.format());
+        // An unpriced win counts for its whole bid, so a cheaper one changes nothing.
+        return before == null || before.isRepricedBy(notice);
     }
 
     /** Must come before a win goes on record, since its record then counts. Returns whether it had been refused. */
