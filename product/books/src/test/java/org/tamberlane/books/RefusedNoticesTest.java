@@ -2,6 +2,7 @@ package org.tamberlane.books;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.books.Story.DOLLAR;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.util.List;
 import java.util.stream.LongStream;
@@ -56,6 +57,17 @@ class RefusedNoticesTest {
         assertThat(new Spool(story).forward(spooled, spooled)).containsOnly(Receipt.SAVED);
         assertRefused(0);
         assertThat(story.books.reports().refusals()).isEmpty();
+    }
+
+    /** Expected to fail. */
+    @Test
+    void aCopyCountsOnceHoweverManyOthersCameBetween() {
+        story.pass(TWO_HOURS);
+        LongStream.range(0, 33_000).forEach(time -> story.notify(late(time, false)));
+
+        story.notify(late(0, true));
+
+        expectToFail(() -> assertRefused(33_000));
     }
 
     @Test

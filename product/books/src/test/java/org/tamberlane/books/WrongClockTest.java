@@ -2,6 +2,7 @@ package org.tamberlane.books;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.books.Story.campaign;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -329,6 +330,21 @@ class WrongClockTest {
         confirm();
         run(2);
         assertThat(lead()).isZero();
+    }
+
+    /** Expected to fail. */
+    @Test
+    void suchClocksOpenNoDayEarly() {
+        nowMillis += (11 * HOUR + 55 * MINUTE) * 1_000;
+        run(2);
+        boot("abcde");
+        setErrors(10 * MINUTE, "abcde");
+        run(2);
+
+        long granted = story.holder().want(10).granted;
+
+        expectToFail(() -> assertThat(granted == 0 || story.spend().day().getDayOfMonth() == 4)
+                .isTrue());
     }
 
     @Test

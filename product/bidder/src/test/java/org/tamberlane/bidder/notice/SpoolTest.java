@@ -3,6 +3,7 @@ package org.tamberlane.bidder.notice;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tamberlane.bidder.notice.Samples.win;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -127,6 +128,20 @@ class SpoolTest {
         assertThat(forwarded).containsExactlyInAnyOrderElementsOf(wins);
         assertThat(restarted.remove(1)).isTrue();
         assertThat(dataDir.resolve("notices-0")).isEmptyDirectory();
+    }
+
+    /** Expected to fail. */
+    @Test
+    void aSectorThatIsLostForGoodLosesNoWin() throws IOException {
+        List<Notice> wins = IntStream.range(0, 400).mapToObj(Samples::win).toList();
+        new Spool(0, dataDir).append(1, wins.stream().map(List::of).toList());
+        byte[] bytes = Files.readAllBytes(file());
+        Arrays.fill(bytes, 4096, 8192, (byte) 0);
+        Files.write(file(), bytes);
+
+        List<Notice> read = new Spool(0, dataDir).read(1);
+
+        expectToFail(() -> assertThat(read).containsAll(wins));
     }
 
     private Path file() {
