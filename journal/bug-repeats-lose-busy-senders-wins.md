@@ -4,7 +4,7 @@
 
 **The promise.** A kill loses only the wins that a bidder has not yet written, and that gap is as short as the hardware allows. The README admits a longer gap for a connection that floods the bidder with repeats.
 
-**How it showed.** `stress_repeats_lose_busy_senders_wins.py` repeats it. At a bidder 150 ms from the ledger, 60 connections repeated 1,000 old wins. Another connection brought 1,000 new wins a second, with no repeat or retry. Two kills lost 4,609 of its 7,899 wins, which had been sent up to 2.4 s before. Without the repeats none of 7,900 was lost, and nor was any at 200 new wins a second. 996f03a2 lost 5,188 of 7,912.
+**How it showed.** `stress_repeats_lose_busy_senders_wins.py` repeats it. At a bidder 150 ms from the ledger, 60 connections repeated 1,000 old wins. Another connection brought 1,000 new wins a second, with no repeat or retry. Of the 3,200 that had reached the bidder's kernel, two kills lost 1,182, which had arrived up to 3.2 s before. A single kill lost 215 of 2,278. Thousands more were still in the sender's socket. Without the repeats none of 7,897 was lost, and nor was any at 200 new wins a second. Counting all that were sent, 996f03a2 lost about as many as this build: 5,188 against 4,609.
 
 **Cause.** From the code, `NoticeEndpoint.handle` calls every notice of a flooded shard `SURPLUS`, and `Connection.floods` then needs only 256 unanswered requests. The flood itself slows the answers, so an ordinary sender reaches that. It then takes turns with all 60 flooding connections, and its socket fills, which keeps it among them.
 
