@@ -1,0 +1,15 @@
+# A bidder that is cut off leaves a busy connection's wins unread, and a kill loses them
+
+**Found by** an independent tester, a model.
+
+**The promise.** A win that has arrived whole and can't be committed is kept on the bidder's disk. Only a death before its first write can lose it, and that gap is as short as the hardware allows.
+
+**How it showed.** `stress_outage_leaves_wins_unread.py` repeats it, with no repeats or overload. A bidder was cut off from its brokers. One connection brought it 1,000 new wins a second for 4 s, and it was then killed. Of 3,447 wins that its kernel had acknowledged, 1,331 never reached the win log. They had arrived up to 1.8 s before. Another run lost 1,138 of 3,237. Without the cut none of 3,949 was lost. A drain or a reset of the connection in place of the kill lost none that had arrived.
+
+**Cause.** A connection with 1,024 unanswered requests is not read (`AnswerQueue.MOST_WAITING`). Each win waits 2.5 s for its 503, even when the bidder has long heard no ledger. So in an outage a connection carries only about 400 wins a second, and the rest wait in its socket, where no `*.recent` file has them.
+
+**Relatives.** From the code, a long election or a lost majority does the same, and under overload the wait of 7 s allows only about 150 wins a second. `docs/bidder.md` lists the limit, but the README's known issues lack this loss. [A flood of repeats](bug-repeats-lose-busy-senders-wins.md) has a like effect.
+
+**Suggested fix.** When a connection's answers are full, spool its waiting wins and answer them at once.
+
+**State.** Open.
