@@ -6,6 +6,7 @@ import static org.tamberlane.books.Story.DOLLAR;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.books.Story.Holder;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.command.GroupCommand;
@@ -35,6 +37,7 @@ import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.Offer;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.wire.Format;
@@ -168,6 +171,26 @@ class GroupTest {
                 .map(edited -> EmbargoPlan.mayCut(
                         new GroupCommand.Write(edited, Merge.Part.ALL, 1, false), story.books.state()))
                 .containsExactly(true, false);
+    }
+
+    @Test
+    void soMustACampaignsLowerPriceOrChangedOffer() {
+        var lone = new Story(1);
+        Campaign stored = lone.book().packed().unpack();
+        Offer offer = stored.offer();
+        long price = offer.bidCpm().nanoUsd();
+
+        assertThat(Stream.of(
+                        offer.withBidCpm(new Money(price - 1_000)),
+                        offer.within(null, Instant.EPOCH),
+                        offer.withBidCpm(new Money(price + 1_000)).withSeats(new TreeMap<>(Map.of("x", "y"))),
+                        offer.withBidCpm(new Money(price + 1_000)),
+                        offer))
+                .map(edited -> EmbargoPlan.mayCut(
+                        new EditCommand.Edit(
+                                "ann", List.of(new CampaignWrite(stored.withOffer(edited), stored.version()))),
+                        lone.books.state()))
+                .containsExactly(true, true, true, false, false);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.tamberlane.books.leader;
 
+import java.util.Arrays;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
@@ -14,6 +15,7 @@ import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.message.GroupKeys;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.quorum.EditScope;
@@ -51,7 +53,7 @@ public final class EmbargoPlan {
                 id.kind() == GroupId.Kind.ORDER ? GroupKeys.ofOrder(id.name()) : GroupKeys.ofAdvertiser(id.name()));
     }
 
-    /** Whether it stops anything or lowers a budget, or may do so for all that these books know. */
+    /** Whether it stops anything, lowers a budget or narrows an offer, or may do so for all that these books know. */
     public static boolean mayCut(Command command, ShardState state) {
         if (command instanceof GroupCommand.Write write) {
             return mayCut(write.group(), state);
@@ -71,8 +73,19 @@ public final class EmbargoPlan {
                     || (book.terms().order() == null
                             && write.campaign().outline().order() != null)
                     || book.terms().version() < write.basedOnVersion()
-                    || Limits.of(write.campaign()).recalls(Limits.of(book.packed()));
+                    || Limits.of(write.campaign()).recalls(Limits.of(book.packed()))
+                    || mayNarrow(write.campaign(), book.packed());
         });
+    }
+
+    /** Any change but a higher price may forbid a bid. */
+    private static boolean mayNarrow(PackedCampaign after, PackedCampaign before) {
+        Money price = before.outline().offer().bidCpm();
+        Campaign outline = after.outline();
+        PackedCampaign atOldPrice =
+                after.withOutline(outline.withOffer(outline.offer().withBidCpm(price)));
+        return outline.offer().bidCpm().nanoUsd() < price.nanoUsd()
+                || !Arrays.equals(atOldPrice.offer(), before.offer());
     }
 
     private static boolean mayCut(Group group, ShardState state) {

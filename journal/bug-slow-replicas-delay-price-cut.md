@@ -1,0 +1,13 @@
+# A confirmed price cut could take over 2 s if the replicas were slow
+
+**Found by** a reader, a model, in the stated cost of [bug 80](bug-80-slow-ledger-refuses-edits.md). Nobody has shown it on real processes.
+
+**Cause.** An edit that cuts nothing may wait for a late embargo. Only a lower budget or a stop counted as a cut, though any single edit is promised to hold in 2 s.
+
+**Fix.** A lower price, and any other change of the offer, now needs a prompt embargo or gets 503. A higher price or budget still waits, as a late one allows no bid that the edit forbids. Refusing those too would bring bug 80 back.
+
+**Test.** `GroupTest.soMustACampaignsLowerPriceOrChangedOffer` failed first. `QuorumTest.aCutIsRefusedByAMajorityThatAnswersLate` shows what follows from it.
+
+**Cost.** Such edits are refused while a majority takes over 0.34 s to answer. An edit of the price copies its offer once more.
+
+**Left open.** A replica that lags behind a raise takes a later cut for a raise, if it is above its own copy's figure. That cut can be late if the replicas are slow at the same time.
