@@ -12,4 +12,4 @@
 
 **Suggested fix.** Have a broker pass over a leader whose list `NewestMembers` knows to be superseded. Indexes alone won't tell, as the old disk's log grows too. A sole member could also listen for a few seconds at its start, and treat any caller of its own origin as a listed node.
 
-**State.** The script passes, as [the first bug's entry](bug-former-sole-member-leads-alone.md) tells. A broker that has just started, and reaches only that node, still trusts it.
+**State.** The script passes, as [the first bug's entry](bug-former-sole-member-leads-alone.md) tells. A broker that has just started, and reaches only that node, needed [a further fix](bug-new-broker-trusts-old-machine.md).

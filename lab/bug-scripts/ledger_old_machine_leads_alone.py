@@ -3,11 +3,12 @@
 
 A ledger of one node grows to three. The first node then returns with its disk and its fleet file from before that. For
 15 s it reaches the broker but not its peers. The operator then gives it the present file and an empty disk. With
---control it returns with the present fleet file.
+--control it returns with the present fleet file. With --new-broker the broker restarts too, and knows no members.
 """
 
 import shutil
 import signal
+import sys
 import time
 
 from ledger_common import CONTROL, ledger
@@ -38,6 +39,10 @@ def check() -> str:
         first.config = None if CONTROL else file
         rig.relay.cut([first, *fleet.brokers], added)
         rig.launch(first)
+        if "--new-broker" in sys.argv:
+            fleet.kill(*fleet.brokers)
+            for broker in fleet.brokers:
+                fleet.launch(broker)
         rig.say(rig.bill(bids[40:], 15), "wins acknowledged after its start")
         rig.show(*fleet.ledgers)
         rig.relay.heal()

@@ -47,7 +47,7 @@ class QuorumTest {
     private final Map<String, LoggedMembers> loggedByReplica = new HashMap<>();
     private final Queue<Runnable> inFlight = new ArrayDeque<>();
     private final SplittableRandom random = new SplittableRandom(1);
-    private final PermitPoll poll = new PermitPoll(0, 0, 0);
+    private final PermitPoll poll = new PermitPoll(0, () -> MEMBERS, 0, 0);
     private BiPredicate<String, String> carries = (_, _) -> true;
     private Set<String> gated = Set.of();
     private FeedPosition applied = FeedPosition.START;
@@ -582,10 +582,25 @@ class QuorumTest {
         assertThat(poll.wayToLeader(null, nowNanos)).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewBrokerTrustsASoleMemberOnlyIfThatListsEveryNode(boolean listsAll) {
+        commit(1, 10, List.of("a"), "a");
+        loggedByReplica.put("a", new LoggedMembers(1, 10, List.of("a"), true, listsAll ? MEMBERS : List.of("a")));
+        leader = "a";
+        carries = within("a", BROKER);
+        start("a");
+        run(2_000);
+        loggedNanos = nowNanos;
+
+        assertThat(poll.wayToLeader(null, nowNanos).isPresent()).isEqualTo(listsAll);
+        assertThat(permitMillis() > 0).isEqualTo(listsAll);
+    }
+
     private void commit(long epoch, long index, List<String> members, String... knownTo) {
         for (String replica : knownTo) {
             membersByReplica.put(replica, members);
-            loggedByReplica.put(replica, new LoggedMembers(epoch, index, members, true));
+            loggedByReplica.put(replica, new LoggedMembers(epoch, index, members, true, MEMBERS));
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -59,15 +60,18 @@ public final class PermitPoll {
     }
 
     private final int shard;
+    private final Supplier<List<String>> replicas;
     private final Long2LongLinkedOpenHashMap askedNanosById = new Long2LongLinkedOpenHashMap();
     private final Map<String, Ballot> ballotByReplica = new LinkedHashMap<>();
     private final NewestMembers members = new NewestMembers();
 
+    private boolean knowsMembers;
     private long nextId;
     private long askedNanos;
 
     /** The first id is random, so that votes meant for an earlier process match nothing. */
-    public PermitPoll(int shard, long firstId, long nowNanos) {
+    public PermitPoll(int shard, Supplier<List<String>> replicas, long firstId, long nowNanos) {
+        this.replicas = replicas;
 
         this.shard = shard;
         this.nextId = firstId;
@@ -90,7 +94,7 @@ public final class PermitPoll {
     }
 
     public void hear(String replica, PermitVote vote, long nowNanos) {
-        if (askedNanosById.containsKey(vote.query())) {
+        if (askedNanosById.containsKey(vote.query()) && isCredible(vote.logged())) {
             members.hear(vote.logged(), nowNanos);
             long asked = askedNanosById.get(vote.query());
             Ballot last = ballotByReplica.get(replica);
@@ -98,6 +102,12 @@ public final class PermitPoll {
                 ballotByReplica.put(replica, new Ballot(replica, vote, asked, nowNanos));
             }
         }
+    }
+
+    /** Once it has believed one list of members, it can tell an older one by itself. */
+    private boolean isCredible(@Nullable LoggedMembers logged) {
+        knowsMembers = knowsMembers || (logged != null && logged.answersFor(replicas.get()));
+        return knowsMembers || logged == null;
     }
 
     /**

@@ -111,7 +111,7 @@ class WireTest {
                         QuorumMessage.PermitVote.Route.FORWARDS,
                         7,
                         new Stops(false, List.of("a"), List.of("b")),
-                        new LoggedMembers(-1, 8, List.of("c"), true)),
+                        new LoggedMembers(-1, 8, List.of("c"), true, List.of("c", "d"))),
                 new QuorumMessage.Embargo(
                         1,
                         -2,
@@ -131,7 +131,7 @@ class WireTest {
                         -4,
                         true,
                         5,
-                        new LoggedMembers(6, 7, List.of("a"), false)),
+                        new LoggedMembers(6, 7, List.of("a"), false, List.of("a"))),
                 new QuorumMessage.Forward(1, "broker", new DefinitionMessage.FetchDefinitions(1, 2, false)),
                 new QuorumMessage.Return(1, "broker", new LeaseMessage.Ended(1, 2)));
     }

@@ -41,6 +41,7 @@ public final class Peers {
     private final Map<String, List<Dialer>> dialersByName = new HashMap<>();
     private final AtomicLong lastId = new AtomicLong();
     private final Supplier<Origin> origin;
+    private volatile List<String> listed = List.of();
 
     private record Waiting(Link link, CompletableFuture<byte[]> answer) {}
 
@@ -52,6 +53,7 @@ public final class Peers {
 
     /** Takes up a fleet file's ledger nodes, on one thread at a time. A member that it no longer lists keeps its link. */
     public void follow(FleetConfig fleet, Predicate<String> isMember) {
+        listed = fleet.ledgers().stream().map(LedgerConfig::name).toList();
         Set<String> gone = new HashSet<>(dialersByName.keySet());
         gone.removeIf(isMember);
         for (LedgerConfig peer : fleet.ledgers()) {
@@ -64,6 +66,11 @@ public final class Peers {
             }
         }
         gone.forEach(name -> Objects.requireNonNull(dialersByName.remove(name)).forEach(Dialer::close));
+    }
+
+    /** The fleet file's ledger nodes, with this one. */
+    public List<String> listed() {
+        return listed;
     }
 
     /** Hears the name of each peer whose link breaks, on the links' thread. */

@@ -183,6 +183,7 @@ public final class ShardEndpoint {
                         epoch.getAsLong(),
                         last.index(),
                         last.names(),
-                        !last.isJoint() && last.index() <= committedIndex);
+                        !last.isJoint() && last.index() <= committedIndex,
+                        last.names().size() > 1 ? List.of() : peers.listed());
     }
 }
