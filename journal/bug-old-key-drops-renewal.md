@@ -10,6 +10,8 @@
 
 **Relatives.** From reading: the removal of an audience or a model asks `knows` too.
 
-**Suggested fix.** Have `knows` ignore a key that is older than `MEMORY_MILLIS`.
+**Fix.** `knows` ignores a key that `once` would forget. No log entry's rule asks it, so this needs no format.
 
-**State.** Open.
+**Tests.** `KeyedRepeatsTest.aKeyEndsOnTimeThoughNoOtherEditComes` failed first. The 11-minute script was not rerun with this fix.
+
+**Cost.** None.

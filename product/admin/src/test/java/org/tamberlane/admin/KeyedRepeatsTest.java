@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.admin.shard.Position;
 import org.tamberlane.admin.shard.UnavailableException;
+import org.tamberlane.books.command.TimeCommand;
 
 /** A repeat under an edit's key is told whether the edit was made, whatever has happened since. */
 class KeyedRepeatsTest extends ApiTest {
@@ -185,5 +186,18 @@ class KeyedRepeatsTest extends ApiTest {
             assertThat(api.get("/v1/campaigns/a").text("daily_budget")).isEqualTo(budget);
             api.patch("a", "{\"status\": \"paused\", \"daily_budget\": 10}").expect(200);
         }
+    }
+
+    @Test
+    void aKeyEndsOnTimeThoughNoOtherEditComes() {
+        String rates = "{\"rates\": {\"EUR\": 1.08}}";
+        String first = api.call("PUT", "/v1/rates", rates, KEY, "k").expect(200).text("set_time");
+        for (int second = 0; second < 630; second++) {
+            api.commit(new TimeCommand.Step(second * 1000L, 1000));
+        }
+        api.setWallTime(TestApi.START.plusSeconds(630));
+
+        assertThat(api.call("PUT", "/v1/rates", rates, KEY, "k").expect(200).text("set_time"))
+                .isNotEqualTo(first);
     }
 }

@@ -55,8 +55,10 @@ final class RecentEdits {
         return result;
     }
 
+    /** Old keys are removed only by the next edit, which may be long in coming. */
     boolean knows(long key) {
-        return appliedByKey.containsKey(key);
+        Applied applied = appliedByKey.get(key);
+        return applied != null && timeline.ledgerMillis() - applied.ledgerMillis <= MEMORY_MILLIS;
     }
 
     void write(WireWriter out) {
