@@ -1,6 +1,6 @@
 # A bidder that starts under requests in a long window never bids in that window
 
-**Found by** an independent tester, a model. **State:** Open. 996f03a2 has it too.
+**Found by** an independent tester, a model. 996f03a2 has it too.
 
 **Promise.** From about half a second after a campaign first matches in a window at a bidder, it bids there (W15). An ordinary restart needs no operator (R39).
 
@@ -12,4 +12,8 @@ Only a miss opens a long window's slice, and an unmarked campaign is never tried
 
 **Relatives.** A window's first request could in the same way meet an import that is being indexed. A load balancer that sends nothing before `/readyz` passes avoids only the case of a start.
 
-**Suggested fix.** Let `untried` also copy the ordinary window's `worthTrying`, or mark a slot in every long window when it is first indexed.
+**Fix.** `FundedWindows.indexed` marks a campaign in every long window, which covers imports too.
+
+**Test.** `FundedSlotsTest.aCampaignThatWasAnnouncedBeforeAWindowOpenedAndIndexedAfterIsTriedThere`, which failed first.
+
+**Cost.** An edited campaign with no money is refused once more in each window.

@@ -28,10 +28,13 @@ final class FundedWindows {
         }
     }
 
-    /** See {@link FundedSlots#indexed}. */
+    /** See {@link FundedSlots#indexed}. Its money may have been announced before a long window was met, so it is tried in each. */
     synchronized void indexed(int slot, long revision) {
         ordinary.indexed(slot, revision);
-        longer.forEach(each -> each.indexed(slot, revision));
+        for (FundedSlots each : longer) {
+            each.indexed(slot, revision);
+            each.markWorthTrying(slot);
+        }
     }
 
     private synchronized FundedSlots open(int window) {

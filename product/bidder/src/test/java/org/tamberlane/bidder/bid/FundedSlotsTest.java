@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
 import org.junit.jupiter.api.Test;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.wallet.FundingState;
 
 class FundedSlotsTest {
@@ -57,6 +58,15 @@ class FundedSlotsTest {
 
         funded.recheck(SLOT, _ -> FundingState.NONE);
         assertThat(marked()).isEmpty();
+    }
+
+    @Test
+    void aCampaignThatWasAnnouncedBeforeAWindowOpenedAndIndexedAfterIsTriedThere() {
+        var windows = new FundedWindows();
+        windows.mark(Windows.ORDINARY, SLOT, true);
+        FundedSlots longer = windows.in(Windows.COUNT - 1);
+        windows.indexed(SLOT, FIRST_REVISION);
+        assertThat(BitSet.valueOf(longer.words(true)).stream()).containsExactly(SLOT);
     }
 
     /** For when both bitmaps must agree. */
