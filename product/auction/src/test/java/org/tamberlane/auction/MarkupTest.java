@@ -129,4 +129,20 @@ class MarkupTest {
                 + (ad.contains("COMPANION") ? "<CompanionAds required=`all`/>" : "")
                 + "</InLine>";
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            <img src=a.avif>                         | 'text/html','image/jpeg' | false
+            <IMG src=a.png><img src=seen.gif>        | 'image/jpg'              | false
+            <img src=a.png><img src=seen.gif>        | 'image/png'              | true
+            <img src=a.png>                          | 'text/html'              | true
+            <img src=/ad?id=7><img src=seen.gif>     | 'image/jpeg'             | true
+            <script src=ad></script><img src=a.gif>  | 'image/jpeg'             | true
+            <a href=x>Sale</a><img src=seen.gif>     | 'text/html','image/jpeg' | true
+            """)
+    void aBannerOfNothingButImagesNeedsOneOfAListedType(String markup, String mimes, boolean bids) {
+        Market market = Market.withCreative(Market.BANNER.replace("<img src=x>", markup));
+        assertThat(market.bids("'banner':{'w':300,'h':250,'mimes':[" + mimes + "]}", ""))
+                .isEqualTo(bids);
+    }
 }

@@ -71,6 +71,18 @@ class PodTest {
         assertThat(market.answer(pod("1", "1"))).isEqualTo("first second");
     }
 
+    @ParameterizedTest
+    @CsvSource({"InLine, MediaFile", "Wrapper, VASTAdTagURI"})
+    void aPodMayAskThatNoFileComesTwice(String kind, String element) {
+        String vast = "<VAST><Ad><%s><%s> https://cdn.example/FILE </%2$s></%1$s></Ad></VAST>".formatted(kind, element);
+        String spot = Market.VIDEO.replace("<VAST/>", vast);
+        add("first", 9, "'domain':'acme.example'," + spot.replace("FILE", "a"));
+        add("same", 8, "'domain':'dealer.example'," + spot.replace("FILE", "a"));
+        add("other", 7, "'domain':'rival.example'," + spot.replace("FILE", "A"));
+        assertThat(market.answer(pod("4", "4"))).isEqualTo("first other");
+        assertThat(market.answer(pod("1", "1"))).isEqualTo("first same");
+    }
+
     private static String pod(String firstDedupe, String secondDedupe) {
         String imp = "{'id':%d,'video':{'mimes':['video/mp4'],'podid':'p','poddedupe':[%s]}}";
         return "{'id':'r','imp':[" + imp.formatted(1, firstDedupe) + "," + imp.formatted(2, secondDedupe) + "]}";

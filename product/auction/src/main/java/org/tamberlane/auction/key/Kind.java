@@ -44,6 +44,7 @@ public enum Kind {
     SEAT,
     POD,
     CRID,
+    MEDIA_URL,
     /** Of a member of a bid's {@code ext}. */
     EXT_NAME;
 
@@ -53,6 +54,7 @@ public enum Kind {
     /** No more than this is parsed of a page or of a lone name. */
     public static final int MAX_UNTIDY_BYTES = 2048;
 
+    private static final int MAX_DOMAIN_LENGTH = 253;
     private static final int NOT_PLAIN = -1;
 
     private static final long HTTPS = Text.of("https://").word(0);
@@ -106,11 +108,11 @@ public enum Kind {
         return plain;
     }
 
-    /** Appends the spelling that a plain entry's key is made of. False, with nothing appended, for any other. */
+    /** Appends the spelling that a plain entry's key is made of, if that reads as itself. False, with nothing appended, for any other. */
     public boolean writePlain(Text entry, Output<?> out) {
         int from = start(entry);
         int to = plainEnd(entry, from);
-        boolean plain = isPlain(entry, from, to);
+        boolean plain = isPlain(entry, from, to) && to - from <= MAX_DOMAIN_LENGTH && !entry.hasAt(from, "www.");
         for (int at = from; plain && at < to; at++) {
             out.raw(Character.toLowerCase((char) entry.at(at)));
         }
@@ -206,8 +208,7 @@ public enum Kind {
             }
             return;
         }
-        int maxDomainLength = 253;
-        for (int dot = value.find('.', Math.max(from, to - maxDomainLength));
+        for (int dot = value.find('.', Math.max(from, to - MAX_DOMAIN_LENGTH));
                 dot < to;
                 dot = value.find('.', dot + 1)) {
             keys.add(hash(value, dot + 1, to));

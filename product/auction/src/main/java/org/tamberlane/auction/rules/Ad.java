@@ -19,6 +19,7 @@ import org.tamberlane.campaign.meaning.Durations;
 import org.tamberlane.campaign.meaning.Entries;
 import org.tamberlane.campaign.meaning.HttpLoads;
 import org.tamberlane.campaign.meaning.PropertyNames;
+import org.tamberlane.campaign.meaning.Reading;
 import org.tamberlane.campaign.meaning.RegisteredDomains;
 import org.tamberlane.campaign.meaning.TrackerPlaces;
 
@@ -68,6 +69,9 @@ public final class Ad {
 
     /** Its markup has no billing macro, and no place for a tracker. */
     private static final int UNTRACKABLE = 11;
+
+    /** Of its VAST's media files and wrapped documents. */
+    static final int MEDIA_URLS = 12;
 
     private Ad() {}
 
@@ -189,6 +193,7 @@ public final class Ad {
             out.add(out.key(Kind.LANGUAGE, creative.language()));
         }
         out.close(language);
+        out.keys(MEDIA_URLS, Kind.MEDIA_URL, declared.vast().addresses(), Reading::of);
     }
 
     private static boolean meetsShared(long[] words, int start, int end, Slot slot, Opportunity opportunity) {
@@ -198,6 +203,7 @@ public final class Ad {
             to = Clauses.end(words, clause);
             boolean holds = switch (Clauses.code(words[clause])) {
                 case SERVING -> ServingRules.hold(words, clause, opportunity);
+                case MEDIA_URLS -> true; // Only pods ask.
                 case UNTRACKABLE -> !opportunity.billsByMarkup();
                 case INSECURE -> !opportunity.imp.secure;
                 case ATTRIBUTES -> !slot.blockedAttributes.containsAny(words, from, to);

@@ -6,12 +6,19 @@ import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.BannerSlot;
 import org.tamberlane.campaign.Creative;
 import org.tamberlane.campaign.meaning.BannerMarkup;
+import org.tamberlane.campaign.meaning.MediaTypes;
 
 /** What is particular to a banner, as {@link Clauses}: its sizes, its types and, if it states any, its content types. */
 final class BannerAd {
     private static final int SIZES = 0;
     private static final int TYPES = 1;
     private static final int MIMES = 2;
+
+    /** In place of those: the types of its images, of which a slot that lists any must list one. */
+    private static final int IMAGES = 3;
+
+    private static final long[] IMAGE_MIMES =
+            MediaTypes.ofImages().mapToLong(Kind.MIME::key).sorted().toArray();
 
     /** A banner that states no content types goes wherever one of these does. */
     private static final long[] USUAL_MIMES = Stream.of(
@@ -31,6 +38,9 @@ final class BannerAd {
         out.close(sizes);
         out.codes(TYPES, BannerMarkup.types(banner));
         out.keys(MIMES, Kind.MIME, banner.mimes());
+        if (banner.mimes().isEmpty()) {
+            out.keys(IMAGES, Kind.MIME, BannerMarkup.imageTypes(banner));
+        }
     }
 
     /** Of the sizes that the slot takes, the fit gets the first with the lowest floor. */
@@ -54,9 +64,14 @@ final class BannerAd {
     }
 
     private static boolean hasSupportedMimes(long[] words, int mimes, int to, KeySet supported) {
-        return supported.isEmpty()
-                || (mimes == to
-                        ? supported.containsAny(USUAL_MIMES, 0, USUAL_MIMES.length)
-                        : supported.containsAll(words, mimes + 1, to));
+        if (supported.isEmpty()) {
+            return true;
+        }
+        if (mimes < to && Clauses.code(words[mimes]) == MIMES) {
+            return supported.containsAll(words, mimes + 1, to);
+        }
+        return (mimes < to && supported.containsAny(IMAGE_MIMES, 0, IMAGE_MIMES.length))
+                ? supported.containsAny(words, mimes + 1, to)
+                : supported.containsAny(USUAL_MIMES, 0, USUAL_MIMES.length);
     }
 }

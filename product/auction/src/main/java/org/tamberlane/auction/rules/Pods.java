@@ -14,6 +14,7 @@ import org.tamberlane.campaign.meaning.Category;
  */
 public final class Pods {
     private static final long BY_CATEGORY = KeySet.code(2);
+    private static final long BY_MEDIA_URL = KeySet.code(4);
     private static final long NOT_AT_ALL = KeySet.code(5);
 
     /** Of the imps that state {@code poddedupe} and no {@code podid}. */
@@ -58,6 +59,7 @@ public final class Pods {
     private int place;
     private long pod;
     private boolean byCategory;
+    private boolean byMediaUrl;
 
     Pods(Work work) {
         this.work = work;
@@ -76,6 +78,7 @@ public final class Pods {
         pod = slot.offered ? podOf(slot) : Kind.NO_KEY;
         int keys = names.select() + publicCategories.select() + separations.select();
         byCategory = isAsked(BY_CATEGORY, slot);
+        byMediaUrl = isAsked(BY_MEDIA_URL, slot);
         return keys;
     }
 
@@ -89,7 +92,10 @@ public final class Pods {
 
     /** Whether the {@link Ad} may go in the selected imp. */
     boolean admit(long[] words, int ad) {
-        return names.taken.isEmpty() || !(sharesDomain(words, ad) || (byCategory && sharesCategory(words, ad)));
+        return names.taken.isEmpty()
+                || !(sharesDomain(words, ad)
+                        || (byCategory && sharesCategory(words, ad))
+                        || (byMediaUrl && sharesMediaUrl(words, ad)));
     }
 
     /** A registered domain and its subdomains are one advertiser's. */
@@ -102,6 +108,11 @@ public final class Pods {
             }
         }
         return false;
+    }
+
+    private boolean sharesMediaUrl(long[] words, int ad) {
+        int urls = Ad.find(Ad.MEDIA_URLS, words, ad);
+        return urls >= 0 && names.taken.containsAny(words, urls + 1, Clauses.end(words, urls));
     }
 
     private boolean sharesCategory(long[] words, int ad) {
@@ -134,6 +145,13 @@ public final class Pods {
         }
         if (byCategory) {
             separations.add(BY_CATEGORY);
+        }
+        if (byMediaUrl) {
+            separations.add(BY_MEDIA_URL);
+        }
+        int urls = Ad.find(Ad.MEDIA_URLS, words, ad);
+        for (int at = urls + 1; urls >= 0 && at < Clauses.end(words, urls); at++) {
+            names.add(words[at]);
         }
         int domains = Ad.find(Ad.DOMAINS, words, ad);
         int own = domains + 1 + Clauses.operand(words[domains]);

@@ -1,8 +1,11 @@
 package org.tamberlane.campaign.meaning;
 
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jsoup.Jsoup;
+import org.jsoup.nodes.Element;
 import org.tamberlane.campaign.Creative;
 
 /** What a banner's markup shows of itself, whatever its creative declares. */
@@ -18,6 +21,8 @@ public final class BannerMarkup {
 
     private static final Pattern MRAID =
             Pattern.compile("(?i)\\bsrc\\s*+=\\s*+\\\\?[\"']?(?:[^\\s\"'<>=]{0,200}/)?mraid\\.js\\b");
+
+    private static final Set<String> AROUND_IMAGES = Set.of("body", "img", "a", "div", "span", "p", "center", "br");
 
     private BannerMarkup() {}
 
@@ -45,6 +50,23 @@ public final class BannerMarkup {
                 .boxed()
                 .toList();
         return types.isEmpty() ? List.of(image ? IMAGE_AD : TEXT_AD) : types;
+    }
+
+    /** The types of its images, if it shows nothing else and all their names tell. Any one may be the ad, and the rest trackers. */
+    public static List<String> imageTypes(Creative.Banner banner) {
+        if (!types(banner).equals(List.of(IMAGE_AD))) {
+            return List.of();
+        }
+        Element body = Jsoup.parseBodyFragment(banner.markup()).body();
+        List<String> types = body.getElementsByTag("img").stream()
+                .map(image -> MediaTypes.ofUrl(image.attr("src").strip()))
+                .toList();
+        boolean showsMore = body.hasText()
+                || body.getAllElements().stream()
+                        .anyMatch(each -> !AROUND_IMAGES.contains(each.normalName())
+                                || each.hasAttr("srcset")
+                                || each.attr("style").contains("("));
+        return showsMore || types.contains("") ? List.of() : types;
     }
 
     private static boolean startsWith(String markup, int at, String name) {

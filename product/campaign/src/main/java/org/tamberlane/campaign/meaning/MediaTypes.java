@@ -80,6 +80,13 @@ public final class MediaTypes {
                 path.substring(path.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT), "");
     }
 
+    /** Those that a file's name can imply. */
+    public static Stream<String> ofImages() {
+        return TYPE_BY_EXTENSION.values().stream()
+                .filter(type -> type.startsWith("image/"))
+                .distinct();
+    }
+
     static boolean isPlaylist(String usualName) {
         return List.of(HLS, DASH).contains(usualName);
     }

@@ -113,6 +113,14 @@ public final class Vast {
                 .toList();
     }
 
+    /** Of all its media files and wrapped documents. */
+    public List<String> addresses() {
+        return ads.stream()
+                .flatMap(ad -> ad.addresses.stream())
+                .filter(address -> !address.isBlank())
+                .toList();
+    }
+
     /** Whether some ad has no file but a VPAID one. */
     public boolean needsVpaid() {
         return fileChoices().stream().anyMatch(files -> files.stream().allMatch(MediaFile::needsVpaid));

@@ -14,6 +14,9 @@ final class VastAd {
     final boolean inPod;
 
     final List<MediaFile> files = new ArrayList<>();
+    /** Of its files, or of the VAST that it wraps. */
+    final List<String> addresses = new ArrayList<>();
+
     final List<String> durations = new ArrayList<>();
     boolean wrapper;
     boolean wrapsAddress;
@@ -29,7 +32,10 @@ final class VastAd {
     void read(String name, Element element) {
         switch (name) {
             case "wrapper" -> wrapper = true;
-            case "vastadtaguri", "vastadtagurl", "daastadtaguri" -> wrapsAddress |= element.hasText();
+            case "vastadtaguri", "vastadtagurl", "daastadtaguri" -> {
+                wrapsAddress |= element.hasText();
+                addresses.add(element.text());
+            }
             case "duration" -> durations.add(element.ownText().strip());
             case "nonlinear" -> overlay = true;
             case "linear" -> {
@@ -42,6 +48,7 @@ final class VastAd {
             case "mediafile" -> {
                 if (element.hasText()) {
                     files.add(MediaFile.of(element.attributes(), element.text()));
+                    addresses.add(element.text());
                 }
             }
             default -> {}
