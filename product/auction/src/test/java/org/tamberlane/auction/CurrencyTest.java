@@ -73,6 +73,14 @@ class CurrencyTest {
     }
 
     @Test
+    void aPriceOfOverAMillionUnitsBidsAMillion() {
+        Market market = in("IDR", new Market().add("c", "70", "", BANNER));
+        assertThat(PricingTest.price(market, BANNER_IMP, "")).isEqualTo("1000000");
+        assertThat(market.reservedNanoUsd).containsExactly(61_234_567L);
+        assertThat(market.bids(BANNER_IMP + ",'bidfloor':62", "")).isFalse();
+    }
+
+    @Test
     void aBidReservesOnlyWhatItIsWorthAfterRounding() {
         Market market = in("GBP", Market.withCreative(BANNER));
         market.answer(BANNER_IMP, "");

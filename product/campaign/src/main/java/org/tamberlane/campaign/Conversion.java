@@ -53,9 +53,12 @@ public final class Conversion {
         return costNanos(bidNanos(cpmNanoUsd), multiplierMillionths, rate);
     }
 
-    /** The price in dollars whose bid is this one's, rounded down to a multiple of an exchange's own step. */
+    /** The price in dollars whose bid is this one's, rounded down to a multiple of an exchange's own step, and to the most that is bid. */
     public long roundedDown(long nanoUsd, long stepNanos) {
-        return stepNanos <= step ? nanoUsd : floorNanoUsd(bidNanos(nanoUsd) / stepNanos * stepNanos, currency);
+        long nanos = bidNanos(nanoUsd);
+        return stepNanos <= step && nanos <= MOST_CPM_NANOS
+                ? nanoUsd
+                : floorNanoUsd(Math.min(nanos, MOST_CPM_NANOS) / stepNanos * stepNanos, currency);
     }
 
     /** The same, rounded up. */
