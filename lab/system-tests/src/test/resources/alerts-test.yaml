@@ -33,13 +33,14 @@ tests:
       - {series: 'tamberlane_ledger_clocks_ahead_seconds{instance="l", shard="0"}', values: 1x10 -600x20}
       - {series: 'tamberlane_config_refused{instance="b"}', values: 0x10 1x20}
       - {series: 'tamberlane_job_overdue_seconds{instance="l", name="group-shares"}', values: 0x10 0+60x20}
+      - {series: 'tamberlane_bidder_auction_log_dropped_lines_total{instance="b"}', values: 0x10 0+9x20}
       - {series: 'tamberlane_data_dir_free_bytes{instance="l"}', values: 90000000000x10 1000x20}
       - {series: 'tamberlane_certificate_expiry_timestamp_seconds{instance="l"}', values: 2593000x30}
     promql_expr_test:
       - {expr: count(ALERTS), eval_time: 10m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{labels: '{}', value: 24}]
+        exp_samples: [{labels: '{}', value: 25}]
   # Each exchange's own trouble, and no other's. One bidder may take the wins of another's bids.
   - interval: 1m
     input_series:

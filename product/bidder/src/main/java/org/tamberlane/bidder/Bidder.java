@@ -86,6 +86,7 @@ final class Bidder implements Service {
         } catch (IOException e) {
             throw new UserError("bidders.bid_port: " + e.getMessage(), e);
         }
+        listener.onDeath(Node::crash);
         new BidderReadiness(node.fleet(), uplink, keys, this::isLoaded, warmUp, listener).addTo(node, isReady);
         addGauges(meters);
         meters.gauge(
@@ -106,19 +107,23 @@ final class Bidder implements Service {
     private static @Nullable AuctionLog startAuctionLog(
             Node<BidderConfig> node, CampaignIndexer campaigns, Meters meters) {
         AuctionLogConfig config = node.fleet().auctionLog();
-        if (config == null) {
-            return null;
-        }
-        var log = new AuctionLog(config, node.self().name(), node.self().region());
-        log.follow(node.fleet());
-        node.onReload(log::follow);
-        campaigns.showDefinitionsTo(log::name);
-        meters.count("auction_log_dropped_lines_total", "Lines that the disk was too slow or too full for.", () ->
-                (double) log.droppedLines());
+        AuctionLog log = config == null
+                ? null
+                : new AuctionLog(config, node.self().name(), node.self().region());
         meters.count(
-                "auction_log_deleted_files_total", "Finished files that were deleted to stay within max_bytes.", () ->
-                        (double) log.deletedFiles());
-        log.start();
+                "auction_log_dropped_lines_total",
+                "Lines that the disk refused, or was too slow for.",
+                () -> log == null ? 0 : (double) log.droppedLines());
+        meters.count(
+                "auction_log_deleted_files_total",
+                "Finished files that were deleted to stay within max_bytes.",
+                () -> log == null ? 0 : (double) log.deletedFiles());
+        if (log != null) {
+            log.follow(node.fleet());
+            node.onReload(log::follow);
+            campaigns.showDefinitionsTo(log::name);
+            log.start();
+        }
         return log;
     }
 

@@ -79,11 +79,11 @@ final class HandshakeLoop {
     private volatile boolean closing;
 
     /** {@code next} takes each socket whose handshake is over, with any plaintext that came in the same read. */
-    HandshakeLoop(int loops, BiConsumer<ClientSocket, byte[]> next) {
+    HandshakeLoop(int loops, BiConsumer<ClientSocket, byte[]> next, Thread.Builder threads) {
         mostBulky = MOST_BULKY / Math.min(loops, MOST_SHARES);
         mostReplied = MOST_REPLIED / Math.min(loops, MOST_SHARES);
         this.next = next;
-        thread = HttpListener.startThread("http-handshake", this::run);
+        thread = threads.start(this::run);
     }
 
     void adopt(ClientSocket socket) {

@@ -6,10 +6,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.tamberlane.http.linux.DeadlineGuard;
@@ -29,6 +31,7 @@ public final class HttpListener implements AutoCloseable {
 
     public static final int MAX_CONNECTIONS = 50_000;
 
+    private final CompletableFuture<Throwable> death = new CompletableFuture<>();
     private final Acceptor acceptor;
     private final Thread acceptThread;
     private final List<Worker> workers = new CopyOnWriteArrayList<>();
@@ -52,15 +55,16 @@ public final class HttpListener implements AutoCloseable {
         retirement = new Retirement(settings.maxConnectionAge());
         var heldBytes = new AtomicLong();
         for (int i = 0; i < settings.threads(); i++) {
-            workers.add(new Worker(settings, handlers, workers, new BusyMeter(balance, i), retirement, heldBytes));
+            workers.add(new Worker(
+                    settings, handlers, workers, new BusyMeter(balance, i), retirement, heldBytes, threads("http")));
         }
         int loops = settings.tls() == null ? 0 : Math.ceilDiv(settings.threads(), 2);
-        handshakeLoops = Stream.generate(() -> new HandshakeLoop(loops, this::serve))
+        handshakeLoops = Stream.generate(() -> new HandshakeLoop(loops, this::serve, threads("http-handshake")))
                 .limit(loops)
                 .toList();
         guards = workers.stream().map(Worker::openGuard).toList();
         workers.getFirst().lookAfter(acceptor);
-        acceptThread = startThread("http-accept", acceptor::run);
+        acceptThread = threads("http-accept").start(acceptor::run);
     }
 
     /** Starts listening. {@code handlers} is asked once for each worker. */
@@ -111,6 +115,11 @@ public final class HttpListener implements AutoCloseable {
                         .anyMatch(pulse -> pulse.hasStoppedFor(STUCK_NANOS));
     }
 
+    /** Tells why one of its threads has died, if one ever does. None is replaced, as its handler may be left in any state. */
+    public void onDeath(Consumer<Throwable> action) {
+        var _ = death.thenAccept(action);
+    }
+
     /** While it is not ready, it asks its clients to open new connections, which a load balancer can send elsewhere. */
     public void setReady(boolean ready) {
         retirement.setReady(ready);
@@ -121,7 +130,7 @@ public final class HttpListener implements AutoCloseable {
         draining = true;
         acceptor.stop();
         join(acceptThread);
-        workers.forEach(Worker::drain);
+        workers.forEach(each -> CompletableFuture.anyOf(each.drain(), death).join());
     }
 
     /**
@@ -143,8 +152,11 @@ public final class HttpListener implements AutoCloseable {
         }
     }
 
-    static Thread startThread(String name, Runnable loop) {
-        return Thread.ofPlatform().name(name).start(loop);
+    private Thread.Builder threads(String name) {
+        return Thread.ofPlatform().name(name).uncaughtExceptionHandler((thread, cause) -> {
+            death.complete(cause);
+            thread.getThreadGroup().uncaughtException(thread, cause);
+        });
     }
 
     static void join(Thread thread) {

@@ -102,7 +102,8 @@ final class Worker implements Postponed {
             List<Worker> all,
             BusyMeter busy,
             Retirement retirement,
-            AtomicLong heldByAll) {
+            AtomicLong heldByAll,
+            Thread.Builder threads) {
         this.heldByAll = heldByAll;
         this.all = all;
         this.busy = busy;
@@ -112,7 +113,7 @@ final class Worker implements Postponed {
         mostHeldBytes = Math.max(HELD_BYTES / settings.threads(), 4L * settings.maxBodyBytes());
         handler = handlers.apply(places);
         outbox = new Outbox(handler);
-        thread = HttpListener.startThread("http", this::run);
+        thread = threads.start(this::run);
     }
 
     private void run() {
@@ -460,9 +461,9 @@ final class Worker implements Postponed {
         execute(() -> acceptor = listening);
     }
 
-    /** Has each client go elsewhere after its next answer. Once this returns, it hands no more connections to other workers. */
-    void drain() {
-        CompletableFuture.runAsync(() -> draining = true, this::execute).join();
+    /** Has each client go elsewhere after its next answer. Once that is done, it hands no more connections to other workers. */
+    CompletableFuture<Void> drain() {
+        return CompletableFuture.runAsync(() -> draining = true, this::execute);
     }
 
     /** After {@link #drain}, tells the clients that have sent nothing since. */

@@ -10,6 +10,7 @@ import java.io.ByteArrayInputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
@@ -36,6 +37,14 @@ class HttpListenerTest extends ListenerRig {
                 assertThat(client.read().body()).isEqualTo(expected);
             }
         }
+    }
+
+    @Test
+    void theDeathOfAThreadIsReported() throws Exception {
+        var cause = new CompletableFuture<Throwable>();
+        listener.onDeath(cause::complete);
+        connect().send(post("/die", "", ""));
+        assertThat(cause.get()).hasMessage("planned");
     }
 
     @Test

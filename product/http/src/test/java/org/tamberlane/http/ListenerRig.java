@@ -167,6 +167,7 @@ abstract class ListenerRig {
                     patientCounts.add(patientHandled.get());
                     responder.send(Answer.NO_CONTENT);
                 }
+                case "/die" -> throw new StackOverflowError("planned");
                 case "/freeze" -> {
                     frozen.release();
                     thaw.acquireUninterruptibly();

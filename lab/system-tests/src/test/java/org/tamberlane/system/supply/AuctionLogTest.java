@@ -32,7 +32,7 @@ import org.tamberlane.system.TestCluster;
 class AuctionLogTest {
     private static final String PAGE = "https://a.example/sale?a=1&b=%C3%A9#top";
     private static final String CAMPAIGN = """
-            {"id": "a", "advertiser": "Acmé \\"Ltd\\"", "daily_budget": "0.008", "bid_cpm": "4", "pacing": "asap", "creatives": [{"id": "c", \
+            {"id": "a", "advertiser": "Acmé \\"Ltd\\"", "daily_budget": "0.014", "bid_cpm": "4", "pacing": "asap", "creatives": [{"id": "c", \
             "type": "banner", "sizes": ["7x9"], "domain": "a.example", "markup": "${TAMBERLANE_CLICK_URL}", "click_url": "PAGE"}]}
             """.replace("PAGE", PAGE);
     private static final String REQUEST = """
@@ -41,7 +41,8 @@ class AuctionLogTest {
 
     @Test
     void bidsOutcomesAndClicksAreLoggedAndTheDocsQueriesRun(@TempDir Path dir) throws Exception {
-        Path exchanges = Files.writeString(dir.resolve("exchanges.yaml"), "[{name: ssp, report_losses: true}]");
+        Path exchanges = Files.writeString(
+                dir.resolve("exchanges.yaml"), "[{name: ssp, report_losses: true, bid_feedback: true}]");
         var spec = TestCluster.spec()
                 .regions(2)
                 .rtt("0")
@@ -52,11 +53,15 @@ class AuctionLogTest {
             AdminClient.of(cluster.nodes().file()).write("POST", "/v1/campaigns", CAMPAIGN);
             List<Node> bidders = cluster.nodes().file().withRole("bidder");
             String url = bidders.getFirst().bidUrls().get("ssp");
-            JsonNode won = Http.awaitBid(url, REQUEST.formatted("WWW.Won.example"));
+            JsonNode won = Http.awaitBid(
+                    url,
+                    REQUEST.formatted("WWW.Won.example")
+                            .replace("\"bidfloor\"", "\"qty\": {\"multiplier\": 2.5}, \"bidfloor\""));
             JsonNode lost = Http.awaitBid(url, REQUEST.formatted("https://lost.example/?user=secret"));
             Http.win(won, "4");
             Http.win(won, "4");
-            Http.notice(lost.get("lurl").asText().replace("${AUCTION_MIN_TO_WIN}", "6.5"), "102");
+            Http.notice(lost.get("lurl").asText().replace("${AUCTION_MIN_TO_WIN}", "%206.5"), "102");
+            Http.notice(lost.get("lurl").asText().replace("${AUCTION_MIN_TO_WIN}", "1e30"), "102");
             assertThat(Http.get(lost.get("lurl")
                                     .asText()
                                     .replace("/report/", "/loss/")
@@ -69,6 +74,10 @@ class AuctionLogTest {
 
             Http.bid(url, REQUEST.formatted("?"));
             Http.bid(url, REQUEST.formatted(""));
+
+            Http.bid(url, """
+                    {"id": "r", "imp": [{"id": "1"}], "ext": {"bid_feedback":
+                     [{"creative_status_code": 79, "minimum_bid_to_win": 5.5, "event_notification_token": %s}]}}""".formatted(lost.at("/ext/event_notification_token")));
 
             String click = URI.create(bidders.getLast().bidUrls().get("ssp"))
                     .resolve(URI.create(won.get("adm").asText()).getPath())
@@ -87,7 +96,9 @@ class AuctionLogTest {
                                     "'event':'bid','request_id':'r\\n','imp_id':'1','campaign':'a','advertiser':'Acmé \\'Ltd\\'','creative':'c','property':'won.example',"
                                             + "'country':'DEU','device_type':'phone','format':'banner','size':'7x9','floor_cpm':'0.05','price_cpm':'4','sample':1,'bid_id':"
                                             + won.get("id")),
-                            line("'event':'win','price_cpm':'4','bid_id':" + won.get("id")),
+                            line("'event':'loss','creative_status_code':79,'min_to_win_cpm':'5.5','bid_id':"
+                                    + lost.get("id")),
+                            line("'event':'win','price_cpm':'4','multiplier':2.5,'bid_id':" + won.get("id")),
                             line("'event':'loss','reason':102,'min_to_win_cpm':'6.5','bid_id':" + lost.get("id")))
                     .anyMatch(line -> line.get("event").asText().equals("no_bid")
                             && line.path("property").asText().equals("none.example")
@@ -97,7 +108,7 @@ class AuctionLogTest {
             assertThat(lines(bidders.getLast())).containsExactly(line("'event':'click','bid_id':" + won.get("id")));
             assertThat(queried(Path.of(bidders.getFirst().auctionLogDir()).getParent()))
                     .containsExactly(
-                            "won.example 0.004 1.0 1.0",
+                            "won.example 0.01 1.0 1.0",
                             "lost.example null 0.0 0.0",
                             "lost.example 0.65",
                             "won.example 0.4");

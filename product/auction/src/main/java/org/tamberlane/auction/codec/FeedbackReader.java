@@ -36,16 +36,19 @@ final class FeedbackReader {
         boolean outer = in.beginPart();
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {
             long thousandths = 0;
+            long leastToWinNanos = -1;
             payload.clear();
             for (int field = in.firstFieldIfObject(); field != Field.NONE; field = in.nextField()) {
                 switch (field) {
                     case Field.CREATIVE_STATUS_CODE -> thousandths = in.decimal(3, 0);
+                    case Field.MINIMUM_BID_TO_WIN -> leastToWinNanos = in.decimal(9, -1);
                     case Field.EVENT_NOTIFICATION_TOKEN -> readToken(in);
                     default -> in.skip();
                 }
             }
             feedback.add(
                     thousandths % THOUSANDTHS == 0 ? Math.clamp(thousandths / THOUSANDTHS, 0, Integer.MAX_VALUE) : 0,
+                    leastToWinNanos,
                     payload);
         }
         in.endPart(outer);

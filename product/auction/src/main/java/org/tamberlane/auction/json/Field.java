@@ -143,6 +143,8 @@ public final class Field {
     public static final int EVENT_NOTIFICATION_TOKEN = 128;
     public static final int PAYLOAD = 129;
 
+    public static final int MINIMUM_BID_TO_WIN = 130;
+
     private Field() {}
 
     /** {@link #NONE} if no reader acts on that name. */

@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URLDecoder;
 
 /** Undoes the URL encoding of a value that an exchange put in a macro's place. */
-final class MacroText {
+public final class MacroText {
     private static final int MAX_LENGTH = 256;
     private static final String TOO_LONG = "(too long)";
 
@@ -25,7 +25,7 @@ final class MacroText {
         return character >= '0' && character <= '9';
     }
 
-    static String decode(byte[] url, int from, int to) {
+    public static String decode(byte[] url, int from, int to) {
         if (to - from > MAX_LENGTH) {
             return TOO_LONG;
         }

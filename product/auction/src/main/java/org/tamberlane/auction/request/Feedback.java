@@ -1,6 +1,7 @@
 package org.tamberlane.auction.request;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.tamberlane.auction.text.Text;
 
@@ -16,15 +17,17 @@ public final class Feedback {
 
     private byte[] tokens = new byte[4 * TOKEN_BYTES];
     private final IntArrayList codes = new IntArrayList();
+    private final LongArrayList leastToWin = new LongArrayList();
     private int losses;
 
     /** Takes one entry, with 0 for a missing code. */
-    public void add(int creativeStatusCode, Text payload) {
+    public void add(int creativeStatusCode, long leastToWinNanos, Text payload) {
         if (isFinalLoss(creativeStatusCode) && payload.length() == TOKEN_BYTES && losses < MOST_LOSSES) {
             if (losses * TOKEN_BYTES == tokens.length) {
                 tokens = Arrays.copyOf(tokens, 2 * tokens.length);
             }
             codes.add(creativeStatusCode);
+            leastToWin.add(leastToWinNanos);
             System.arraycopy(payload.bytes(), payload.offset(), tokens, losses++ * TOKEN_BYTES, TOKEN_BYTES);
         }
     }
@@ -37,6 +40,11 @@ public final class Feedback {
         return codes.getInt(loss);
     }
 
+    /** The least CPM that would have won, in billionths of the exchange's currency. Negative if it is not stated. */
+    public long leastToWinNanos(int loss) {
+        return leastToWin.getLong(loss);
+    }
+
     /** One after the other. */
     public byte[] tokens() {
         return tokens;
@@ -45,6 +53,7 @@ public final class Feedback {
     public void clear() {
         losses = 0;
         codes.clear();
+        leastToWin.clear();
     }
 
     /**

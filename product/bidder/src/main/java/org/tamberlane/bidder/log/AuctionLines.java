@@ -17,6 +17,7 @@ import org.tamberlane.auction.Bid;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.key.Countries;
 import org.tamberlane.auction.key.Kind;
+import org.tamberlane.auction.notice.MacroText;
 import org.tamberlane.auction.notice.NoticeMultiplier;
 import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.auction.request.Context;
@@ -27,10 +28,12 @@ import org.tamberlane.auction.text.Decimals;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.auction.text.Text;
 import org.tamberlane.bidder.url.Target;
+import org.tamberlane.campaign.Conversion;
 import org.tamberlane.campaign.Rates;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.campaign.meaning.PropertyNames;
+import org.tamberlane.campaign.model.ModelColumn;
 import org.tamberlane.escrow.message.NoticeFields;
 
 /** Writes one thread's lines of the {@link AuctionLog}. What is not known is left out, and so are test requests. */
@@ -130,10 +133,11 @@ public final class AuctionLines {
         }
         identify(notice);
         startOutcome("win", notice);
-        price(
-                "price_cpm",
-                Rates.scaleDown(notice.costNanoUsd(), 1000 * Imp.ONE_IN_MILLIONTHS, billedMillionths(notice, target)),
-                line);
+        long millionths = billedMillionths(notice, target);
+        price("price_cpm", Rates.scaleDown(notice.costNanoUsd(), 1000 * Imp.ONE_IN_MILLIONTHS, millionths), line);
+        if (millionths != Imp.ONE_IN_MILLIONTHS) {
+            field("multiplier", line).nanoUsdAsDecimal(1000 * millionths);
+        }
         add(line.raw("}\n"));
     }
 
@@ -145,21 +149,28 @@ public final class AuctionLines {
             if (reason > 0) {
                 field("reason", line).number(reason);
             }
-            long least = number(target, target.attachedValueFrom("min", to), 9);
-            long rate = rates.get().of(log.exchangeOf(bid).currency());
-            price(
-                    "min_to_win_cpm",
-                    least < 0 || rate == Rates.MISSING ? -1 : Rates.scaleUp(least, rate, Rates.OF_DOLLAR),
-                    line);
-            add(line.raw("}\n"));
+            endLoss(bid, number(target, target.attachedValueFrom("min", to), 9));
         }
     }
 
     /** A loss that came in a later request, with Google's code for it. */
-    public void feedback(NoticeFields bid, int creativeStatusCode) {
+    public void feedback(NoticeFields bid, int creativeStatusCode, long leastToWinNanos) {
         if (startLoss(bid)) {
-            add(field("creative_status_code", line).number(creativeStatusCode).raw("}\n"));
+            field("creative_status_code", line).number(creativeStatusCode);
+            endLoss(bid, leastToWinNanos);
         }
+    }
+
+    private void endLoss(NoticeFields bid, long leastToWinNanos) {
+        long rate = rates.get().of(log.exchangeOf(bid).currency());
+        long nanoUsd = leastToWinNanos < 0 || rate == Rates.MISSING
+                ? -1
+                : Rates.scaleUp(leastToWinNanos, rate, Rates.OF_DOLLAR);
+        price(
+                "min_to_win_cpm",
+                leastToWinNanos < Decimals.MAX && nanoUsd <= Conversion.MOST_CPM_NANOS ? nanoUsd : -1,
+                line);
+        add(line.raw("}\n"));
     }
 
     public void click(NoticeFields bid) {
@@ -230,7 +241,7 @@ public final class AuctionLines {
             // A path or a query could name the user.
             String sent = context.propertyName.toString();
             String app = context.siteDomain == Kind.NO_KEY ? PropertyNames.appOfPage(sent) : "";
-            property.escaped(app.isEmpty() ? PropertyNames.host(sent) : app);
+            property.escaped(ModelColumn.settledProperty(app.isEmpty() ? PropertyNames.host(sent) : app));
         }
         if (property.length() > 0) {
             field("property", out)
@@ -248,10 +259,11 @@ public final class AuctionLines {
 
     /** Negative unless the URL has one there. */
     private long number(Target target, int from, int decimals) {
-        int length = target.valueTo(from) - from;
-        return length == 0 || !Character.isDigit(target.bytes()[from])
-                ? -1
-                : Decimals.scaled(term.view(target.bytes(), from, length), decimals, true);
+        term.view(target.bytes(), from, target.valueTo(from) - from);
+        if (term.hasAnyOf("%")) {
+            term.copy(MacroText.decode(target.bytes(), from, target.valueTo(from)));
+        }
+        return term.isEmpty() ? -1 : Decimals.scaled(term, decimals, true);
     }
 
     private static void writeSize(int width, int height, JsonOutput out) {

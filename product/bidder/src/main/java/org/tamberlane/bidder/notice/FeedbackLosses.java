@@ -34,7 +34,7 @@ public final class FeedbackLosses {
                 counter.answer(0, NoticeOutcome.NOT_OURS);
             } else {
                 if (log != null) {
-                    log.feedback(loss, feedback.code(i));
+                    log.feedback(loss, feedback.code(i), feedback.leastToWinNanos(i));
                 }
                 committersByShard.get(loss.shard()).submit(loss, counter, 0);
             }

@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.tamberlane.campaign.Targeting.DeviceType;
+import org.tamberlane.campaign.json.InvalidFieldException;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.campaign.json.TargetingJson;
 import org.tamberlane.campaign.json.Value;
@@ -59,6 +60,16 @@ public enum ModelColumn {
             case EXCHANGE, DEAL -> text.line();
             case HOUR_OF_WEEK -> Integer.toString(number(cell).integer(0, LAST_HOUR_OF_WEEK));
         };
+    }
+
+    /** The spelling of a property that a model's file can have and that is stored unchanged, or "" if there is none. */
+    public static String settledProperty(String name) {
+        try {
+            String stored = PROPERTY.value(name);
+            return stored.equals(PROPERTY.value(stored)) ? stored : "";
+        } catch (InvalidFieldException _) {
+            return "";
+        }
     }
 
     private Value number(String cell) {
