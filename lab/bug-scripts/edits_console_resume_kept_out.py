@@ -56,6 +56,8 @@ def check() -> str:
             drive(f"{session}/url", {"url": f"{far.admin_url}/#/campaigns/sale"})
             for _ in range(TRIES):
                 cluster.api("PATCH", "/v1/campaigns/sale", {"status": "paused"})
+                # A page that was read before that pause must not undo it.
+                drive(f"{session}/refresh", {})
                 require(eventually(lambda: on_page("#pause", "textContent") == "Resume", 15), "setup: no Resume")
                 require(eventually(lambda: not on_page("#pause", "disabled"), 15), "setup: Resume is disabled")
                 on_page("#pause", "click()")
