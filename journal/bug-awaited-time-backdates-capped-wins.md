@@ -1,6 +1,6 @@
 # A win that comes while the ledger waits for the time is backdated, and misses its cap
 
-**Found by** an independent tester, a model. **State:** Open. It is a regression, as 996f03a2 passes the script.
+**Found by** an independent tester, a model. It was a regression, as 996f03a2 passes the script.
 
 **Promise.** A cap counts each win within 2 s of its 204, from the time of its notice (R36, U16, U18). A ledger that waits for the time takes wins (L30).
 
@@ -12,4 +12,10 @@ A bidder that has just started does so at once. A longer cap ends early by that 
 
 **Relatives.** [A list's `ttl`](bug-confirm-time-ends-new-list.md) suffers from the same stale time.
 
-**Suggested fix.** Put no time in a seal while the shard awaits it. Bidders already ignore a zero.
+**Fix.** Seals have no time while the shard awaits it. Such a seal also ends a bidder's correction, which it may have taken from a seal of the moment before the wait began.
+
+**Tests.** The script, and `ClockCorrectionTest.booksThatAwaitTheTimeEndTheCorrection`.
+
+**Cost.** Each bidder goes by its own clock during the wait.
+
+**Left open.** From reading, books that are behind and do not wait, as after a suspension, still date wins early until the time is confirmed.

@@ -31,7 +31,12 @@ final class ClockCorrection {
     }
 
     synchronized void hear(long booksMillis, long ownMillis, long nowNanos) {
-        if (booksMillis == 0 || booksMillis == lastBooksMillis) {
+        if (booksMillis == 0) {
+            hasHeard = false;
+            millis = 0;
+            return;
+        }
+        if (booksMillis == lastBooksMillis) {
             return;
         }
         hasHeard &= booksMillis > lastBooksMillis - TAKEN_BACK_MILLIS;

@@ -41,6 +41,13 @@ class ClockCorrectionTest {
         assertThat(correction.millis()).isEqualTo(-600_000);
     }
 
+    @Test
+    void booksThatAwaitTheTimeEndTheCorrection() {
+        hear(1, 600_000, 0);
+        correction.hear(0, trueMillis, TimeUnit.MILLISECONDS.toNanos(trueMillis));
+        assertThat(correction.millis()).isZero();
+    }
+
     private void hear(int seconds, long lagMillis, long errorMillis) {
         for (int i = 0; i < seconds; i++) {
             trueMillis += 1_000;

@@ -259,7 +259,9 @@ public final class UserFeed {
                 "",
                 next,
                 next.erasures() >= users.erasures().count() && reads.stream().allMatch(CappedWins.Read::reachedEnd),
-                books.state().timeline().wallMillis(),
+                books.state().timeline().wallClock().awaitsTime()
+                        ? 0
+                        : books.state().timeline().wallMillis(),
                 fingerprint,
                 catalog.digest() == ask.catalogDigest() ? null : catalog,
                 erasures,

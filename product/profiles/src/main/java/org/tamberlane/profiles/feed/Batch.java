@@ -14,7 +14,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  *
  * @param refusal empty, or why it says nothing else
  * @param hasAllWins whether it reaches the end of the erasures and of each win log
- * @param wallMillis the books', which never leaps
+ * @param wallMillis the books', or zero while they await the time
  * @param fingerprint of the key under which that node hashes ids
  * @param catalog null if the sender has it
  * @param mayLackErasures the books were restored, and some profiles node has yet to hand in its copy

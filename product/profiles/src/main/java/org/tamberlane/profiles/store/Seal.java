@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fingerprint of the key under which its users were hashed
  * @param catalogDigest names the lists that its profiles are whole for
- * @param wallMillis the books' time when it was made, or zero if an older release made it
+ * @param wallMillis the books' time when it was made, or zero if they awaited the time or an older release made it
  * @param mayLackErasures a restore may have undone some, so its profiles may only hold bids back
  */
 public record Seal(long fingerprint, long catalogDigest, long wallMillis, boolean mayLackErasures) {
