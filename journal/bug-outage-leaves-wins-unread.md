@@ -10,6 +10,12 @@
 
 **Relatives.** From the code, a long election or a lost majority does the same, and under overload the wait of 7 s allows only about 150 wins a second. `docs/bidder.md` lists the limit, but the README's known issues lack this loss. [A flood of repeats](bug-repeats-lose-busy-senders-wins.md) has a like effect.
 
-**Suggested fix.** When a connection's answers are full, spool its waiting wins and answer them at once.
+**Options.** The tester suggested spooling a full connection's wins at once. That would answer 503 to a quick sender on a healthy fleet too, and each 503 brings a retry. A higher limit for every connection would multiply the memory that thousands of them can take.
 
-**State.** Open.
+**Fix.** A connection of notices may pass 1,024 while its thread has under 16,384 requests unanswered in all. A flood of repeats may not.
+
+**Test.** `HttpListenerTest.oneConnectionsWinsAreReadThoughThousandsAwaitTheirAnswers` failed first. The script passes.
+
+**Cost.** Up to 16,384 more notices for each thread wait in memory, and not in sockets.
+
+**Left open.** The limit has only moved. In an outage one connection now carries about 6,500 wins a second, by calculation, and any more wait unread.

@@ -18,6 +18,10 @@ import org.tamberlane.http.socket.ClientSocket;
 final class AnswerQueue implements Responder {
     private static final Logger LOG = LoggerFactory.getLogger(AnswerQueue.class);
     private static final int MOST_WAITING = 1024;
+
+    /** A sender of notices may pass that while its thread has fewer than this in all, as a kill loses unread wins. */
+    private static final int MOST_SHARED = 16 * MOST_WAITING;
+
     private static final int MOST_SPARE_BYTES = 8 * 1024;
     /** Up to here it reads on, since wins may follow. */
     private static final int MOST_POSTPONED_BYTES = 32 * 1024;
@@ -172,7 +176,13 @@ final class AnswerQueue implements Responder {
     }
 
     boolean hasRoom() {
-        return waiting < MOST_WAITING && postponedBytes < MOST_POSTPONED_BYTES;
+        return (waiting < MOST_WAITING || mayBorrow()) && postponedBytes < MOST_POSTPONED_BYTES;
+    }
+
+    private boolean mayBorrow() {
+        return connection.traffic.bringsNotices()
+                && !connection.floods()
+                && worker().places.inUse() < MOST_SHARED;
     }
 
     int heldBytes() {

@@ -67,6 +67,10 @@ final class Places implements Answers {
         return place;
     }
 
+    int inUse() {
+        return byTicket.size() - free.size();
+    }
+
     Place of(int ticket) {
         return byTicket.get(ticket);
     }

@@ -152,6 +152,23 @@ class HttpListenerTest extends ListenerRig {
     }
 
     @Test
+    void oneConnectionsWinsAreReadThoughThousandsAwaitTheirAnswers() throws Exception {
+        RawClient sender = connect();
+        for (int hundreds = 1; hundreds <= 100; hundreds++) {
+            int sent = 100 * hundreds;
+            sender.send(post("/win", "", "").repeat(100));
+            await(() -> wins.get() == sent);
+        }
+
+        for (int i = 0; i < 10_000; i++) {
+            deferred.take().accept(Answer.NO_CONTENT);
+        }
+        for (int i = 0; i < 10_000; i++) {
+            assertThat(sender.read().status()).isEqualTo(204);
+        }
+    }
+
+    @Test
     void anUrgentRequestDoesNotWaitForWhatItsConnectionCarriedBefore() throws Exception {
         RawClient client = connect();
         for (String body : List.of("a", "x".repeat(40_000))) {
