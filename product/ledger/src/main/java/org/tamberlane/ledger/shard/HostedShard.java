@@ -231,9 +231,12 @@ public final class HostedShard implements Shard {
 
     @Override
     public OptionalLong winsExpiredUntilMillis() throws IOException {
+        // Blocks are dated by a time that stands still in outages.
+        long lagMillis = read(now ->
+                Math.max(0, now.reports().wallMillis() - now.state().timeline().reachedWallMillis()));
         try {
             return books.winLog().expiredUntilMillis().stream()
-                    .map(millis -> millis + CLOCK_SLACK_MILLIS)
+                    .map(millis -> millis + lagMillis + CLOCK_SLACK_MILLIS)
                     .findAny();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
