@@ -10,9 +10,12 @@
 
 **Relatives.** From the code, `LedgerClocksDisagree` fires, and another `confirm-time --back` ends it.
 
-**Fix.** From format 8, the first clocks that agree after a restore take the time back too, by the code of `confirm-time --back`. Those are the times that the command printed. Waiting for a confirmation would contradict it, and it already believes clocks that are ahead.
-Our first fix went back at the `Restore` entry. `OpenBidsAtRestoreTest` failed on that, and rightly: that entry has a later reading of the clocks, which no operator saw.
+**Tried, and undone.** We first took the time back at the `Restore` entry. `OpenBidsAtRestoreTest` failed, as a slow clock then moved campaigns to its date.
+We then let the first clocks that agree after a restore take it back, by the code of `confirm-time --back`. The script passed. But `ReleasedDataTest` restores backups of 2097 under today's clocks, and their rates' date and, in one run of two, a spend report then differed from the backup's.
+A node is ready before those clocks are heard, so its answers could change a second later. And a restore under slow clocks would open past days that no operator had asked for.
 
-**Test.** `FalseDateTest.aRestoreLeavesItsBackupsFalseDate`, which failed first.
+**What is left to try.** The tester's suggestion: keep such a ledger unready until `confirm-time`, and have `ledger restore` say so. The script and `ReleasedDataTest` must then expect that wait.
 
-**Cost.** A restore under a majority of slow clocks now starts on their date, or on the day after the last final one, until `ledger confirm-time`.
+**Test.** `FalseDateTest.aRestoreLeavesItsBackupsFalseDate` is expected to fail.
+
+**State.** Open.

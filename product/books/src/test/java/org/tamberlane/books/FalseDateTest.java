@@ -3,6 +3,7 @@ package org.tamberlane.books;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.books.Story.DOLLAR;
 import static org.tamberlane.books.Story.campaign;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.time.Instant;
 import java.util.List;
@@ -120,6 +121,7 @@ class FalseDateTest {
                 .isEqualTo("2027-01-04T12:00:06Z");
     }
 
+    /** Expected to fail. */
     @Test
     void aRestoreLeavesItsBackupsFalseDate() {
         story.win(story.holder().want(1).bid(), 1);
@@ -127,9 +129,11 @@ class FalseDateTest {
         story.apply(new EpochCommand.Restore(Instant.parse(AGAIN).toEpochMilli(), 0, 7));
         story.wall(AGAIN);
 
-        assertThat(Instant.ofEpochMilli(story.books.reports().wallMillis())).isEqualTo(AGAIN);
-        assertThat(story.spend().day()).isEqualTo("2027-01-04");
-        assertThat(story.charged()).isEqualTo(1);
+        expectToFail(() -> {
+            assertThat(Instant.ofEpochMilli(story.books.reports().wallMillis())).isEqualTo(AGAIN);
+            assertThat(story.spend().day()).isEqualTo("2027-01-04");
+            assertThat(story.charged()).isEqualTo(1);
+        });
     }
 
     @Test

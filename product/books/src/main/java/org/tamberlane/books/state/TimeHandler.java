@@ -100,16 +100,7 @@ final class TimeHandler {
             users.keyVotes().count(time);
         }
         if (timeline.isSteady()) {
-            boolean followsRestore = !timeline.wallClock.isSet()
-                    && timeline.restoreWait.isOn()
-                    && timeline.format() >= Format.UNDONE_DATES;
             timeline.wallClock.report(time, !leases.all().isEmpty());
-            if (followsRestore) {
-                // The backup may be from a false date.
-                timeline.wallClock.clocksMillis().stream()
-                        .filter(timeline.wallClock::isPast)
-                        .forEach(this::confirm);
-            }
             timeline.keyVotes.count(time);
             userEdits.followWallTime();
         } else if (timeline.medianClock.hear(

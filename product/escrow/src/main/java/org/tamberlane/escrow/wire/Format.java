@@ -239,7 +239,7 @@ public final class Format {
     /** A turn of a stop switch names who made it, and the books keep the latest turns. */
     public static final int NAMED_TURNS = 8;
 
-    /** Rates keep their age when the time is set, and a restore leaves its backup's false date. */
+    /** Rates keep their age when the time is set, and skipped dates join their month only when they are final. */
     public static final int UNDONE_DATES = 8;
 
     /** All of a source's recent wins count in judging its losses. */
