@@ -10,6 +10,8 @@
 
 **Relatives.** With two or more members, one that stays can repeat the command. From the code, the newcomer's death would do the same, and the gap lasts for as long as the later shards take to copy.
 
-**Suggested fix.** If the old node is the only member, add the new one in every shard before the old one leaves any.
+**Fix.** If no other member is in every shard, `replace` adds the new node to all of them before the old one leaves any. Reading turned up the same split by hand: an interrupted `add`, and then `remove`. That is now refused, which no test shows.
 
-**State.** Open.
+**Test.** The script, which failed before. It is in the long list.
+
+**Cost.** The first shards have two members for longer, so either node's death stops them meanwhile.

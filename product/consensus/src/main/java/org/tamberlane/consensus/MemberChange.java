@@ -20,7 +20,6 @@ import org.apache.ratis.protocol.exceptions.SetConfigurationException;
 import org.apache.ratis.server.impl.Staging;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.apache.ratis.thirdparty.com.google.common.collect.Sets;
-import org.tamberlane.consensus.storage.Replacements.Replacement;
 import org.tamberlane.consensus.transport.Prober;
 import org.tamberlane.consensus.transport.ShardGuard;
 import org.tamberlane.consensus.transport.Voters;
@@ -53,7 +52,7 @@ record MemberChange(String self, ReplicatedLog<?> log, ShardGuard guard, Roster 
             RaftPeer newcomer = awaitJoining(name);
             List<String> whole = requireMajorityOf(after, joining);
             for (String old : leaving) {
-                announce(new Replacement(old, name));
+                log.announce(old, name);
             }
             if (leaving.contains(self) && !whole.isEmpty()) {
                 throw handOver(whole.getFirst());
@@ -99,12 +98,6 @@ record MemberChange(String self, ReplicatedLog<?> log, ShardGuard guard, Roster 
         } finally {
             guard.leadership().release(newcomer.getId(), whole);
         }
-    }
-
-    /** The log will show only an addition and a removal. The note tells a repeat from a slip, and the old node to exit. */
-    private void announce(Replacement replacement) throws IOException {
-        guard.note(replacement);
-        roster.probers().forEach(prober -> prober.tell(guard, replacement));
     }
 
     /** A leader that removed itself would leave the shard to an election. */

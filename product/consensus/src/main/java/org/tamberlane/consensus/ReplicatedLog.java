@@ -24,6 +24,7 @@ import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.consensus.gate.Gate;
 import org.tamberlane.consensus.gate.Lineage;
+import org.tamberlane.consensus.storage.Replacements.Replacement;
 import org.tamberlane.consensus.storage.ReplicatedState;
 import org.tamberlane.consensus.transport.ShardGuard;
 import org.tamberlane.consensus.transport.Voters;
@@ -150,6 +151,13 @@ public final class ReplicatedLog<R> {
     /** Whether this replica has applied a change that took that node's vote. */
     public boolean hasRemoved(String name) throws IOException {
         return machine.replacements().hasRemoved(name);
+    }
+
+    /** The log will show only an addition and a removal. The note tells a repeat from a slip, and the old node to exit. */
+    public void announce(String leaving, String joining) throws IOException {
+        var replacement = new Replacement(leaving, joining);
+        guard.note(replacement);
+        roster.probers().forEach(prober -> prober.tell(guard, replacement));
     }
 
     /** Whether this replica knows that the one's replacement by the other was begun. */

@@ -31,6 +31,10 @@ record Membership(String self, List<HostedShard> shards) {
     void remove(String leaving) throws IOException {
         requireUpgraded();
         requireMemberOrRepeat("node", leaving, "it leave", log -> log.hasRemoved(leaving));
+        if (!keepsAMemberOfEveryShard(leaving)
+                && shards.getFirst().log().members().size() > 1) {
+            throw new Problem(Problem.Status.CONFLICT, "no other member is in every shard. Repeat `ledger add` first");
+        }
         change(Set.of(leaving), Set.of());
     }
 
@@ -49,7 +53,22 @@ record Membership(String self, List<HostedShard> shards) {
             throw Problem.invalid(
                     "new", "%s is a member already. To take %s out, run `ledger remove`".formatted(joining, leaving));
         }
+        if (shards.size() > 1 && !keepsAMemberOfEveryShard(leaving)) {
+            shards.getFirst().log().announce(leaving, joining);
+            change(Set.of(), Set.of(joining));
+            for (HostedShard shard : shards) {
+                shard.log().announce(leaving, joining);
+            }
+        }
         change(Set.of(leaving), Set.of(joining));
+    }
+
+    /** Only such a node can finish a change that was interrupted. */
+    private boolean keepsAMemberOfEveryShard(String leaving) {
+        Set<String> staying = new TreeSet<>(shards.getFirst().log().members());
+        shards.forEach(shard -> staying.retainAll(shard.log().members()));
+        staying.remove(leaving);
+        return !staying.isEmpty();
     }
 
     /** A node of the last release takes its fleet file for the list of voters. */
