@@ -515,5 +515,101 @@ The project's README says which are still open.
 | [bug-unpinned-key-signs](bug-unpinned-key-signs.md) | A bidder signed with a key that the ledger had not pinned |
 | [bug-upgrade-misses-old-profiles-node](bug-upgrade-misses-old-profiles-node.md) | `ledger upgrade` passes over an old profiles node, and erasures then fail |
 | [bug-wrong-rates-pass-the-guard](bug-wrong-rates-pass-the-guard.md) | An inverted rate after a gap, or an empty table, passes the guard |
+| [admitted-faults](admitted-faults.md) | What became of the faults that 996f03a2 admitted |
+| [bug-advertiser-with-slash](bug-advertiser-with-slash.md) | An advertiser such as "Nordic A/S" could not be paused |
+| [bug-appended-digits-join-price](bug-appended-digits-join-price.md) | Digits that a script appended to a billing URL became part of the price |
+| [bug-auction-log-drops-feedback-minimum](bug-auction-log-drops-feedback-minimum.md) | The auction log drops the least winning bid in feedback |
+| [bug-auction-log-ignores-multiplier](bug-auction-log-ignores-multiplier.md) | The auction log's report shows $0.10 for $4 charged |
+| [bug-auction-log-makes-refused-model](bug-auction-log-makes-refused-model.md) | One untidy property in the auction log spoils a model |
+| [bug-awaited-time-backdates-capped-wins](bug-awaited-time-backdates-capped-wins.md) | A win that comes while the ledger waits for the time is backdated, and misses its cap |
+| [bug-bids-that-the-exchange-refuses](bug-bids-that-the-exchange-refuses.md) | Three kinds of bid that the exchange refuses |
+| [bug-blank-ext-name-breaks-answer](bug-blank-ext-name-breaks-answer.md) | A blank name in one creative's `ext` spoils the whole answer |
+| [bug-blocks-name-no-owner](bug-blocks-name-no-owner.md) | Another shard's or ledger's file of wins was served as true |
+| [bug-busy-device-loses-its-profile](bug-busy-device-loses-its-profile.md) | 1,400 wins shut a device out of every capped campaign |
+| [bug-changed-ad-stays-approved](bug-changed-ad-stays-approved.md) | A changed or rejected ad became approved, and bid |
+| [bug-chunked-import-ignores-key](bug-chunked-import-ignores-key.md) | A chunked bulk edit ignores its idempotency key |
+| [bug-click-url-macro-unfilled](bug-click-url-macro-unfilled.md) | A macro in a `click_url` is accepted and never filled |
+| [bug-clock-leap-dates-wins-ahead](bug-clock-leap-dates-wins-ahead.md) | A bidder dates its wins ahead for 30 s after its clock leaps |
+| [bug-conditional-stop-refused](bug-conditional-stop-refused.md) | A stop with `If-Match` is refused |
+| [bug-confirm-time-ends-new-list](bug-confirm-time-ends-new-list.md) | `ledger confirm-time` ends a list that was uploaded while the ledger waited |
+| [bug-console-advertiser-of-no-campaign](bug-console-advertiser-of-no-campaign.md) | A mistyped advertiser's budget limited nothing |
+| [bug-console-advises-thousandfold-bid](bug-console-advises-thousandfold-bid.md) | The console's advice made a bid of $2.125 one of $2,125 |
+| [bug-console-blames-store-for-expired-audience](bug-console-blames-store-for-expired-audience.md) | A campaign's page blamed a healthy store for an expired audience |
+| [bug-console-calls-orders-limit-written-off](bug-console-calls-orders-limit-written-off.md) | Money beyond an order's budget was called written off |
+| [bug-console-calls-unsaved-edits-saved](bug-console-calls-unsaved-edits-saved.md) | "Saved." stayed beside an unsaved pause |
+| [bug-console-cap-without-profiles](bug-console-cap-without-profiles.md) | A cap stopped an order's campaigns without a word |
+| [bug-console-double-click-denies-save](bug-console-double-click-denies-save.md) | A double click on Save said that nothing had changed |
+| [bug-console-gives-wrong-reasons](bug-console-gives-wrong-reasons.md) | The form gave the API's and a parser's words for plain slips |
+| [bug-console-hides-unconfirmed-pause](bug-console-hides-unconfirmed-pause.md) | An unconfirmed pause vanished with its page |
+| [bug-console-import-preview-omits](bug-console-import-preview-omits.md) | An import's preview left out what was being confirmed |
+| [bug-console-lists-with-commas](bug-console-lists-with-commas.md) | A list with commas matched nothing |
+| [bug-console-overtaken-import-names-no-row](bug-console-overtaken-import-names-no-row.md) | An overtaken import did not name its stale row |
+| [bug-console-resets-approvals-silently](bug-console-resets-approvals-silently.md) | An edit reset an ad's approvals without a word |
+| [bug-console-rounds-ext](bug-console-rounds-ext.md) | Editing one ad rounded a number in another |
+| [bug-console-saves-empty-seat](bug-console-saves-empty-seat.md) | A seat with no value was called saved |
+| [bug-console-shows-two-statuses](bug-console-shows-two-statuses.md) | Ended and paused campaigns looked alive |
+| [bug-console-spent-order-looks-active](bug-console-spent-order-looks-active.md) | A spent or ended order looked active |
+| [bug-console-stale-form-is-stuck](bug-console-stale-form-is-stuck.md) | A stale form could never be saved |
+| [bug-console-zone-moves-end-time](bug-console-zone-moves-end-time.md) | A new zone moved the end time on the screen |
+| [bug-dead-request-thread](bug-dead-request-thread.md) | A request thread that dies of an `Error` leaves its bidder half alive |
+| [bug-download-waits-for-ever](bug-download-waits-for-ever.md) | A download waited for ever on a node that stalled but answered probes |
+| [bug-edits-far-away-stop-rounds](bug-edits-far-away-stop-rounds.md) | Across regions, one program's edits of an order keep its money from its members |
+| [bug-erasure-file-has-no-checksum](bug-erasure-file-has-no-checksum.md) | A damaged file of erasures is believed |
+| [bug-erasure-keeps-audience-version](bug-erasure-keeps-audience-version.md) | An erasure leaves an audience's version as it was |
+| [bug-expired-certificate-resumes-raft](bug-expired-certificate-resumes-raft.md) | An expired certificate resumed a session on the Raft port |
+| [bug-fleet-healthy-without-profiles](bug-fleet-healthy-without-profiles.md) | A region whose profiles node was dead was healthy |
+| [bug-full-store-never-recovers](bug-full-store-never-recovers.md) | A full store never recovers |
+| [bug-google-rounds-bill-past-budget](bug-google-rounds-bill-past-budget.md) | The `google` profile bid fractions of a cent, which Google rounds up |
+| [bug-group-spend-mixes-dates](bug-group-spend-mixes-dates.md) | A group's line showed a date whose sum it was not |
+| [bug-hiccup-delays-refusal](bug-hiccup-delays-refusal.md) | A cut-off node that paused briefly refused a cut after 0.6 s |
+| [bug-hour-modifiers-skipped-with-exp](bug-hour-modifiers-skipped-with-exp.md) | Modifiers by hour are skipped for an imp with `exp` |
+| [bug-joining-over-cut-link-stops-order](bug-joining-over-cut-link-stops-order.md) | With one broken link, a joining stops its order for ten seconds |
+| [bug-large-import-times-out](bug-large-import-times-out.md) | A list of 20 million ids can't be imported |
+| [bug-leaked-url-fills-bidder](bug-leaked-url-fills-bidder.md) | One leaked notice URL could shut every new connection out of a bidder |
+| [bug-ledger-calls-forget-keys](bug-ledger-calls-forget-keys.md) | The keyed repeat of a change of members undid a later one |
+| [bug-media-urls-and-images-not-judged](bug-media-urls-and-images-not-judged.md) | A pod's media URLs and a banner's images are not judged |
+| [bug-misshapen-disclosure-and-lists](bug-misshapen-disclosure-and-lists.md) | A misshapen disclosure or list of excluded creatives is passed over |
+| [bug-modifiers-stall-bidder](bug-modifiers-stall-bidder.md) | One campaign's modifiers hold a thread for 100 ms |
+| [bug-month-ignores-group-budget](bug-month-ignores-group-budget.md) | An order's month showed its campaigns' budgets |
+| [bug-new-broker-trusts-old-machine](bug-new-broker-trusts-old-machine.md) | A broker that had just started trusted a machine from an old image |
+| [bug-nine-to-five-read-as-offset](bug-nine-to-five-read-as-offset.md) | `09:00-05:00` in a spreadsheet was read as nine in New York |
+| [bug-no-bid-over-a-million-units](bug-no-bid-over-a-million-units.md) | A campaign whose price is over a million units does not bid |
+| [bug-old-key-drops-renewal](bug-old-key-drops-renewal.md) | An expired idempotency key still drops an upload or a table of rates |
+| [bug-one-device-is-several-users](bug-one-device-is-several-users.md) | One device is several users, many are one, and an erasure takes another user |
+| [bug-only-broker-restart-strands-money](bug-only-broker-restart-strands-money.md) | A clean restart of the only broker stranded its bidders' unbid money |
+| [bug-order-cap-misses-joined-wins](bug-order-cap-misses-joined-wins.md) | An order's later cap misses wins from after a campaign joined it |
+| [bug-outage-hides-expired-wins](bug-outage-hides-expired-wins.md) | After any outage, a range of wins that has expired gets 200 and a short list |
+| [bug-outage-leaves-wins-unread](bug-outage-leaves-wins-unread.md) | A bidder that is cut off leaves a busy connection's wins unread, and a kill loses them |
+| [bug-protobuf-opt-out-ignored](bug-protobuf-opt-out-ignored.md) | An opt-out in the IAB's earlier protobuf extensions is ignored |
+| [bug-protobuf-types-refused](bug-protobuf-types-refused.md) | Sound protobuf gets 400 under its other media types |
+| [bug-rebuild-revives-erased-win](bug-rebuild-revives-erased-win.md) | A rebuild brings back an erased win, if its bidder's clock was a second ahead |
+| [bug-reconcile-misreads-bill](bug-reconcile-misreads-bill.md) | `spend reconcile` listed false differences for an ordinary bill |
+| [bug-refused-doubted-win-never-settles](bug-refused-doubted-win-never-settles.md) | A refused win with a doubted price is deferred again and again |
+| [bug-remainder-stalls-paced-campaign](bug-remainder-stalls-paced-campaign.md) | A paced campaign that bid under its `bid_cpm` stopped for a minute |
+| [bug-repeats-lose-busy-senders-wins](bug-repeats-lose-busy-senders-wins.md) | A sender of only new wins is taken for a flood, and a kill loses seconds of them |
+| [bug-replaced-list-outlasts-ttl](bug-replaced-list-outlasts-ttl.md) | A list that is being replaced outlasts its ttl |
+| [bug-replaced-list-reads-as-empty](bug-replaced-list-reads-as-empty.md) | An audience that is being replaced can read as empty |
+| [bug-restart-stops-long-window-bids](bug-restart-stops-long-window-bids.md) | A bidder that starts under requests in a long window never bids in that window |
+| [bug-restore-holds-back-capped-bids](bug-restore-holds-back-capped-bids.md) | After a restore, one missing profiles node stops capped bids everywhere |
+| [bug-settings-overwrite-amounts](bug-settings-overwrite-amounts.md) | Settings turned a raise into a cut of 87% |
+| [bug-settle-beside-late-wins-overspends](bug-settle-beside-late-wins-overspends.md) | `ledger settle` overspends an order while another shard takes late wins |
+| [bug-settled-foreign-win-misses-bill](bug-settled-foreign-win-misses-bill.md) | A foreign win keeps its estimated bill after the notice that settles it |
+| [bug-shortfall-ignores-order](bug-shortfall-ignores-order.md) | A campaign's forecast ignored its order |
+| [bug-sibling-win-trims-later-cap](bug-sibling-win-trims-later-cap.md) | A sibling's win drops the wins that a later cap should count |
+| [bug-slow-leader-edits-yesterday](bug-slow-leader-edits-yesterday.md) | After an outage across midnight, a leader with a slow clock applied an edit to yesterday |
+| [bug-slow-replicas-delay-price-cut](bug-slow-replicas-delay-price-cut.md) | A confirmed price cut could take over 2 s if the replicas were slow |
+| [bug-small-flight-keeps-full-price](bug-small-flight-keeps-full-price.md) | A small `lowest_cost` flight kept its full price |
+| [bug-sole-replace-cannot-finish](bug-sole-replace-cannot-finish.md) | An interrupted `ledger replace` of a sole member leaves its shards on two nodes for good |
+| [bug-stop-switch-has-no-record](bug-stop-switch-has-no-record.md) | Nothing showed who stopped or started bidding |
+| [bug-twice-refused-write-undoes-cut](bug-twice-refused-write-undoes-cut.md) | A write with no fence that was refused twice could undo a later cut |
+| [bug-two-nodes-feed-one-store](bug-two-nodes-feed-one-store.md) | Two profiles nodes undo each other's work in one store |
+| [bug-unheaded-gpp-section-refused](bug-unheaded-gpp-section-refused.md) | A Maryland GPP string that opts out of nothing is refused |
+| [bug-unit-blocks-auction-log](bug-unit-blocks-auction-log.md) | Under the shipped unit, the auction log is never written |
+| [bug-unreadable-price-macro](bug-unreadable-price-macro.md) | A `price_macro` that could not be read was accepted, and every win was charged at its bid |
+| [bug-upgrade-passes-old-fence](bug-upgrade-passes-old-fence.md) | After the upgrade, an older fence replaces a list that was set before it |
+| [bug-video-takes-banners-turns](bug-video-takes-banners-turns.md) | A video that can't bid takes its banner's turns |
+| [bug-whole-range-of-wins-refused](bug-whole-range-of-wins-refused.md) | A range of wins was refused though none of them had expired |
+| [bug-widened-cap-misses-wins](bug-widened-cap-misses-wins.md) | A first or widened cap misses older wins |
+| [money-faults-left-open](money-faults-left-open.md) | Faults of wins and days that were studied, and not fixed |
 | [open-faults](open-faults.md) | Open faults that have no test |
 | [unreleased-features](unreleased-features.md) | Features and speed work that were never released |
