@@ -10,6 +10,8 @@
 
 **Relatives.** This replica does not learn that the campaign has joined, so each retry there should stop the order again. [A member's write](bug-member-put-stops-order.md) held the same embargo too long.
 
-**Suggested fix.** Give up at once if this replica hears no leader, so that the caller goes to another node. Or let the write's result say whether the other shards are concerned, as they are not here.
+**Fix.** `Joinings.awaitShares` uses the read that a group's edit does. It waits through an election, but gives up once it has proved that only its own link is broken. The script's joining now gets 503 after 0.5 s, and the gap is 0.1 s.
 
-**State.** Open.
+**Test.** `GroupsTest.aJoiningWaitsForNoLostLeaderWhileItsOrderIsEmbargoed`, which failed first.
+
+**Cost.** The joining is stored, and its caller must still repeat it at another node to have it confirmed.

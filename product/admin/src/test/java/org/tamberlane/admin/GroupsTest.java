@@ -230,6 +230,23 @@ class GroupsTest {
     }
 
     @Test
+    void aJoiningWaitsForNoLostLeaderWhileItsOrderIsEmbargoed() {
+        api.put(TestApi.campaign("a")).expect(201);
+        api.get("/v1/campaigns").expect(200);
+        MemoryShard own = api.shardOf("a");
+        List<String> heldInAWait = new CopyOnWriteArrayList<>();
+        own.beforeSubmit = _ -> {
+            own.hearsLeader = false;
+            own.beforeCatchUp = () -> heldInAWait.addAll(own.held);
+        };
+
+        api.patch("a", "{\"order\": \"spring\"}").expect(503);
+
+        assertThat(heldInAWait).isEmpty();
+        assertThat(api.shards).flatMap(shard -> shard.held).isEmpty();
+    }
+
+    @Test
     void aMembersPutWaitsForNoEditOfItsOrder() {
         api.put(TestApi.campaign("a").put("order", "spring")).expect(201);
         patch("{'daily_budget': 60}").expect(200);

@@ -118,6 +118,9 @@ final class MemoryShard implements Shard {
     @Override
     public void catchUpOrRefuse() {
         requireMajority();
+        if (!hearsLeader) {
+            throw new UnavailableException("this node can't reach the leader");
+        }
         catchUp();
     }
 

@@ -92,12 +92,12 @@ final class Joinings {
         }
     }
 
-    /** Returns once every shard allows for the spend that these orders were brought. */
+    /** Returns once every shard allows for the spend that these orders were brought. They may be embargoed, so it awaits no broken link. */
     static void awaitShares(Shards shards, List<GroupId> orders) {
         if (shards.all().size() == 1) {
             return;
         }
-        shards.all().forEach(Shard::catchUp);
+        shards.all().forEach(Shard::catchUpOrRefuse);
         long startNanos = System.nanoTime();
         for (GroupId order : orders) {
             // Later edits outdate the shares again, and are not this call's to wait for.
@@ -108,7 +108,7 @@ final class Joinings {
                             "the " + order + " has its new campaigns, but not every shard allows for their spend yet");
                 }
                 LockSupport.parkNanos(POLL.toNanos());
-                shards.all().forEach(Shard::catchUp);
+                shards.all().forEach(Shard::catchUpOrRefuse);
             }
         }
     }
