@@ -8,6 +8,8 @@
 
 **Test.** `GroupTest.soMustACampaignsLowerPriceOrChangedOffer` failed first. `QuorumTest.aCutIsRefusedByAMajorityThatAnswersLate` shows what follows from it.
 
+**Our mistake.** The first version compared the offers of every write. A patch of a budget or price carries an offer with no creatives, so [every raise counted as a cut](bug-slow-ledger-refuses-raises.md). Our test's campaign had no creatives to lose.
+
 **Cost.** Such edits are refused while a majority takes over 0.34 s to answer. An edit of the price copies its offer once more.
 
 **Left open.** A replica that lags behind a raise takes a later cut for a raise, if it is above its own copy's figure. That cut can be late if the replicas are slow at the same time.

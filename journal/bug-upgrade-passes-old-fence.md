@@ -10,6 +10,8 @@
 
 **Relatives.** From reading: the same holds for a removal and for an erasure. Only a position from before the upgrade is affected.
 
-**Suggested fix.** When the format is raised, give every audience a new mark.
+**Fix.** When the format is raised, every audience gets a new mark. A list that was removed before then leaves no trace, so an older fence can still create it again.
 
-**State.** Open.
+**Test.** `AudienceUpgradeTest` failed first.
+
+**Cost.** An upload whose fence is from before the upgrade gets 412 even if nobody has changed its list.

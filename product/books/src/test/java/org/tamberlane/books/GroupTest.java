@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -38,6 +39,7 @@ import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.wire.Format;
@@ -176,6 +178,7 @@ class GroupTest {
     @Test
     void soMustACampaignsLowerPriceOrChangedOffer() {
         var lone = new Story(1);
+        lone.put(Story.campaign(1).withOffer(Story.campaign(1).offer().withSeats(new TreeMap<>(Map.of("x", "a")))));
         Campaign stored = lone.book().packed().unpack();
         Offer offer = stored.offer();
         long price = offer.bidCpm().nanoUsd();
@@ -191,6 +194,14 @@ class GroupTest {
                                 "ann", List.of(new CampaignWrite(stored.withOffer(edited), stored.version()))),
                         lone.books.state()))
                 .containsExactly(true, true, true, false, false);
+
+        // Such a patch carries no seats, targeting or creatives.
+        assertThat(Stream.of(price - 1_000, price + 1_000))
+                .map(edited -> PackedCampaign.of(stored.withOffer(offer.withBidCpm(new Money(edited)))))
+                .map(after ->
+                        Merge.write(Set.of(Merge.Part.BID_CPM), lone.book().packed(), after))
+                .map(patch -> EmbargoPlan.mayCut(new EditCommand.Edit("ann", List.of(patch)), lone.books.state()))
+                .containsExactly(true, false);
     }
 
     @Test

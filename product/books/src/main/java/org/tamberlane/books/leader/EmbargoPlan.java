@@ -6,6 +6,7 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Limits;
+import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Turn;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.CampaignNumbers;
@@ -74,18 +75,21 @@ public final class EmbargoPlan {
                             && write.campaign().outline().order() != null)
                     || book.terms().version() < write.basedOnVersion()
                     || Limits.of(write.campaign()).recalls(Limits.of(book.packed()))
-                    || mayNarrow(write.campaign(), book.packed());
+                    || mayNarrow(write, book.packed());
         });
     }
 
     /** Any change but a higher price may forbid a bid. */
-    private static boolean mayNarrow(PackedCampaign after, PackedCampaign before) {
+    private static boolean mayNarrow(CampaignWrite write, PackedCampaign before) {
         Money price = before.outline().offer().bidCpm();
-        Campaign outline = after.outline();
+        Campaign after = write.campaign().outline();
+        boolean isCheaper = after.offer().bidCpm().nanoUsd() < price.nanoUsd();
+        if (isCheaper || !write.named().contains(Merge.Part.REST)) {
+            return isCheaper;
+        }
         PackedCampaign atOldPrice =
-                after.withOutline(outline.withOffer(outline.offer().withBidCpm(price)));
-        return outline.offer().bidCpm().nanoUsd() < price.nanoUsd()
-                || !Arrays.equals(atOldPrice.offer(), before.offer());
+                write.campaign().withOutline(after.withOffer(after.offer().withBidCpm(price)));
+        return !Arrays.equals(atOldPrice.offer(), before.offer());
     }
 
     private static boolean mayCut(Group group, ShardState state) {

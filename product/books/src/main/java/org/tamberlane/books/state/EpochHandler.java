@@ -89,6 +89,9 @@ final class EpochHandler {
                     && !campaigns.all().isEmpty()) {
                 campaigns.months.startAfter(timeline.wallMillis());
             }
+            if (timeline.format() < Format.FENCED_USERS && format >= Format.FENCED_USERS) {
+                userEdits.markAll();
+            }
             boolean hardensGroups = timeline.format() < Format.HARD_GROUPS && format >= Format.HARD_GROUPS;
             timeline.setFormat(format);
             userEdits.followWallTime();

@@ -74,6 +74,14 @@ public final class UserEdits {
         }
     }
 
+    /** Earlier formats kept no marks, so any list may have been set after any position of theirs. */
+    void markAll() {
+        users.audiences().stream()
+                .map(audience -> audience.id())
+                .sorted()
+                .forEach(id -> marks.set(id, order.nextMark()));
+    }
+
     void write(WireWriter out) {
         marks.write(out.number(erasureMark));
     }
