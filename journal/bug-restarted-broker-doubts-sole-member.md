@@ -10,4 +10,4 @@
 
 **Suggested fix.** Let a sole member also answer for the nodes that its own log has removed. At the least, log why its votes are passed over, and tell the operator to take a node out of the brokers' files first.
 
-**State.** Open.
+**State.** The broker's `/readyz` now gives the reason, and the manual gives the right order. The wait itself stays. A removed name can join again after a disk was copied, so an old image that answered for its removed nodes could lose wins as before. The script is expected to fail.

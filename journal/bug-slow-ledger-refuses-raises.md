@@ -10,6 +10,6 @@
 
 **Relatives.** From reading, a write that was uploaded in pieces carries only an outline too.
 
-**Suggested fix.** Compare the offers only if the write names `REST`, and the prices only if it names `BID_CPM`.
+**Fix.** The offers are compared only if the write names `REST`. It costs nothing.
 
-**State.** Open.
+**Test.** `GroupTest.soMustACampaignsLowerPriceOrChangedOffer` failed once its campaign had seats to lose. The script passes.

@@ -115,6 +115,10 @@ final class BrokerService implements Service {
 
     private Optional<String> whyNotReady() {
         List<Broker.ShardStatus> now = status;
+        if (now.stream().anyMatch(Broker.ShardStatus::doubtsSoleMember)) {
+            return Optional.of(
+                    "the ledger's only member lacks a ledger node of this fleet file; give both the same file");
+        }
         List<Integer> shards = IntStream.range(0, now.size())
                 .filter(shard -> !now.get(shard).takesBidders())
                 .boxed()

@@ -66,6 +66,7 @@ public final class PermitPoll {
     private final NewestMembers members = new NewestMembers();
 
     private boolean knowsMembers;
+    private boolean hasDoubted;
     private long nextId;
     private long askedNanos;
 
@@ -107,7 +108,12 @@ public final class PermitPoll {
     /** Once it has believed one list of members, it can tell an older one by itself. */
     private boolean isCredible(@Nullable LoggedMembers logged) {
         knowsMembers = knowsMembers || (logged != null && logged.answersFor(replicas.get()));
+        hasDoubted |= !knowsMembers && logged != null;
         return knowsMembers || logged == null;
+    }
+
+    public boolean doubtsSoleMember() {
+        return hasDoubted && !knowsMembers;
     }
 
     /**
