@@ -1,0 +1,15 @@
+# Charges above a bill's first known header are passed over
+
+**Found by** an independent tester, a model.
+
+**Promise.** `spend reconcile` exits 1 if anything differs. Only titles above the header are passed over (`docs/finance.md`).
+
+**How it showed.** A bill was two joined files. The first had the header `Bid ID,cost`, and charged $500 for five bids that never won. The command exited 0, with "The bill has 5 bids for $0.01". 996f03a2 refuses the file at row 1. With `bid_id` in both headers, this build lists the five. The script is `admin_reconcile_drops_rows_above_header`.
+
+**Cause.** `Bill.take` treats every row before the first with `bid_id` as a title, however many there are.
+
+**Relatives.** Rows with no header above them are dropped too, as after a sort that moves the header. Bid ids begin with a digit, so they sort before it. A charge whose name reads as a total, such as `Total fees`, is dropped if it equals the rows above it.
+
+**Suggested fix.** Refuse a row above the header that has as many cells as the header and an amount in the column of `cost`.
+
+**State.** Open.

@@ -1,0 +1,37 @@
+#!/usr/bin/env python3
+"""docs/campaigns.md: only the status that came along with a change of an ad needs `reset_by` or a version.
+
+At 996f03a2, a file changes an ad and says `pending`. The ledger then runs this build, and after the verdict the file
+says `approved`. With --control this build takes both files. OLD_RELEASE may name a built 996f03a2.
+"""
+
+from lib.check import require, run
+from lib.cluster import NDJSON, json_lines
+from lib.fixtures import banner, campaign
+from ops_fleet import CONTROL, THIS_RELEASE, fleet_folder, old_release
+
+
+def check() -> str:
+    with fleet_folder() as fleet:
+
+        def send(markup: str, status: str) -> int:
+            row = campaign("sale", creatives=[banner(markup=markup, exchanges={"default": {"status": status}})])
+            return fleet.api("PATCH", "/v1/campaigns", json_lines([row]), {"Content-Type": NDJSON}).status
+
+        fleet.lay_out(ledgers=1, release=THIS_RELEASE if CONTROL else old_release(fleet.dir, "996f03a2"))
+        (ledger,) = fleet.ledgers
+        fleet.prepare(ledger, "init")
+        fleet.start(ledger)
+        send("<b>First</b>", "approved")
+        send("<b>Second</b>", "pending")
+        fleet.stop(ledger)
+        ledger.release = THIS_RELEASE
+        fleet.start(ledger)
+        answer = send("<b>Second</b>", "approved")
+        status = fleet.api("GET", "/v1/campaigns/sale").json()["creatives"][0]["exchanges"]["default"]["status"]
+        figure = f"the approval got {answer}, and the ad is {status}"
+        require(status == "approved", figure)
+        return figure
+
+
+run(check)
