@@ -11,6 +11,6 @@ A patch that pauses and renames an order gets through by chance. It took 2.2 s i
 
 **Relatives.** Beside real renames of a campaign, 996f03a2 too refuses its new `end_time` or targeting after 20 s.
 
-**Suggested fix.** Let a change of `REST` that plainly loosens nothing pass a fence, such as a name, labels or an earlier end. Until then, the manual should say that only a lower budget or price, or a pause by itself, is never kept out.
+**Fix.** The change that caused it is undone, so [the older bug](bug-twice-refused-write-undoes-cut.md) is open again.
 
-**State.** Open.
+**Test.** `GivenUpEditsTest.noStreamOfCutsKeepsOutOneWhoseSenderWaits` is back.

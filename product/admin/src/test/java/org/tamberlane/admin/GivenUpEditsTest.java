@@ -3,6 +3,7 @@ package org.tamberlane.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.admin.TestApi.campaign;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -285,42 +286,40 @@ class GivenUpEditsTest extends ApiTest {
 
     @Test
     void oneThatIsHeldUpAfterManyRefusalsUndoesNoCut() throws Exception {
+        leaveAtTheThirdTry(1);
+    }
+
+    /** Expected to fail. */
+    @Test
+    void norDoesOneThatCommitsWithinItsGrace() {
+        expectToFail(() -> leaveAtTheThirdTry(0));
+    }
+
+    private void leaveAtTheThirdTry(int heldUpSeconds) {
         var tries = new AtomicInteger();
         var sent = new CompletableFuture<Socket>();
         shard.beforeSubmit = _ -> {
             if (tries.incrementAndGet() == 3) {
                 shutOutput(sent.join());
+                passLedgerSeconds(heldUpSeconds);
             }
             elsewhere(CUT);
         };
         try (Socket socket = send(patch("{\"daily_budget\": 900}"))) {
             sent.complete(socket);
             assertThat(status(socket)).isEqualTo(503);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
         assertThat(stored()).isEqualTo("5.00 paused");
     }
 
     @Test
-    void anEndlessStreamOfCutsGetsARaiseRefused() {
+    void noStreamOfCutsKeepsOutOneWhoseSenderWaits() {
         shard.beforeSubmit = _ -> {
-            api.pass(Duration.ofSeconds(1));
+            passLedgerSeconds(1);
             elsewhere(CUT);
             shard.catchUp();
-        };
-
-        assertThat(api.patch("a", "{\"daily_budget\": 900}").expect(503).text("detail"))
-                .contains("kept coming between");
-        assertThat(stored()).isEqualTo("5.00 paused");
-    }
-
-    @Test
-    void oneWhoseSenderWaitsIsMadeInTheFirstGapOfAStreamOfCuts() {
-        var tries = new AtomicInteger();
-        shard.beforeSubmit = _ -> {
-            if (tries.incrementAndGet() < 50) {
-                elsewhere(CUT);
-                shard.catchUp();
-            }
         };
 
         api.patch("a", "{\"daily_budget\": 900}").expect(200);

@@ -22,11 +22,16 @@ import org.tamberlane.campaign.codec.PackedCampaign;
 
 /** Takes one call's changes to the log, under its fence. */
 record Writer(Shards shards, Call call, Fence fence, Map<Shard, BulkGate> gates, boolean refusesSteep) {
+    /** After so many refusals a write gets a grace, so that no stream of edits keeps a waiting caller's out. */
+    private static final int REFUSALS_BEFORE_GRACE = 2;
+
+    /** In ledger time. It doubles with each refusal, so it ends at under twice the least that lets the write through. */
+    private static final long FIRST_GRACE_MILLIS = 250;
 
     /** Without fences, each write that may loosen has this. It covers a replica's lag and the way from the furthest region. */
     private static final long UNFENCED_GRACE_MILLIS = 1_000;
 
-    private static final long LONGEST_GRACE_MILLIS = 8_000;
+    private static final int MOST_DOUBLINGS = 5;
 
     BulkGate gate(Shard shard) {
         return Objects.requireNonNull(gates.get(shard));
@@ -55,10 +60,15 @@ record Writer(Shards shards, Call call, Fence fence, Map<Shard, BulkGate> gates,
                 .map(write -> inPieces ? gate(shard).upload(write) : write)
                 .toList();
         var edit = new EditCommand.Edit(call.actor(), writes).withKey(key).withFence(fence.at(shard));
-        boolean needsGrace = !fence.isEnforced()
-                && (!yields || changes.stream().anyMatch(change -> change.loosensAnyOf(Merge.Part.ALL)));
-        List<WriteOutcome> outcomes =
-                outcomes(shard, needsGrace ? submitWithGrace(shard, submit, edit) : submit.apply(edit, () -> {}));
+        int doublings = fence.refusals() - REFUSALS_BEFORE_GRACE;
+        boolean needsGrace = fence.isEnforced()
+                ? doublings >= 0
+                : !yields || changes.stream().anyMatch(change -> change.loosensAnyOf(Merge.Part.ALL));
+        List<WriteOutcome> outcomes = outcomes(
+                shard,
+                needsGrace
+                        ? submitWithGrace(shard, submit, edit, Math.max(doublings, 0))
+                        : submit.apply(edit, () -> {}));
         new ModelBars(shards)
                 .liftFor(
                         shard,
@@ -70,8 +80,10 @@ record Writer(Shards shards, Call call, Fence fence, Map<Shard, BulkGate> gates,
     }
 
     /** The edit overrides other writes only if it commits soon after its caller was seen to wait. */
-    private Result submitWithGrace(Shard shard, BiFunction<Command, Runnable, Result> submit, EditCommand.Edit edit) {
-        long graceMillis = UNFENCED_GRACE_MILLIS;
+    private Result submitWithGrace(
+            Shard shard, BiFunction<Command, Runnable, Result> submit, EditCommand.Edit edit, int doublings) {
+        long firstMillis = fence.isEnforced() ? FIRST_GRACE_MILLIS : UNFENCED_GRACE_MILLIS;
+        long graceMillis = firstMillis << Math.min(doublings, MOST_DOUBLINGS);
         long seenMillis = shard.read(books -> books.state().timeline().ledgerMillis());
         for (long start = System.nanoTime(); ; Editor.checkPatience(start)) {
             fence.requireWaiting();
@@ -81,7 +93,7 @@ record Writer(Shards shards, Call call, Fence fence, Map<Shard, BulkGate> gates,
                 return result;
             }
             seenMillis = ledgerMillis;
-            graceMillis = Math.min(2 * graceMillis, LONGEST_GRACE_MILLIS);
+            graceMillis = Math.min(2 * graceMillis, FIRST_GRACE_MILLIS << MOST_DOUBLINGS);
         }
     }
 

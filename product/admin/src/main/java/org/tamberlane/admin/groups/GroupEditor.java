@@ -32,6 +32,8 @@ import org.tamberlane.escrow.wire.Format;
  */
 final class GroupEditor implements Call.Arrival, AutoCloseable {
     private static final int MOST_ATTEMPTS = 50;
+    private static final int REFUSALS_BEFORE_GRACE = 2;
+    private static final long GRACE_MILLIS_PER_REFUSAL = 125;
 
     private final Shards shards;
     private final Shard first;
@@ -100,8 +102,7 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
                 write = new GroupCommand.Write(
                         Group.unlimited(id, id.name()), Set.of(), CampaignWrite.ANY_VERSION, true);
             }
-            var written = (Result.GroupWritten) at(first)
-                    .submit(write.with(key, fence.at(first), EditKeys.fresh()).by(call.actor()));
+            var written = (Result.GroupWritten) submit(write.with(key, fence.at(first), EditKeys.fresh()));
             call.seen().note(first, written.position());
             stored = written.group();
             if (written.kind().isStored() || isRead) {
@@ -133,6 +134,19 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
                 throw new Problem(Problem.Status.FULL, reason);
             });
         }
+    }
+
+    /** A write that its fence keeps refusing overrides the others, if it commits soon after its caller was seen to wait. */
+    private Result submit(GroupCommand.Write write) {
+        if (fence.refusals() < REFUSALS_BEFORE_GRACE) {
+            return at(first).submit(write.by(call.actor(), GroupCommand.Write.NO_GRACE));
+        }
+        long seenMillis = first.read(books -> books.state().timeline().ledgerMillis());
+        fence.requireWaiting();
+        return at(first)
+                .submit(
+                        write.by(call.actor(), seenMillis + GRACE_MILLIS_PER_REFUSAL * fence.refusals()),
+                        fence::requireWaiting);
     }
 
     /** The first shard's books judge only their own members. */

@@ -93,8 +93,8 @@ public final class Fence {
             throw refusal();
         }
         if (refusals++ == 0) {
-            firstRefusalNanos = stalls.tick();
-        } else if (stalls.tick() - firstRefusalNanos > PATIENCE_NANOS) {
+            firstRefusalNanos = System.nanoTime();
+        } else if (System.nanoTime() - firstRefusalNanos > PATIENCE_NANOS) {
             throw new UnavailableException("other writes to the same setting kept coming between");
         }
         Position seen = call.seen().position();
@@ -120,6 +120,11 @@ public final class Fence {
             call.seen().note(shard, shard.read(books -> books.state().editPosition()));
             moveOn();
         }
+    }
+
+    /** How often it has moved on. */
+    public synchronized int refusals() {
+        return refusals;
     }
 
     public static Problem refusal() {

@@ -25,7 +25,7 @@ public sealed interface GroupCommand extends Command {
      * @param shared whether the ledger has other shards
      * @param zones the rules of the group's time zone
      * @param attempt with the key and the fence, as in {@link EditCommand.Edit}
-     * @param graceUntilMillis up to this ledger time its caller is taken to be waiting, so the fence does not apply. Only 0.3.0-beta.2 sets it.
+     * @param graceUntilMillis up to this ledger time its caller is taken to be waiting, so the fence does not apply
      */
     record Write(
             Group group,
@@ -61,9 +61,9 @@ public sealed interface GroupCommand extends Command {
                     group, parts, basedOnVersion, shared, zones, newKey, newFence, newAttempt, actor, graceUntilMillis);
         }
 
-        public Write by(String newActor) {
+        public Write by(String newActor, long newGraceUntilMillis) {
             return new Write(
-                    group, parts, basedOnVersion, shared, zones, key, fence, attempt, newActor, graceUntilMillis);
+                    group, parts, basedOnVersion, shared, zones, key, fence, attempt, newActor, newGraceUntilMillis);
         }
 
         /** What it makes of the stored group. */
