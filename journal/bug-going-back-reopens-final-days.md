@@ -10,11 +10,12 @@
 
 **Relatives.** These are from the code. `MonthlyTotals` has already counted the budgets of the skipped days, and counts them again when they end. `Chain.find` takes dates to be in order, so once a campaign is edited on the real date, `/v1/changes?from=` with the false date misses the edits of that date.
 
-**Fix.** A skipped date is final with the day *after* it, since only then can no campaign return to it. `Days.lastFinal` now decides both the report and the return. From format 8 such dates join their month at that time too.
+**Fix.** From format 8 the books note when the wall clocks first set their time over 12 hours ahead. A date that is skipped after that is final with the day *after* it, since only then can no campaign return to it, and joins its month then too. 
+Our first fix treated every skipped date so. `InvoiceTest` failed in CI, since that also delayed an invoice after a real outage, whose counted time can't be false.
 Going by the ledger's running time, as the tester suggested, would never make them final after a real outage of that length.
 
 **Tests.** `FalseDateTest.aSkippedDateIsFinalOnlyOnceNoCampaignCanReturnToIt`, which failed first, and `aMonthCountsASkippedDatesBudgetOnce`.
 
-**Cost.** After an outage of a whole day, that empty day is final a day later.
+**Cost.** Format 8. On a ledger that has ever made such a leap, the empty days of an outage are final a day later.
 
-**Left.** The order of dates that `/v1/changes?from=` relies on.
+**Left.** Going back into dates that were skipped with no noted leap, as before the upgrade, still reopens them. The order of dates that `/v1/changes?from=` relies on.

@@ -13,8 +13,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.campaign.Currencies;
 import org.tamberlane.escrow.message.Bid;
@@ -73,12 +75,12 @@ class FalseDateTest {
 
     @Test
     void aSkippedDateIsFinalOnlyOnceNoCampaignCanReturnToIt() {
-        story.confirm("2027-01-07T12:00:00Z");
+        leapTo("2027-01-07T12:00:00Z");
         story.pass(4_000_000);
         assertThat(story.spend("2027-01-04").isFinal()).isTrue();
         assertThat(story.spend("2027-01-05").isFinal()).isFalse();
 
-        story.confirm("2027-01-08T12:00:00Z");
+        leapTo("2027-01-08T12:00:00Z");
         assertThat(story.spend("2027-01-06").isFinal()).isFalse();
         story.pass(4_000_000);
         assertThat(story.spend("2027-01-06").isFinal()).isTrue();
@@ -90,11 +92,11 @@ class FalseDateTest {
     @ValueSource(booleans = {false, true})
     void aMonthCountsASkippedDatesBudgetOnce(boolean returns) {
         for (int day : returns ? List.of(7, 5, 6, 7, 8) : List.of(7, 8)) {
-            story.confirm("2027-01-0%dT12:00:00Z".formatted(day));
+            leapTo("2027-01-0%dT12:00:00Z".formatted(day));
             story.pass(4_000_000);
             story.put(campaign(Story.ID, 10, null, "UTC", null, "2027-01-0%dT12:30:00Z".formatted(day)));
             // The flight's end moves the final days to the history.
-            story.confirm("2027-01-0%dT14:00:00Z".formatted(day));
+            leapTo("2027-01-0%dT14:00:00Z".formatted(day));
             story.restart();
         }
 
@@ -106,6 +108,17 @@ class FalseDateTest {
                         .rows()
                         .map(row -> row.budget().longValueExact()))
                 .containsExactly(40 * DOLLAR);
+    }
+
+    @Test
+    void aDateThatAnOutageSkippedIsFinalWithTheDayBeforeAndStaysSo() {
+        story.wall("2027-01-07T12:00:00Z");
+        story.pass(4_000_000);
+        assertThat(story.spend("2027-01-06").isFinal()).isTrue();
+
+        leapTo("2027-02-04T12:00:00Z");
+        story.restart();
+        assertThat(story.spend("2027-01-06").isFinal()).isTrue();
     }
 
     @Test
@@ -211,5 +224,16 @@ class FalseDateTest {
         late.wall("2027-01-05T00:00:03Z");
         late.pass(100_000, second);
         return bids;
+    }
+
+    /** Only the wall clocks move, and an operator confirms them. */
+    private void leapTo(String time) {
+        var clocks = new ClockReading(
+                Instant.parse(time).toEpochMilli(),
+                1,
+                Instant.parse("2027-01-04T12:00:00Z").toEpochMilli());
+        Story.REPLICAS.forEach(
+                replica -> story.apply(new TimeCommand.WallTime(replica, clocks, 0, Story.REPLICAS, null)));
+        story.apply(new TimeCommand.ConfirmTime(clocks.wallMillis()));
     }
 }

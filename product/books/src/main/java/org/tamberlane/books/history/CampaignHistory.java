@@ -131,7 +131,7 @@ public final class CampaignHistory {
         return Chain.readRecord(log, address, CampaignChange::read);
     }
 
-    /** Adds a day, and the empty ones between it and the next that the campaign had, which it can return to until a later one is final. */
+    /** Adds a day, and the empty ones between it and the next that the campaign had, which may be final with it. */
     private void add(
             DaySpend day, LocalDate next, LocalDate first, LocalDate last, NavigableMap<LocalDate, DaySpend> found) {
         found.put(day.day(), day);
@@ -148,7 +148,7 @@ public final class CampaignHistory {
                             0,
                             new TreeMap<>(),
                             Refused.NONE,
-                            day.isFinal() && date.isBefore(lastFinal)));
+                            day.isFinal() && !date.isAfter(lastFinal)));
         }
     }
 }

@@ -68,7 +68,7 @@ public final class CampaignBook extends Page {
     /** As in {@link OrderOfDays}. Zero if it has always had its order. */
     int firstDayInOrder;
 
-    /** The last day that moved to the history, if it skipped dates. The campaign may yet return to those, so no month has them. */
+    /** The last day that moved to the history, if a leap may have skipped the next dates. The campaign may yet return to those, so no month has them. */
     @Nullable
     Skip skip;
 
@@ -197,7 +197,7 @@ public final class CampaignBook extends Page {
     }
 
     public LocalDate lastFinalDate() {
-        return LocalDate.ofEpochDay(days.lastFinal(timeline.oldestStampMillis()));
+        return LocalDate.ofEpochDay(days.lastFinalDate(zone(), timeline));
     }
 
     public CampaignRecords records() {
@@ -304,7 +304,7 @@ public final class CampaignBook extends Page {
                     var ended = new FinalDay(
                             day.date(), day.budgetNanoUsd(), day.totalsByExchange(), day.refused(), skipped);
                     records.add(history, timeline.format(), number(), ended);
-                    if (skipped > 0 && timeline.format() >= Format.UNDONE_DATES) {
+                    if (skipped > 0 && Days.mayFollowLeap(day.epochDay() + 1, zone(), timeline)) {
                         skip = new Skip(day.epochDay(), day.budgetNanoUsd());
                         addTo(
                                 months,

@@ -154,8 +154,25 @@ final class Days {
         return resumed;
     }
 
-    /** No date up to this epoch day can be today again. */
-    int lastFinal(long oldestStampMillis) {
+    /** The last that reports show as final. Skipped dates are final with the day before them, unless they may be false. */
+    int lastFinalDate(Zone zone, Timeline timeline) {
+        int last = lastFinal(timeline.oldestStampMillis());
+        if (last == 0 || mayFollowLeap(last + 1, zone, timeline)) {
+            return last;
+        }
+        return byDate.stream()
+                .mapToInt(day -> day.epochDay() - 1)
+                .filter(eve -> eve >= last)
+                .findFirst()
+                .orElse(last);
+    }
+
+    static boolean mayFollowLeap(int epochDay, Zone zone, Timeline timeline) {
+        return timeline.leapFromMillis > 0
+                && epochDay >= zone.dateAt(timeline.leapFromMillis).toEpochDay();
+    }
+
+    private int lastFinal(long oldestStampMillis) {
         int last = newestRemoved;
         for (Day day : byDate) {
             last = day.isFinal(oldestStampMillis) ? Math.max(last, day.epochDay()) : last;

@@ -76,6 +76,7 @@ public final class SnapshotLayout {
                 out.record(timeline.rates, RateTable::write);
                 timeline.wallClock.writeWitnesses(out);
                 timeline.shortenings.write(out);
+                out.number(timeline.leapFromMillis);
             });
         }
         if (state.timeline.format() >= Format.GROUPS) {
@@ -185,6 +186,7 @@ public final class SnapshotLayout {
                 state.timeline.rates = in.more() ? in.record(RateTable::read) : RateTable.NONE;
                 state.timeline.wallClock.readWitnesses(in);
                 state.timeline.shortenings.read(in);
+                state.timeline.leapFromMillis = in.more() ? in.amount() : 0;
             });
         }
         if (state.timeline.format() >= Format.GROUPS) {

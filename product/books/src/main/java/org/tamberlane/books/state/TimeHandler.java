@@ -14,6 +14,8 @@ final class TimeHandler {
     private static final long MOST_CALENDAR_MILLIS = 200;
 
     private static final long CAMPAIGNS_PER_WALL_TIME = 100;
+    /** Shorter than any day. */
+    private static final long LEAP_MILLIS = 12 * 3_600_000;
 
     private final Timeline timeline;
     private final History history;
@@ -59,12 +61,23 @@ final class TimeHandler {
     }
 
     private void confirm(long wallMillis) {
+        long beforeMillis = timeline.wallMillis();
         if (timeline.wallClock.confirm(wallMillis)) {
             campaigns.goBack();
             if (timeline.format() >= Format.STAMPED_USERS) {
                 users.afterTimeWentBack(timeline.ledgerMillis());
             }
             rateEdits.followBack();
+        }
+        noteLeapFrom(beforeMillis);
+    }
+
+    /** Must follow each setting of the time by the wall clocks, which may be false, as counted time can't be. */
+    private void noteLeapFrom(long beforeMillis) {
+        if (timeline.format() >= Format.UNDONE_DATES
+                && timeline.wallMillis() - beforeMillis > LEAP_MILLIS
+                && (timeline.leapFromMillis == 0 || beforeMillis < timeline.leapFromMillis)) {
+            timeline.leapFromMillis = beforeMillis;
         }
     }
 
@@ -100,7 +113,12 @@ final class TimeHandler {
             users.keyVotes().count(time);
         }
         if (timeline.isSteady()) {
+            boolean wasSet = timeline.wallClock.isSet();
+            long beforeMillis = timeline.wallMillis();
             timeline.wallClock.report(time, !leases.all().isEmpty());
+            if (!wasSet) {
+                noteLeapFrom(beforeMillis);
+            }
             timeline.keyVotes.count(time);
             userEdits.followWallTime();
         } else if (timeline.medianClock.hear(
