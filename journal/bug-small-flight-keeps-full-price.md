@@ -1,4 +1,4 @@
-# A small `lowest_cost` flight kept its full price
+# A small `lowest_cost` flight keeps its full price
 
 **Found by** an independent tester, a model.
 
@@ -6,10 +6,9 @@
 
 **Cause.** The price falls once a campaign has taken 0.4 of its lead. That counted spent money, while the throttle counts leased money too. Here the lead was about three bids, and two stood leased. So the campaign was throttled, and its controller could not tell.
 
-**Fix.** Up to two leased bids count as lead that is taken. Counting all leased money would have moved the working point of every large campaign, for which the controller was tuned.
+**Tried, and undone.** We counted up to two leased bids as lead that is taken. The script and `LowestCostTest` passed. But an independent tester, a model, showed that a small campaign with no traffic then fell from $40 to $28.76 in 200 s, as its standing bids alone filled its lead.
+Counting them only after a recent bid would still lower the price of a campaign that loses all its bids.
 
-**Test.** That script. Its prices are now over 4% lower within a minute.
+**What is left to try.** Tell the controller when the throttle leaves a want unmet.
 
-**Cost.** A campaign whose lead is a few bids aims a little less far ahead.
-
-**Left.** More money than that at idle bidders still slows the fall.
+**State.** Open.

@@ -63,9 +63,6 @@ final class Throttle {
     /** The holders' part of the quiet level comes in over this long. */
     private static final double OPENING_MILLIS = 60_000;
 
-    /** So many bids that stand ready count as lead that is taken, since they can be nearly all of a small one. */
-    private static final double STANDING_BIDS = 2;
-
     private static final double DAY_MILLIS = 86_400_000;
 
     private final BiddingHours hours;
@@ -200,9 +197,7 @@ final class Throttle {
 
     /** How much of its lead the campaign has taken. */
     double leadUsed(DayMoney money) {
-        double standing = money.awaited().chargedShare()
-                * Math.min((double) money.leased(), STANDING_BIDS * (double) money.bid());
-        return (money.expected() + standing - plannedNow(money)) / gainedLead(money);
+        return (money.expected() - plannedNow(money)) / gainedLead(money);
     }
 
     private double plannedNow(DayMoney money) {
