@@ -1,0 +1,43 @@
+#!/usr/bin/env python3
+"""A restore under a clock that is behind its backup must not give a spent campaign a second budget.
+
+A new campaign spends its $5 for the day, and a backup is taken. That is restored on a ledger node whose clock is a day
+slow. In the control its clock is right. Needs libfaketime.
+"""
+
+import os
+import time
+from unittest.mock import patch
+
+from lib.check import require, run
+from lib.fixtures import campaign
+from ops_clocks import shifted_clock
+from ops_false_date import DAY
+from ops_fleet import CONTROL, fleet_folder
+
+
+def check() -> str:
+    with fleet_folder() as fleet:
+        fleet.found(ledgers=1, win_window="5s")
+        fleet.create(campaign("shoes", "5", "1000.00"), campaign("probe"))
+        require(fleet.bill(fleet.bids("shoes", 5)) == {204: 5}, "set-up: the wins were not taken")
+        backup = fleet.backup()
+        fleet.ledgers[0].env = {} if CONTROL else shifted_clock(-DAY)
+        fleet.stop_all()
+        fleet.wipe(fleet.ledgers[0])
+        with patch.dict(os.environ, fleet.ledgers[0].env):
+            restored = fleet.prepare(fleet.ledgers[0], "restore", backup)
+        print(restored.stdout, restored.stderr)
+        fleet.start(*fleet.nodes)
+        fleet.operate("bidding", "start")
+        fleet.bids("probe", 1, seconds=60)
+        billed, end = 5, time.monotonic() + 10
+        while time.monotonic() < end:
+            billed += fleet.bill(fleet.ask("shoes"))[204]
+            time.sleep(0.1)
+        seen = f"${billed} was billed within minutes, on a daily budget of $5"
+        require(billed <= 5, f"a second budget opened: {seen}")
+        return seen
+
+
+run(check)
