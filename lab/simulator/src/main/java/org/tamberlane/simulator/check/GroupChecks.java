@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
@@ -79,6 +80,9 @@ public final class GroupChecks implements Observer {
     private final List<Call> unanswered = new ArrayList<>();
     private final Map<String, Long> leasedNanoUsd = new HashMap<>();
     private final Set<GroupId> neverEdited = new HashSet<>();
+    private final Map<Key, String> campaignByBid = new HashMap<>();
+    private final Map<Key, Bid> wonBids = new HashMap<>();
+    private final Set<Key> onRecord = new HashSet<>();
     private boolean wasRestored;
 
     public GroupChecks(World world, Tally tally) {
@@ -115,6 +119,7 @@ public final class GroupChecks implements Observer {
         chargedNanoUsd.clear();
         booked.clear();
         leasedNanoUsd.clear();
+        onRecord.clear();
         for (ShardLog shard : world.shards()) {
             shard.store().winLog().forEach(this::charge);
             booked.putAll(moneyIn(shard.books()));
@@ -149,6 +154,7 @@ public final class GroupChecks implements Observer {
         tally.add(Tally.Figure.BIDS, 1);
         openBids.values().removeIf(open -> open.untilMillis < now());
         openBids.put(new Key(bid), new OpenBid(campaign, bid, now() + windowMillis));
+        campaignByBid.put(new Key(bid), campaign);
         for (GroupModel group : groups.values()) {
             if (group.countsFromMillis.getOrDefault(campaign, GroupModel.NEVER) <= now()) {
                 group.checkBid(bid, this::billableNanoUsd, now(), tally);
@@ -160,6 +166,8 @@ public final class GroupChecks implements Observer {
     public void took(BidderNode bidder, Notice notice) {
         if (notice.kind() == Notice.Kind.FINAL_LOSS) {
             openBids.remove(new Key(notice.bid()));
+        } else {
+            wonBids.put(new Key(notice.bid()), notice.bid());
         }
     }
 
@@ -191,7 +199,7 @@ public final class GroupChecks implements Observer {
                     after.keySet().stream().mapToInt(Span::span).distinct().toArray();
             for (GroupBook book : books.state().groups().all()) {
                 group(book.group().id()).noteStored(book.group());
-                checkSums(book, after, isEdit);
+                checkSums(book, after, wins, isEdit);
                 checkDaysHaveAllBills(book);
                 IntStream.of(spans).forEach(span -> checkRise(book, span, after, wins.isEmpty()));
             }
@@ -204,7 +212,7 @@ public final class GroupChecks implements Observer {
     }
 
     /** Only a campaign that joins may take a shard past its share. */
-    private void checkSums(GroupBook book, Map<Span, Sums> money, boolean isEdit) {
+    private void checkSums(GroupBook book, Map<Span, Sums> money, List<WinRow> wins, boolean isEdit) {
         List<String> members =
                 book.members().stream().map(member -> member.terms().id()).toList();
         for (GroupBalance.Line line : book.balance().lines()) {
@@ -217,8 +225,10 @@ public final class GroupChecks implements Observer {
                     ? sum(members, GroupBalance.LIFETIME, key -> money.getOrDefault(key, Sums.NONE)).writtenOff
                     : 0;
             long taken = line.taken() - line.deferred();
+            long unexplained = taken - withFinal.committed - withFinal.writtenOff;
             if (taken < sum.committed + sum.writtenOff
-                    || taken > withFinal.committed + Math.max(withFinal.writtenOff, mostWrittenOff)) {
+                    || taken > withFinal.committed + Math.max(withFinal.writtenOff, mostWrittenOff)
+                    || (unexplained > 0 && unexplained > unbookedNanoUsd(book, line.span(), wins))) {
                 throw new Violation(
                         "the %s counts %s, but its members have %s",
                         book.group().id(), line, sum);
@@ -234,6 +244,30 @@ public final class GroupChecks implements Observer {
                 checkShare(book, line, sum);
             }
         }
+    }
+
+    /**
+     * The most that the members' final days of this date can be billed beyond what they were last seen with: the bids whose
+     * wins are not on record, or came in the entry that moved their day to the history.
+     */
+    private long unbookedNanoUsd(GroupBook book, int epochDay, List<WinRow> ofEntry) {
+        List<String> members = book.members().stream()
+                .filter(member -> isFinal(member, epochDay))
+                .map(member -> member.terms().id())
+                .toList();
+        return Stream.concat(
+                        wonBids.values().stream().filter(bid -> !onRecord.contains(new Key(bid))),
+                        ofEntry.stream().map(WinRow::bid))
+                .filter(bid -> bid.day() == epochDay && members.contains(campaignByBid.getOrDefault(new Key(bid), "")))
+                .mapToLong(Bid::reservedNanoUsd)
+                .sum();
+    }
+
+    private boolean isFinal(CampaignBook member, int epochDay) {
+        long oldestStampMillis =
+                world.shardOf(member.terms().id()).books().state().timeline().oldestStampMillis();
+        return member.recentDays().stream()
+                .allMatch(day -> day.epochDay() != epochDay || day.isFinal(oldestStampMillis));
     }
 
     private void checkDaysHaveAllBills(GroupBook book) {
@@ -377,6 +411,7 @@ public final class GroupChecks implements Observer {
 
     private void charge(WinRow win) {
         openBids.remove(new Key(win.bid()));
+        onRecord.add(new Key(win.bid()));
         for (int span : new int[] {win.bid().day(), GroupBalance.LIFETIME}) {
             chargedNanoUsd.merge(new Span(win.campaign(), span), win.chargedNanoUsd(), Long::sum);
         }
