@@ -4,12 +4,12 @@ Readers, which were models, went through 996f03a2. They numbered the faults that
 
 | Rows | State | Evidence, or what is left |
 |---|---|---|
-| J1 | Partly fixed | A lower price or changed offer is prompt or refused. A lagging replica's case has no test |
+| J1 | Partly fixed | A lower price or changed offer is prompt or refused. `OrderedEditsTest` shows a lagging replica's case |
 | J2, D6 | Fixed | An overtaken write gets 503 after 20 s |
 | J3, D29 | Fixed | Erasures survive a restore, in two checksummed files at each profiles node |
 | J4 | Open | `SpoolTest`. A file that is set aside has no test |
-| J5, D12 | Open, no test | Not attempted |
-| J6 | Open, no test | [It needs each file's sums](money-faults-left-open.md) |
+| J5, D12 | Open | `OverdueWinsTest`, where the win goes through another broker than its bid did |
+| J6 | Open | `OverdueWinsTest`. [It needs each file's sums](money-faults-left-open.md) |
 | J7 | Partly fixed | No session resumes. An open connection outlives its certificate |
 | J8, J29, D10 | Open | `ConnectionLimitTest` describes the crowd. Floods of handshakes have no test |
 | J9 | Partly fixed | Tokens protect at most three quarters of the connections |
@@ -18,13 +18,15 @@ Readers, which were models, went through 996f03a2. They numbered the faults that
 | J12 | Open, no test | Not attempted |
 | J13 | Fixed | From format 8, but for two restores of one backup |
 | J14 | Partly fixed | A flood holds back its own connections. The README has the rest |
-| J15 | Open, no test | [It needs notes at the bidders](money-faults-left-open.md) |
+| J15 | Open | `MovedDayTest`. [It needs notes at the bidders](money-faults-left-open.md) |
 | J16 | Partly fixed | Edits wait for the date. Bids can be dated yesterday for a round trip |
 | J17 | Fixed | [A race with the indexer](bug-resumed-campaign-bids-old-price.md) |
-| J18 | Open, no test | Only at format 6 |
+| J18 | Open | Only at format 6. `OrderedEditsTest` shows the refused write. The late resume has no test |
 | J19 | Open | `LastingWinsTest`. Only at format 6 |
 | J20 | Open | `AbsurdEntryTest` |
-| J21, J22, J23, D8, D9, D31, T4 | Open, no test that is expected to fail | Not attempted. `docs/limits.md` still has these limits |
+| J21, D8, D9, D31 | Open, no test of their own | Not attempted. `docs/limits.md` still has these limits |
+| J22 | Open | `LeaderProgressTest` |
+| J23, T4 | Open | `QuorumTest`. A cut that slow replicas can't make hold in 2 s is still required to be refused |
 | J24, D5 | Open | `PacingTest` |
 | J25 | Fixed | Notice URLs end in `;end` |
 | J26 | Fixed | Those fields make a new ad |
@@ -34,12 +36,12 @@ Readers, which were models, went through 996f03a2. They numbered the faults that
 | J31 | Fixed | Downloads have time limits. No test failed first |
 | J32 | Partly fixed | A second node is unready. The rebuild is as slow as it was |
 | J33 | Fixed | A restore brings back no old pin |
-| J34 | Open, no test | Not reproduced |
+| J34 | Open | `PacingTest` shows the deaths. [Midnight's case](tests-read-again.md#open-faults-that-now-have-a-test) was reproduced, and has no test |
 | J35 | Fixed | Such a time needs a `T` |
-| D1, D2, T1, T5 | Open | `ledger_raft_ports_just_cut`. The scripts still time a refusal from the loss of the majority |
+| D1, D2, T1, T5 | Open | `ledger_raft_ports_just_cut` and `QuorumTest`. The scripts still time a refusal from the loss of the majority |
 | D3 | Open | `record_timely_win_written_off` |
 | D4 | Open | `money_some_notices_stop` |
-| D7, T3 | Open | `record_stalls_delay_money`. [The fixes that we found risk write-offs](bug-stalls-delay-money.md) |
+| D7, T3 | Open | `record_stalls_delay_money` and `LedgerClockTest`. [The fixes that we found risk write-offs](bug-stalls-delay-money.md) |
 | D11 | Open | `lab/measure/overload` measures it |
 | D13, D14, D17 | Fixed | A group's late win waits for its other shards, and a single joining holds from its arrival |
 | D15 | Open | `LastingWinsTest` |
@@ -55,8 +57,8 @@ Readers, which were models, went through 996f03a2. They numbered the faults that
 | D28 | Fixed | An unreadable `price_macro` is refused |
 | D30, D33, D35, D36, D37, D38, D39 | Fixed | The pages agree |
 | D32, D34 | Open | The pages state promises that the README's known issues break |
-| T2, T7 | Mostly restored | Groups run in the mixed seeds. The bound on past days is looser than it need be |
+| T2, T7 | Restored | Groups run in the mixed seeds. A final day may count only [its own unrecorded wins](tests-read-again.md#made-stricter) beyond its members' figures |
 | T6 | Fixed | [A restore waits for long windows](bug-restore-forgets-long-windows.md) |
 | T8 | Fixed | Those seeds must now pass |
-| T9 | Open | The script was not brought back |
+| T9 | Restored | `money_late_leap_bills_two_budgets` passes unchanged |
 | T10 to T13 | No bug | Their reader found the reasons sound or plausible |

@@ -14,7 +14,7 @@ An older broker would pass over the stops in a vote and bid on, so its query has
 
 **A relative.** A bulk edit's hold is made after its commit, but went out twice: unsettled, and then settled. A node that died between the two stopped everything for 6 s. It now goes out settled.
 
-**Left.** A bulk edit's hold names no campaigns. If the leader is lost after the commit and before a broker has it, that broker's permits run out until the election ends. `QuorumTest.knownIssueABrokerThatLacksABulkEditLosesItsPermitInALongElection` shows it, and is expected to fail. The permit outlasts a usual election. A fix needs holds that list their campaigns, which we did not try.
+**Left.** A bulk edit's hold names no campaigns. If the leader is lost after the commit and before a broker has it, that broker's permits run out until the election ends. `QuorumTest.aBrokerThatLacksABulkEditKeepsItsPermitInALongElection` shows it, and is expected to fail. The permit outlasts a usual election. A fix needs holds that list their campaigns, which we did not try.
 An edit of an id that its node does not know holds all newer campaigns, as the guarantees say. The simulator turns only the fleet's switch, so it does not run the new rule.
 
 **Tests.** `LeasingTest.stopsWhoseNodeHasDiedStopOnlyTheirRegionAndExchange`, `QuorumTest.aNarrowStopIsNamedUntilTheBrokerHasIt` and `aNodeThatDiesAsItSpreadsABulkEditsHoldStopsNoBrokerThatHasTheEdit` failed first.

@@ -9,5 +9,5 @@ Readers of the journal and the docs, which were models, listed these. Each test 
 | A spool's lost sector loses its wins | Each record needs a second copy in another sector, and the last release must still read the file. | `SpoolTest.aSectorThatIsLostForGoodLosesNoWin` |
 | A copy of a refused notice counts again after 32,768 others | The books would need the arrivals on disk. | `RefusedNoticesTest.aCopyCountsOnceHoweverManyOthersCameBetween` |
 | Clocks that are minutes ahead after every machine has booted open a day early | [The cure](steady-time.md#what-no-system-can-do) costs up to 15 minutes of bids each day after a plain power cut, until an operator acts. An ordinary restart must need none. | `WrongClockTest.suchClocksOpenNoDayEarly` |
-| A restarted bidder claims nothing until it has read its spool | Claims replace the standing ones, so a part would free the rest. It needs each file's sums stored beside it. | None |
-| A restore that lost a move east bills two budgets on one real day | Until a win of the later date comes, the backup and all input are those of a campaign that never moved. Only notes at the bidders, as for long windows, could tell. | None |
+| A restarted bidder claims nothing until it has read its spool | Claims replace the standing ones, so a part would free the rest. It needs each file's sums stored beside it. | `OverdueWinsTest.itIsChargedThoughItsRestartedBidderTakesLongToReadItsSpool` |
+| A restore that lost a move east bills two budgets on one real day | Until a win of the later date comes, the backup and all input are those of a campaign that never moved. Only notes at the bidders, as for long windows, could tell. | `MovedDayTest.aRealDayIsChargedOneBudgetThoughNoWinTellsTheRestoredBooksOfItsMove` |

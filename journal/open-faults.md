@@ -1,26 +1,26 @@
-# Open faults that have no test
+# More open faults
 
-Readers and testers, which were models, listed these for 996f03a2 or while it was being fixed. Most come from reading. The [README](../README.md#known-issues) has the faults that a test shows, [admitted-faults](admitted-faults.md) has the state of each that the first readers listed, and [unreleased-features](unreleased-features.md#faults-that-it-saw-and-did-not-fix) has a few more.
+Readers and testers, which were models, listed these for 996f03a2 or while it was being fixed. Most come from reading, and have no test unless one is named. The [README](../README.md#known-issues) has the other known issues, [admitted-faults](admitted-faults.md) has the state of each that the first readers listed, and [unreleased-features](unreleased-features.md#faults-that-it-saw-and-did-not-fix) has a few more.
 
 ## Wins and money
 
 - A spool's file that is set aside claims no money meanwhile.
-- Timely wins can be written off if two links in turn are silent for nearly 10 s each, or while a restarted bidder is still reading a very large spool.
+- Timely wins can be written off if two links in turn are silent for nearly 10 s each, or while a restarted bidder is still reading a very large spool. `OverdueWinsTest` shows both. In the first, the win goes through another broker than its bid did.
 - A win is lost with its bidder's disk, or when a drain gives up after 25 s with neither disk nor ledger taking it.
 - A bidder that has not heard the ledger since its start charges a doubted price at its bid.
 - A loss that the ledger can't take is not kept, so its money stays held.
 - A foreign block of a win log would be believed if it is from before format 8, or from another restore of the same backup.
-- A restore that loses a move east can bill two budgets on one real day.
+- A restore that loses a move east can bill two budgets on one real day (`MovedDayTest`).
 - After an outage over midnight, bids can be dated yesterday for one round trip.
 - A refused win of a group's final day counts against today, unless its own shard's share of that day covers it.
-- A leader that has read a snapshot may pace a campaign wrongly after a bidder's death.
+- A leader that has read a snapshot since a bidder's death keeps small paced campaigns from bidding for minutes (`PacingTest`). One that has read it just after midnight can let a rush take 1.7% of a budget, and not 1.5%, which has no test.
 - In a month past the history, a group's `limit` can be below the sum of its days after a cut.
 
 ## Cuts and writes
 
-- A lagging replica can take a cut for a raise, which slow replicas then delay past 2 s.
+- A lagging replica can take a cut for a raise, which slow replicas then delay past 2 s (`OrderedEditsTest` shows the mistake, but not the delay).
 - A former sole member that returns with its old disk and fleet file confirms edits until the real leader reaches it.
-- At format 6, a refused write can still be made. A win that is too old to judge then blocks its spool, which `LastingWinsTest` shows.
+- At format 6, a refused write can still be made (`OrderedEditsTest`), and a late resume can undo a pause that changed nothing. A win that is too old to judge then blocks its spool, which `LastingWinsTest` shows.
 - `ledger vouch` and `settle` take an idempotency key and do not remember it.
 - An import of over 64 KiB goes to one node, and waits 5 s if that freezes.
 - An endless stream of cuts keeps a group's money from being divided again.
@@ -38,8 +38,10 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 
 ## Crashes, stalls and access
 
-- Disks that sync in over 1.3 s elect nobody, and a leader that spins as it takes office stays for up to 10 s.
-- A region that lacks a bulk edit stops bidding in an election of over 1.5 s.
+- Disks that sync in over 1.3 s elect nobody.
+- A leader that spins as it takes office stays for up to 10 s (`LeaderProgressTest`).
+- A region that lacks a bulk edit stops bidding in an election of over 1.5 s (`QuorumTest`).
+- A cut whose majority is lost 0.23 s after it arrives is refused after 0.6 s, in an election or if its node still hears a minority (`QuorumTest`).
 - A replica waits ten minutes for a peer whose disk hangs.
 - Six-hour windows with reported losses take about 3.6 GB of the ledger's heap at full load.
 - A flood of TLS handshakes can delay permits, cuts and honest connections.

@@ -21,5 +21,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency><groupId>org.tamberlane</groupId><artifactId>tamberlane-consensus</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency>
+      <groupId>org.tamberlane</groupId>
+      <artifactId>tamberlane-known-issues</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -13,4 +13,13 @@ public final class KnownIssues {
         }
         throw new AssertionError("a known issue is fixed");
     }
+
+    /** For a test whose other cases leave the trigger out, and must keep the promise. */
+    public static void expectToFailIf(boolean isTriggered, Runnable promise) {
+        if (isTriggered) {
+            expectToFail(promise);
+        } else {
+            promise.run();
+        }
+    }
 }

@@ -3,6 +3,7 @@ package org.tamberlane.simulator;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.knownissues.KnownIssues.expectToFailIf;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.report.DaySpend;
@@ -160,13 +162,7 @@ class OverdueWinsTest {
         Filter bidderIsCut = (from, to, _) -> from.equals(bidder) || to.equals(bidder);
         Filter ledgerIsCut = (from, to, _) -> from instanceof LedgerNode != to instanceof LedgerNode;
         // So that the win comes at the end of its window, and its period closes soonest after that.
-        setBudget(100);
-        run(ofSeconds(5));
-        do {
-            run(Duration.ofMillis(100));
-        } while (bidder.newestStampMillis(0) % 5_000 < 4_500);
-        won = bidder.bid(ID);
-        setBudget(0);
+        bidLateInAPeriodAndCut();
         run(Duration.ofMillis(9_900));
 
         world.network().addFilter(bidderIsCut);
@@ -181,6 +177,46 @@ class OverdueWinsTest {
 
         run(ofSeconds(8));
         assertThat(spend().heldNanoUsd()).isZero();
+    }
+
+    /** Expected to fail under the longer silences. The bid's own broker is heard throughout, so nothing keeps its money. */
+    @ParameterizedTest
+    @CsvSource({"5000, false", "9300, true"})
+    void soItIsIfTheBidderHasMovedToAnotherBroker(long silentMillis, boolean isKnownIssue) {
+        bidLateInAPeriodAndCut();
+        Node left = itsBroker;
+        Filter bidderIsCut = (from, to, _) -> from.equals(bidder) || to.equals(bidder);
+        Filter newBrokerIsCut = (from, to, _) ->
+                from instanceof LedgerNode != to instanceof LedgerNode && !from.equals(left) && !to.equals(left);
+        run(ofSeconds(2));
+        world.network().add((from, to) -> from.equals(bidder) && to.equals(left));
+        run(Duration.ofMillis(7_900));
+        bidder.take(new Notice(Notice.Kind.WIN, won, DOLLAR, 0), _ -> {});
+        for (Filter cut : List.of(bidderIsCut, newBrokerIsCut)) {
+            world.network().addFilter(cut);
+            run(Duration.ofMillis(silentMillis));
+            world.network().removeFilter(cut);
+        }
+        run(ofSeconds(5));
+
+        assertItIsChargedUnless(isKnownIssue);
+    }
+
+    /** Expected to fail if the reading is slow, which stands for a spool of millions. */
+    @ParameterizedTest
+    @CsvSource({"2, false", "60000, true"})
+    void itIsChargedThoughItsRestartedBidderTakesLongToReadItsSpool(long readMillis, boolean isKnownIssue) {
+        spoolTheWin(NOTICES);
+        run(ofSeconds(60));
+        bidder.crash();
+        bidder.disks().getFirst().set(VirtualDisk.Health.SOUND, readMillis);
+        bidder.start();
+        run(ofSeconds(55));
+        bidder.disks().getFirst().set(VirtualDisk.Health.SOUND, VirtualDisk.USUAL_ACCESS_MILLIS);
+        world.network().removeFilter(NOTICES);
+        run(ofSeconds(15));
+
+        assertItIsChargedUnless(isKnownIssue);
     }
 
     @Test
@@ -292,6 +328,16 @@ class OverdueWinsTest {
         assertThat(spend().heldNanoUsd()).isZero();
     }
 
+    private void bidLateInAPeriodAndCut() {
+        setBudget(100);
+        run(ofSeconds(5));
+        do {
+            run(Duration.ofMillis(100));
+        } while (bidder.newestStampMillis(0) % 5_000 < 4_500);
+        won = bidder.bid(ID);
+        setBudget(0);
+    }
+
     private void spoolTheWin(Filter dropped) {
         world.network().addFilter(dropped);
         List<NoticeOutcome> outcomes = new ArrayList<>();
@@ -309,6 +355,12 @@ class OverdueWinsTest {
         run(ofSeconds(1));
         assertThat(bidder.disks()).allMatch(VirtualDisk::isEmpty);
         assertThat(spend().heldNanoUsd()).isZero();
+    }
+
+    private void assertItIsChargedUnless(boolean isKnownIssue) {
+        Totals totals = spend().totals();
+        assertThat(totals.wins()).isOne();
+        expectToFailIf(isKnownIssue, () -> assertThat(totals.chargedNanoUsd()).isEqualTo(DOLLAR));
     }
 
     private void assertTheMoneyReturnsAfter(Network.Cut cut) {

@@ -1,6 +1,7 @@
 package org.tamberlane.books;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.knownissues.KnownIssues.expectToFailIf;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.history.MemoryHistoryLog;
+import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.escrow.message.Bid;
 
 /** A real day keeps one budget when its campaign gets another zone, beside a wrong clock or a restore. */
@@ -94,6 +96,31 @@ class MovedDayTest {
 
         passTo("2027-01-06T00:01:00Z");
         assertThat(story.grant()).isEqualTo(3);
+    }
+
+    /** Expected to fail if the move is lost. The open bids' wins come only after the restore has waited for them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRealDayIsChargedOneBudgetThoughNoWinTellsTheRestoredBooksOfItsMove(boolean isLost) throws IOException {
+        story.put(Story.campaign(10));
+        moveTo(isLost ? "UTC" : EAST);
+        byte[] backup = Story.bytes(story.books.capture());
+        moveTo(EAST);
+        passTo("2027-01-05T12:00:00Z");
+        Story.Holder holder = story.holder().want(7);
+        List<Bid> open = Stream.generate(holder::bid).limit(7).toList();
+
+        story.books = Books.read(new ByteArrayInputStream(backup), new MemoryHistoryLog());
+        story.apply(new EpochCommand.Restore(now.toEpochMilli(), 0, 7));
+        story.wall(now.toString());
+        passTo("2027-01-05T12:10:00Z");
+        Story.Holder next = story.holder().want(10);
+        Stream.generate(next::bid).limit(next.granted).forEach(bid -> story.win(bid, 1));
+        open.forEach(bid -> story.win(bid, 1));
+
+        long charged = story.wins.stream().mapToLong(WinRow::chargedNanoUsd).sum();
+        assertThat(charged).isPositive();
+        expectToFailIf(isLost, () -> assertThat(charged).isLessThanOrEqualTo(10 * Story.DOLLAR));
     }
 
     /** Creates the campaign in UTC on January 5, at a time when this zone has another date. */

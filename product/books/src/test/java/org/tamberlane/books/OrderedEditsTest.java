@@ -1,6 +1,7 @@
 package org.tamberlane.books;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -13,11 +14,14 @@ import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EditCommand.Switch;
+import org.tamberlane.books.command.Guard;
+import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.Turn;
 import org.tamberlane.books.command.Upload;
+import org.tamberlane.books.leader.EmbargoPlan;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.wire.Format;
@@ -30,6 +34,7 @@ class OrderedEditsTest {
     private static final EditCommand.Edit RAISE = new EditCommand.Edit(
                     "dana", List.of(new CampaignWrite(Story.campaign(900), CampaignWrite.ANY_VERSION)))
             .withKey(7);
+    private static final Set<Merge.Part> DAILY_BUDGET = Set.of(Merge.Part.DAILY_BUDGET);
 
     @Test
     void inFormat6ALateEditChangesNothingAndKeepsItsKeyForAFreshOne() {
@@ -126,6 +131,46 @@ class OrderedEditsTest {
 
         assertThat(List.of(stopped, started))
                 .allMatch(shard -> shard.books.reports().stops().everything());
+    }
+
+    /** Expected to fail. An edit that seems to cut nothing may have its embargo noted too late for the 2 s of a cut. */
+    @Test
+    void aReplicaThatHasMissedARaiseTakesNoCutForARaise() {
+        var leader = new Story(10);
+        var lagging = new Story(10);
+        leader.apply(RAISE);
+        var cut = new EditCommand.Edit("dana", List.of(budgetPatch(lagging, 200)));
+        assertThat(EmbargoPlan.mayCut(cut, leader.books.state())).isTrue();
+
+        boolean isPrompt = EmbargoPlan.mayCut(cut, lagging.books.state());
+        leader.apply(cut);
+
+        expectToFail(() -> assertThat(dailyDollars(leader)).isEqualTo(isPrompt ? 200 : 900));
+    }
+
+    /** Expected to fail at format 6, whose entries have no place for the attempt. */
+    @Test
+    void aSecondCopyOfARefusedWriteIsNotMade() {
+        assertThat(dollarsAfterASecondCopy(Format.NEWEST)).isEqualTo(900);
+
+        long dollars = dollarsAfterASecondCopy(Format.ORDERED_EDITS);
+        expectToFail(() -> assertThat(dollars).isEqualTo(900));
+    }
+
+    /** A steep raise to $200 is refused, and its copy follows another caller's raise to $900. */
+    private static long dollarsAfterASecondCopy(int format) {
+        var story = new Story(10, format);
+        var guard = new Guard(Limits.of(story.book().packed()), DAILY_BUDGET, Set.of(), true, false);
+        var steep = new EditCommand.Edit("dana", List.of(budgetPatch(story, 200).with(guard))).withAttempt(1);
+        story.apply(steep);
+        assertThat(dailyDollars(story)).isEqualTo(10);
+        story.apply(RAISE);
+        story.apply(steep);
+        return dailyDollars(story);
+    }
+
+    private static CampaignWrite budgetPatch(Story read, long dollars) {
+        return Merge.write(DAILY_BUDGET, read.book().packed(), PackedCampaign.of(Story.campaign(dollars)));
     }
 
     private static EditCommand.Edit raiseUntil(long ledgerMillis) {

@@ -2,6 +2,8 @@ package org.tamberlane.escrow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
+import static org.tamberlane.knownissues.KnownIssues.expectToFailIf;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.message.LoggedMembers;
@@ -150,8 +153,9 @@ class QuorumTest {
         assertThat(permitMillis()).isGreaterThan(1_300);
     }
 
+    /** Expected to fail. The embargo names no campaigns, so any may have been cut. A fix must still stop those that were. */
     @Test
-    void aBrokerThatLacksABulkEditLosesItsPermitInALongElection() {
+    void aBrokerThatLacksABulkEditKeepsItsPermitInALongElection() {
         PendingEdit edit = arrive(EditScope.BULK);
         edit.propose(100, false, nowNanos);
         edit.committed(new FeedPosition(9, 0));
@@ -165,9 +169,7 @@ class QuorumTest {
         run(500);
 
         assertThat(permitMillis()).isPositive();
-        assertThat(withoutEditMillis)
-                .as("any campaign may have been cut by an edit that was acknowledged")
-                .isNotPositive();
+        expectToFail(() -> assertThat(withoutEditMillis).isPositive());
     }
 
     @Test
@@ -334,6 +336,25 @@ class QuorumTest {
         carries = hearsOne ? within("a", "b") : within("a");
 
         assertThat(stepsIn(edit, 260).contains(Step.NO_MAJORITY)).isEqualTo(!hearsOne);
+    }
+
+    /** Expected to fail if the majority is lost after 230 ms. The 0.5 s run from the cut's arrival. */
+    @ParameterizedTest
+    @CsvSource({", 200, false", ", 230, false", "c, 200, true", "c, 230, true"})
+    void soItIsInAnElectionOrWhileItsNodeHearsAMinority(
+            @Nullable String leading, long lostAfterMillis, boolean hearsOne) {
+        leader = leading;
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        edit.propose(100, true, nowNanos);
+        assertThat(stepsIn(edit, lostAfterMillis)).contains(Step.SEND);
+        carries = hearsOne ? within("a", "b") : within("a");
+
+        List<Step> steps = stepsIn(edit, 500);
+
+        assertThat(steps).endsWith(Step.NO_MAJORITY);
+        expectToFailIf(
+                lostAfterMillis > 200,
+                () -> assertThat(lostAfterMillis + 10L * steps.size()).isLessThan(500));
     }
 
     @ParameterizedTest

@@ -4,6 +4,7 @@ import static org.tamberlane.delivery.cases.PlanCases.winner;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.tamberlane.delivery.market.Line;
 import org.tamberlane.delivery.market.Market;
 
@@ -43,6 +44,10 @@ final class SparseCases {
 
     /** A third of the bidders die with their standing bids, which count as bid until their window ends. */
     static void deadStandingBids(Case.Size size, Figures figures) {
+        deadStandingBids(size, figures, _ -> {});
+    }
+
+    static void deadStandingBids(Case.Size size, Figures figures, Consumer<Market> onceLeasesHaveEnded) {
         var market = new Market(size.bidders(), SteadyCases.NOON, size.seed());
         List<Line> lines = new ArrayList<>();
         addTwins(lines, "no bid yet", 50, 0, 100, 0);
@@ -55,7 +60,9 @@ final class SparseCases {
         market.write(lines);
         market.run(120_000);
         market.loseEveryThirdBidder();
-        market.run(25_000);
+        market.run(20_000);
+        onceLeasesHaveEnded.accept(market);
+        market.run(5_000);
         lines.forEach(line -> line.matchesPerSecond = 0.1);
         follow(market, market.lines, size.seconds(), figures);
     }

@@ -2,6 +2,7 @@ package org.tamberlane.delivery.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tamberlane.knownissues.KnownIssues.expectToFailIf;
 
 import java.time.Duration;
 import java.util.List;
@@ -216,6 +217,23 @@ class PacingTest {
     void whatDeadBiddersHadIsNotTakenForSlowWins() {
         Figures figures = Case.DEAD_STANDING_BIDS.run(new Case.Size(12, 20, 300, 7));
         assertThat(named(figures, "matches bid on")).hasSize(3).allMatch(percent -> percent >= 98);
+    }
+
+    /** Expected to fail if the new leader has read a snapshot since the deaths. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesANewLeaderTakeItForThem(boolean readsSnapshot) {
+        var figures = new Figures();
+        SparseCases.deadStandingBids(new Case.Size(12, 20, 300, 7), figures, market -> {
+            if (readsSnapshot) {
+                market.world.shards().getFirst().store().capture();
+            }
+            market.changeLeader();
+        });
+
+        List<Double> bidOn = named(figures, "matches bid on");
+        assertThat(bidOn).hasSize(3);
+        expectToFailIf(readsSnapshot, () -> assertThat(bidOn).allMatch(percent -> percent >= 98));
     }
 
     @Test

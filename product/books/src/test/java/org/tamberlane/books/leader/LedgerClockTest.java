@@ -1,6 +1,7 @@
 package org.tamberlane.books.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.knownissues.KnownIssues.expectToFailIf;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -56,6 +57,15 @@ class LedgerClockTest {
         run(30_000, () -> Math.max(100, endMillis - nowMillis));
 
         assertThat(lagMillis - lagBefore).isLessThanOrEqualTo(stallMillis);
+    }
+
+    /** Expected to fail for stalls of over 2 s. Permits outlast them, so they are no outage. */
+    @ParameterizedTest
+    @ValueSource(longs = {1_200, 2_500, 3_500, 4_000})
+    void itLosesOnlyItsFirstSecondsToStallsThatRecur(long stallMillis) {
+        run(300_000, () -> Math.max(100, stallMillis - nowMillis % (stallMillis + 500)));
+
+        expectToFailIf(stallMillis > 2_000, () -> assertThat(lagMillis).isLessThan(15_000));
     }
 
     @Test

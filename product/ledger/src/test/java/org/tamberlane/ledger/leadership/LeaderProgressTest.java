@@ -1,6 +1,7 @@
 package org.tamberlane.ledger.leadership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 import static org.tamberlane.ledger.leadership.LeaderProgress.Verdict.SLOW_DISK;
 import static org.tamberlane.ledger.leadership.LeaderProgress.Verdict.STUCK;
 
@@ -59,8 +60,15 @@ class LeaderProgressTest {
     /** That looks like the work of taking office, which a successor would have to repeat. */
     @Test
     void oneThatSpinsAsItTakesOfficeHasTenSeconds() {
-        assertThat(firstAt(STUCK, n -> new Sample(5, 5, 5, 5, 5, 0, 1, n * LeaderProgress.INTERVAL.toNanos())))
-                .isEqualTo(67);
+        assertThat(samplesOfASpinFromTheStart()).isEqualTo(67);
+    }
+
+    /** Expected to fail. Brokers have money for about 4 s. */
+    @Test
+    void itIsFoundStuckBeforeBiddingStops() {
+        long millis = samplesOfASpinFromTheStart() * LeaderProgress.INTERVAL.toMillis();
+
+        expectToFail(() -> assertThat(millis).isLessThan(4_000));
     }
 
     @Test
@@ -99,6 +107,10 @@ class LeaderProgressTest {
         assertThat(firstAt(SLOW_DISK, 8, n -> new Sample(n, n + 3, n, n, n, 0, 0, 0)))
                 .isEqualTo(8);
         assertThat(firstAt(STUCK, 100, _ -> new Sample(5, 6, 5, 5, 5, 0, 0, 0))).isEqualTo(10);
+    }
+
+    private static int samplesOfASpinFromTheStart() {
+        return firstAt(STUCK, n -> new Sample(5, 5, 5, 5, 5, 0, 1, n * LeaderProgress.INTERVAL.toNanos()));
     }
 
     private static int firstAt(LeaderProgress.Verdict verdict, IntFunction<Sample> samples) {
