@@ -5,7 +5,7 @@ Readers, which were models, went through 996f03a2. They numbered the faults that
 | Rows | State | Evidence, or what is left |
 |---|---|---|
 | J1 | Partly fixed | A lower price or changed offer is prompt or refused. `OrderedEditsTest` shows a lagging replica's case |
-| J2, D6 | Fixed | An overtaken write gets 503 after 20 s |
+| J2, D6 | Open | `GivenUpEditsTest`. Dropping the grace kept stops out, and was undone |
 | J3, D29 | Fixed | Erasures survive a restore, in two checksummed files at each profiles node |
 | J4 | Open | `SpoolTest`. A file that is set aside has no test |
 | J5, D12 | Open | `OverdueWinsTest`, where the win goes through another broker than its bid did |

@@ -616,6 +616,7 @@ class QuorumTest {
 
         assertThat(poll.wayToLeader(null, nowNanos).isPresent()).isEqualTo(listsAll);
         assertThat(permitMillis() > 0).isEqualTo(listsAll);
+        assertThat(poll.doubtsSoleMember()).isEqualTo(!listsAll);
     }
 
     private void commit(long epoch, long index, List<String> members, String... knownTo) {
