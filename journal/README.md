@@ -611,5 +611,19 @@ The project's README says which are still open.
 | [bug-whole-range-of-wins-refused](bug-whole-range-of-wins-refused.md) | A range of wins was refused though none of them had expired |
 | [bug-widened-cap-misses-wins](bug-widened-cap-misses-wins.md) | A first or widened cap misses older wins |
 | [money-faults-left-open](money-faults-left-open.md) | Faults of wins and days that were studied, and not fixed |
-| [open-faults](open-faults.md) | Open faults that have no test |
+| [bug-boot-before-founding-loses-time](bug-boot-before-founding-loses-time.md) | A short boot between `ledger init` and the first start can leave a shard without the time |
+| [bug-equal-writes-keep-out-stop](bug-equal-writes-keep-out-stop.md) | Writes that change nothing keep out the end of a flight |
+| [bug-erased-device-counts-earlier-bid](bug-erased-device-counts-earlier-bid.md) | An erased device with capitals in its id keeps the count of an earlier bid |
+| [bug-idle-lowest-cost-price-falls](bug-idle-lowest-cost-price-falls.md) | A small `lowest_cost` campaign's price fell while it had no traffic |
+| [bug-late-copy-of-erasure-lifts-cap](bug-late-copy-of-erasure-lifts-cap.md) | An erasure that is handed in late lifts the caps of later wins |
+| [bug-old-mark-blocks-approval](bug-old-mark-blocks-approval.md) | A file can't approve an ad that was changed at the last release |
+| [bug-reconcile-drops-rows-above-header](bug-reconcile-drops-rows-above-header.md) | Charges above a bill's first known header are passed over |
+| [bug-renewed-list-lifts-block](bug-renewed-list-lifts-block.md) | A blocked list that is renewed in time can lift its blocks |
+| [bug-restarted-broker-doubts-sole-member](bug-restarted-broker-doubts-sole-member.md) | A broker that restarts with an older fleet file doubts a sound sole member |
+| [bug-restore-on-slow-clock-opens-budget](bug-restore-on-slow-clock-opens-budget.md) | A restore under a slow clock gave a spent campaign a second budget |
+| [bug-second-rejection-dropped](bug-second-rejection-dropped.md) | A second rejection gets 200 and is dropped, so the ad bids |
+| [bug-slow-ledger-refuses-raises](bug-slow-ledger-refuses-raises.md) | A slow ledger refuses patches that cut nothing |
+| [bug-store-restart-admits-second-fleet](bug-store-restart-admits-second-fleet.md) | A store's restart can hand it to a second fleet |
+| [tests-read-again](tests-read-again.md) | The changed tests, read by one who wrote none of them |
+| [open-faults](open-faults.md) | More open faults |
 | [unreleased-features](unreleased-features.md) | Features and speed work that were never released |

@@ -34,6 +34,8 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 - A list's `ifa` in mixed case that is no UUID matches only requests in that case. A fence does not stop a late erasure from hiding such an id in another case.
 - During an upgrade, old bidders miss what new nodes file for ids in braces, quotes or spaces. Until its profiles node is upgraded, a new bidder can find a user who was erased under another spelling.
 - A second fleet takes over a store whose node is down for 10 s. With the same user key, its bidders believe the first fleet's seals.
+- A win is filed only under a user's first id of an `eids` source, so the second alone escapes a cap, and its erasure leaves the win. A hex `buyeruid` in mixed case escapes its cap in another case.
+- Protobuf with foreign data in fields 201 to 203 gets 400.
 - After a restore, one of two profiles nodes in a region reports for both.
 
 ## Crashes, stalls and access
