@@ -52,7 +52,7 @@ final class Ranking {
     /** Puts the next match in the fit, with its price. False if there is none, or the time is up. */
     boolean next(Fit fit) {
         while (matches.next(fit, bestWaitingCpmNanoUsd())) {
-            if (fit.cpmNanoUsd == fit.ceilingCpmNanoUsd() && fit.cpmNanoUsd > bestWaitingCpmNanoUsd()) {
+            if (matches.bidsItsCeiling(fit) && fit.cpmNanoUsd > bestWaitingCpmNanoUsd()) {
                 return true;
             }
             keep(fit);

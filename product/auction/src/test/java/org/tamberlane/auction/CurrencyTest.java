@@ -6,6 +6,7 @@ import static org.tamberlane.auction.Market.BANNER_IMP;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -78,6 +79,17 @@ class CurrencyTest {
         assertThat(PricingTest.price(market, BANNER_IMP, "")).isEqualTo("1000000");
         assertThat(market.reservedNanoUsd).containsExactly(61_234_567L);
         assertThat(market.bids(BANNER_IMP + ",'bidfloor':62", "")).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"GBP, 2", "USD, 2.005", "IDR, 70"})
+    void aRoundedPriceDoesNotHaveAllEqualCampaignsMatched(String currency, String cpm) {
+        Market market = new Market()
+                .put(IntStream.range(0, 2_000)
+                        .mapToObj(n -> Market.offer("c" + n, cpm, "", BANNER))
+                        .toList());
+        market.looksLeft = 0;
+        assertThat(in(currency, 10_000_000, market).answer(BANNER_IMP, "")).startsWith("c");
     }
 
     @Test

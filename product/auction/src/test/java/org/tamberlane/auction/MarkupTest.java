@@ -135,6 +135,7 @@ class MarkupTest {
             <img src=a.avif>                         | 'text/html','image/jpeg' | false
             <IMG src=a.png><img src=seen.gif>        | 'image/jpg'              | false
             <img src=a.png><img src=seen.gif>        | 'image/png'              | true
+            <img src=a.png>                          | 'image/*','image/gif'    | true
             <img src=a.png>                          | 'text/html'              | true
             <img src=/ad?id=7><img src=seen.gif>     | 'image/jpeg'             | true
             <script src=ad></script><img src=a.gif>  | 'image/jpeg'             | true

@@ -122,6 +122,11 @@ public final class Candidates {
         return false;
     }
 
+    /** As nearly as the exchange's prices allow, so that no later match can bid more. */
+    public boolean bidsItsCeiling(Fit fit) {
+        return fit.cpmNanoUsd >= opportunity.roundedDown(fit.ceilingCpmNanoUsd());
+    }
+
     /** Matches the fit's campaign, without what the fit has ruled out. */
     public boolean match(Fit fit) {
         long[] page = index().page(fit.address);

@@ -27,6 +27,9 @@ final class BannerAd {
             .sorted()
             .toArray();
 
+    private static final long ANY_IMAGE = Kind.MIME.key("image/*");
+    private static final long ANY_TYPE = Kind.MIME.key("*/*");
+
     private BannerAd() {}
 
     static void write(Creative.Banner banner, Clauses out) {
@@ -70,7 +73,10 @@ final class BannerAd {
         if (mimes < to && Clauses.code(words[mimes]) == MIMES) {
             return supported.containsAll(words, mimes + 1, to);
         }
-        return (mimes < to && supported.containsAny(IMAGE_MIMES, 0, IMAGE_MIMES.length))
+        return (mimes < to
+                        && supported.containsAny(IMAGE_MIMES, 0, IMAGE_MIMES.length)
+                        && !supported.contains(ANY_IMAGE)
+                        && !supported.contains(ANY_TYPE))
                 ? supported.containsAny(words, mimes + 1, to)
                 : supported.containsAny(USUAL_MIMES, 0, USUAL_MIMES.length);
     }

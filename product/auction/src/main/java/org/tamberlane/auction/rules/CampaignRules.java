@@ -172,8 +172,7 @@ public final class CampaignRules {
     /** Takes the campaign's own price, if that meets the floor and is the best so far. */
     private static void tryAuction(int deal, long floor, long[] words, int row, Opportunity opportunity, Fit fit) {
         if (floor <= fit.ceilingCpmNanoUsd && fit.mayRiseInAuction()) {
-            long price = opportunity.conversion.roundedDown(
-                    opportunity.pricer.cpmNanoUsd(words, row, fit, deal), opportunity.rules.priceStepNanos());
+            long price = opportunity.roundedDown(opportunity.pricer.cpmNanoUsd(words, row, fit, deal));
             // A bid of nothing would reserve nothing, and no budget would limit it.
             if (price >= floor && price > fit.cpmNanoUsd && opportunity.conversion.canBid(price)) {
                 fit.setTerms(deal, price, floor, false);

@@ -116,6 +116,11 @@ public final class Opportunity {
         return false;
     }
 
+    /** The most that can be bid at this exchange within a price. */
+    public long roundedDown(long cpmNanoUsd) {
+        return conversion.roundedDown(cpmNanoUsd, rules.priceStepNanos());
+    }
+
     public boolean billsByMarkup() {
         return rules.billingNotice() == ExchangeRules.BillingNotice.MARKUP;
     }
