@@ -6,7 +6,7 @@
 
 **Cause.** `Approvals` knew a repeat only by a digest of the whole write, dropped that digest at a rejection, took a new creative id for an unchanged ad, and passed over a write that listed no exchanges. `Crid` left those five fields out.
 
-**Fix.** The mark in `reset_by` now also says which status came along with the change. That status counts again only from a write that has the mark or names the current version. The mark lasts through a rejection, and through a write that leaves the exchange out. A creative that is added to a stored campaign as `approved` is reset too.
+**Fix.** The mark in `reset_by` now also says which status came along with the change. From format 8, a carried approval counts again only from a write that has the mark or names the current version. The mark lasts through a rejection, and through a write that leaves the exchange out. A creative that is added to a stored campaign as `approved` is reset too.
 
 An edit of one of the five fields resets the approvals, and from format 8 sets `full_crid` on that creative, whose `crid` then covers them. Every stored ad keeps its `crid` until such an edit. The flag is exported, so another fleet computes the same `crid`.
 

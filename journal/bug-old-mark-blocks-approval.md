@@ -10,6 +10,10 @@
 
 **Relatives.** It affects each changed ad that is in review during the upgrade. A write that has the mark or the version still approves.
 
-**Suggested fix.** Work out the write's digest with that status set to `pending`. If that is the stored mark, the change carried no approval. Or give new marks of approvals a suffix from format 8, and judge a bare mark by the old rule. Otherwise say in the changelog that such ads need a read before their approval.
+**Fix.** From format 8, the mark of a carried approval ends in `-approved`. A bare mark keeps out only the repeat, as at 996f03a2. Before the upgrade this build writes bare marks too, as an old node knows a repeat by nothing else.
 
-**State.** Open.
+**Rejected.** Trying the digest with the status set to `pending` would know only the very same file, and not one with other edits or verdicts.
+
+**Tests.** `ApprovalsTest.aMarkOfTheLastReleaseKeepsOutOnlyTheRepeat` failed first.
+
+**Cost.** For an ad that was changed before `ledger upgrade`, an edited copy of the changing file still approves it ([the original bug](bug-changed-ad-stays-approved.md)).

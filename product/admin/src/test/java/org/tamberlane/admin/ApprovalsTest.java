@@ -173,6 +173,45 @@ class ApprovalsTest extends ApiTest {
         assertThat(crid()).isEqualTo(first);
     }
 
+    @Test
+    void theRejectionOfAMendedAdIsStored() {
+        api.put(judged("old", "rejected"));
+        assertThat(api.put(judged("new", "rejected").put("version", 1)).text(STATUS))
+                .isEqualTo("pending");
+        assertThat(api.put(judged("new", "rejected")).text(STATUS)).isEqualTo("rejected");
+    }
+
+    @Test
+    void aRejectionLastsAsLongAsItsCrid() throws Exception {
+        api.close();
+        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.ADDED_CAMPAIGN_FIELDS);
+        ObjectNode campaign = judged("ad", "rejected");
+        api.put(campaign).expect(201);
+        campaign.withObject("/creatives/0").put("secure", false);
+        assertThat(api.put(campaign).expect(200).text(STATUS)).isEqualTo("rejected");
+    }
+
+    @Test
+    void aMarkOfTheLastReleaseKeepsOutOnlyTheRepeat() throws Exception {
+        ObjectNode marked = judged("new", "pending");
+        marked.withObject("/creatives/0/exchanges/one").put("reset_by", "0123456789abcdef");
+        assertThat(api.put(marked).expect(201).body()).contains("0123456789abcdef");
+        assertThat(api.put(approved("new")).text(STATUS)).isEqualTo("approved");
+
+        api.close();
+        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.ADDED_CAMPAIGN_FIELDS);
+        api.put(approved("old")).expect(201);
+        JsonNode changed = api.put(approved("new")).json();
+        assertThat(changed.findValue("reset_by").asText()).matches("[0-9a-f]{16}");
+        assertThat(api.put(approved("new")).json()).isEqualTo(changed);
+    }
+
+    @Test
+    void theCaseOfAMimeTypeMakesNoNewAd() {
+        api.put(video("\"mimes\": [\"video/MP4\"]")).expect(201);
+        assertThat(api.put(video("\"mimes\": [\"video/mp4\"]")).text(STATUS)).isEqualTo("approved");
+    }
+
     private String crid() {
         return api.get("/v1/creatives").text("crid");
     }

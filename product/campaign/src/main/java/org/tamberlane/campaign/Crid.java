@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * The id under which exchanges review, cache and block an ad: the user's id, a dash, and a digest of the ad and its
@@ -43,8 +45,7 @@ public final class Crid {
         return List.of(
                 creative.secure(),
                 switch (creative.format()) {
-                    case Creative.Banner banner ->
-                        List.of(banner.mimes().stream().sorted().toList(), banner.bannerType());
+                    case Creative.Banner banner -> List.of(folded(banner.mimes()), banner.bannerType());
                     case Creative.Video video -> List.of(delivery(video.media()), video.linear());
                     case Creative.Audio audio -> delivery(audio.media());
                     case Creative.Native _ -> List.of();
@@ -52,7 +53,14 @@ public final class Crid {
     }
 
     private static List<Object> delivery(Creative.Media media) {
-        return List.of(media.mimes().stream().sorted().toList(), media.bitrateKbps());
+        return List.of(folded(media.mimes()), media.bitrateKbps());
+    }
+
+    private static List<String> folded(Collection<String> mimes) {
+        return mimes.stream()
+                .map(mime -> mime.toLowerCase(Locale.ROOT))
+                .sorted()
+                .toList();
     }
 
     public static MessageDigest sha256() {

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Creative;
@@ -23,30 +22,31 @@ import org.tamberlane.campaign.codec.PackedCampaign;
 
 /**
  * An exchange's verdict is on one ad, so a write that changes or adds an ad leaves it pending, whatever status the write carries
- * along. A mark remembers that status, which then counts only from a sender who shows that it has read the new ad.
+ * along. A mark knows that write's repeat. From format 8 it also remembers a carried approval, which then counts only from a
+ * sender who shows that it has read the new ad.
  */
 public final class Approvals {
     private static final int DIGEST_BYTES = 8;
 
     private final ObjectNode write;
     private final boolean isFresh;
-    private final BooleanSupplier takesFullCrids;
+    private final BooleanSupplier isUpgraded;
     private String digest = "";
 
     /**
      * @param isFresh the write's sender is known to have read the stored campaign
-     * @param takesFullCrids whether the ledger can store one
+     * @param isUpgraded whether the ledger can store a full crid, and so has no node of 0.3.0-beta.2
      */
-    public Approvals(ObjectNode write, boolean isFresh, BooleanSupplier takesFullCrids) {
+    public Approvals(ObjectNode write, boolean isFresh, BooleanSupplier isUpgraded) {
         this.write = write;
         this.isFresh = isFresh;
-        this.takesFullCrids = takesFullCrids;
+        this.isUpgraded = isUpgraded;
     }
 
     /** What the write leaves of the approvals that it asks for. A new campaign keeps all, as it may come from another fleet. */
     public PackedCampaign after(@Nullable PackedCampaign stored, PackedCampaign wanted) {
         if (write.path("creatives").valueStream().anyMatch(each -> each.hasNonNull("full_crid"))
-                && !takesFullCrids.getAsBoolean()) {
+                && !isUpgraded.getAsBoolean()) {
             throw new InvalidFieldException("creatives", "have a full_crid, which needs `ledger upgrade` first");
         }
         if (stored == null
@@ -71,7 +71,7 @@ public final class Approvals {
         Creative ad = asked.withServing(asked.serving()
                 .withFullCrid(asked.serving().fullCrid()
                         || (before != null && before.serving().fullCrid())
-                        || (!sameDelivery && takesFullCrids.getAsBoolean())));
+                        || (!sameDelivery && isUpgraded.getAsBoolean())));
         Map<String, Registration> stored =
                 byExchange(before == null ? List.of() : before.serving().exchanges());
         Map<String, Registration> after = byExchange(ad.serving().exchanges());
@@ -79,13 +79,14 @@ public final class Approvals {
             return ad;
         }
         var crid = new Crid();
-        boolean isSameAd = before != null && sameDelivery && crid.of("", before).equals(crid.of("", ad));
-        after.replaceAll((exchange, each) -> isSameAd
+        boolean isSameCrid = before != null && crid.of("", before).equals(crid.of("", ad));
+        boolean isSameAd = isSameCrid && sameDelivery;
+        after.replaceAll((exchange, each) -> isSameAd || (isSameCrid && each.status() == Approval.REJECTED)
                 ? onSameAd(stored.get(exchange), each)
                 : before == null && each.status() != Approval.APPROVED ? each : reset(each, each.status()));
         // Leaving an exchange out for one write must not let the old approval back in with the next.
         stored.forEach((exchange, each) -> {
-            boolean isOutdated = each.status() == Approval.APPROVED ? !isSameAd : carried(each) == Approval.APPROVED;
+            boolean isOutdated = each.status() == Approval.APPROVED ? !isSameAd : mayHaveCarriedApproval(each);
             if (isOutdated && !(isSameAd && isFresh) && after.size() < Value.MAX_EXCHANGES) {
                 after.putIfAbsent(
                         exchange,
@@ -103,25 +104,23 @@ public final class Approvals {
     private Registration onSameAd(@Nullable Registration stored, Registration asked) {
         String mark = stored == null ? "" : stored.resetBy();
         boolean hasRead = isFresh || asked.resetBy().equals(mark);
-        Approval status =
-                stored != null && !hasRead && asked.status() != Approval.PENDING && asked.status() == carried(stored)
-                        ? stored.status()
-                        : asked.status();
+        boolean isCarried = (asked.status() == Approval.APPROVED && mark.endsWith(suffix(Approval.APPROVED)))
+                || (asked.status() != Approval.PENDING && !mark.isEmpty() && mark.startsWith(digest()));
+        Approval status = stored != null && !hasRead && isCarried ? stored.status() : asked.status();
         return asked.with(status, status == Approval.APPROVED ? "" : mark);
     }
 
     private Registration reset(Registration asked, Approval carried) {
-        return asked.with(Approval.PENDING, digest() + (carried == Approval.APPROVED ? "" : "-" + Json.name(carried)));
+        return asked.with(Approval.PENDING, digest() + (isUpgraded.getAsBoolean() ? suffix(carried) : ""));
     }
 
-    /** The status that came along with the last change of the ad, or null if there is no mark. */
-    private static @Nullable Approval carried(Registration stored) {
-        return stored.resetBy().isEmpty()
-                ? null
-                : Stream.of(Approval.values())
-                        .filter(status -> stored.resetBy().endsWith(Json.name(status)))
-                        .findAny()
-                        .orElse(Approval.APPROVED);
+    private static String suffix(Approval carried) {
+        return "-" + Json.name(carried);
+    }
+
+    /** A mark from before format 8 is a bare digest, which doesn't say what came along. */
+    private static boolean mayHaveCarriedApproval(Registration stored) {
+        return stored.resetBy().length() == 2 * DIGEST_BYTES || stored.resetBy().endsWith(suffix(Approval.APPROVED));
     }
 
     private static Map<String, Registration> byExchange(List<Registration> all) {
