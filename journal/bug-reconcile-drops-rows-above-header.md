@@ -10,6 +10,10 @@
 
 **Relatives.** Rows with no header above them are dropped too, as after a sort that moves the header. Bid ids begin with a digit, so they sort before it. A charge whose name reads as a total, such as `Total fees`, is dropped if it equals the rows above it.
 
-**Suggested fix.** Refuse a row above the header that has as many cells as the header and an amount in the column of `cost`.
+**Fix.** A row above the first header is refused if any cell is an amount, also with a currency or between semicolons. Looking only in the column of `cost` would miss a first file with other columns.
 
-**State.** Open.
+**Still so.** `Total fees` that equals the rows above it is read as their total.
+
+**Tests.** Four cases of `BillTest.noMoneyIsPassedOver` failed first.
+
+**Cost.** A title such as `Account,7` looks just like a charge, so it is refused, as at 996f03a2. `BillTest` had it as a title, and now has `Account,Acme 7`.

@@ -27,6 +27,10 @@ final class Bill {
     private static final Pattern TOTAL = Pattern.compile(
             "(?iU)(\\p{L}{1,20}[ -]?)?(tota{1,2}l[se]?|su[m]{1,2}[ae]?|somme|gesamt\\p{L}*|итого|合計|合计)\\b.*");
 
+    /** Also with a currency, or in a row that other separators than commas divide. */
+    private static final Pattern AMOUNT = Pattern.compile(
+            "(^|[;|\\t])[-+(\\p{Sc} \"]{0,4}([A-Z]{3} ?)?\\.?\\d[\\d,]*+(\\.\\d*+)?([eE][-+]?\\d++)?( ?[A-Z]{3})?[)\\p{Sc} \"]{0,4}($|[;|\\t])");
+
     /** Joined files have byte order marks in their middle, and one hides the quotation marks of its cell from the parser. */
     private static final Pattern MARKED = Pattern.compile("^\uFEFF+(?:\"(.*)\"$)?");
 
@@ -43,6 +47,7 @@ final class Bill {
     private BigInteger section = BigInteger.ZERO;
     private int number;
     private int lastBid;
+    private int firstUnheadedAmount;
 
     private Bill() {}
 
@@ -71,6 +76,11 @@ final class Bill {
                 bill.number = firstRow;
                 throw badHeader();
             }
+            if (bill.firstUnheadedAmount > 0) {
+                bill.number = bill.firstUnheadedAmount;
+                throw new IllegalArgumentException(
+                        "it has an amount, and no header with bid_id and cost above it; if it is a title, leave it out");
+            }
             bill.checkTotals();
             return bill.costs;
         } catch (IllegalArgumentException e) {
@@ -82,7 +92,7 @@ final class Bill {
         }
     }
 
-    /** Rows above the first header are titles. */
+    /** Rows above the first header are titles, unless they could be charges. */
     private void take(List<String> cells) {
         List<String> folded =
                 cells.stream().map(cell -> cell.toLowerCase(Locale.ROOT)).toList();
@@ -94,6 +104,8 @@ final class Bill {
             section = BigInteger.ZERO;
         } else if (!headings.isEmpty()) {
             add(cells);
+        } else if (firstUnheadedAmount == 0 && cells.stream().anyMatch(AMOUNT.asPredicate())) {
+            firstUnheadedAmount = number;
         }
     }
 

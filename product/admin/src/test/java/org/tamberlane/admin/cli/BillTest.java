@@ -27,7 +27,7 @@ class BillTest {
                 "bid_id,cost/a,1/b,2/,3",
                 "\ufeffbid_id,cost/a,1/\ufeffb\u00a0,2",
                 "\ufeff\ufeffbid_id,cost/a,1/Total,1/\ufeff\"cost\",\"bid_id\"/2,b/2,Total",
-                "Invoice 2027-01//Account,7/bid_id,cost/a,1/b,2"
+                "Invoice 2027-01//Account,Acme 7/bid_id,cost/a,1/b,2"
             })
     void onlyBidsAreRead(String rows) throws IOException {
         assertThat(read(rows))
@@ -39,6 +39,10 @@ class BillTest {
             bid_id,cost/a,1/Total,1.01 | row 3: its total is 1.01, and the bids come to 1.00
             bid_id,cost/a,1/,1/b,1     | row 3: bid_id is empty
             bid_id,cost/a,0.002/,0.003 | row 3: bid_id is empty
+            Bid ID,cost/a,100/bid_id,cost/b,1 | row 2: it has an amount
+            a,0.5/bid_id,cost/b,1      | row 1: it has an amount
+            $5,a,x/bid_id,cost/b,1     | row 1: it has an amount
+            id;cost/a;5/bid_id,cost    | row 2: it has an amount
             id,cost/a,1                | row 1: the header needs one column each of bid_id and cost
             """)
     void noMoneyIsPassedOver(String rows, String message) {
