@@ -10,6 +10,8 @@
 
 **Relatives.** From reading: it happens once for each shard. A new read gets past it.
 
-**Suggested fix.** Keep a separate mark for `KEEP`, which only a deletion is checked against.
+**Fix.** `KEEP` sets a mark of its own, which only a deletion is checked against.
 
-**State.** Open.
+**Tests.** `ModelsTest.namingAModelThatWasOnceDeletedFencesNoUpload` failed first. `aDeletionYieldsToACampaignThatTookTheModelAfterItsScan` now restarts the replica from a snapshot between the naming and the deletion.
+
+**Cost.** One more field at the end of a kept model's page, only in format 8.

@@ -85,6 +85,21 @@ class ModelsTest extends ApiTest {
     }
 
     @Test
+    void namingAModelThatWasOnceDeletedFencesNoUpload() {
+        put("m", SMALL).expect(201);
+        api.call("DELETE", "/v1/models/m", "");
+        String position = put("m", SMALL)
+                .expect(201)
+                .response()
+                .headers()
+                .firstValue("Tamberlane-Position")
+                .orElseThrow();
+        api.put(TestApi.campaign("a").put("bid_model", "m")).expect(201);
+
+        put("m", SMALL + "FRA,0", "Tamberlane-Fence", position).expect(200);
+    }
+
+    @Test
     void aStaleVersionAFenceOrARepeatUndoesNoLaterTable() {
         String position = put("m", SMALL, "Idempotency-Key", "k")
                 .expect(201)
@@ -144,12 +159,16 @@ class ModelsTest extends ApiTest {
     void aDeletionYieldsToACampaignThatTookTheModelAfterItsScan(String id) {
         put("m", SMALL).expect(201);
         api.put(TestApi.campaign(id)).expect(201);
-        AtomicInteger naming = justBefore(
-                EditCommand.PutModel.class, api.shards.getFirst(), () -> api.patch(id, "{\"bid_model\": \"m\"}"));
+        AtomicInteger naming = justBefore(EditCommand.PutModel.class, api.shards.getFirst(), () -> {
+            TestApi.Answer named = api.patch(id, "{\"bid_model\": \"m\"}");
+            api.shards.getFirst().restart();
+            return named;
+        });
 
         api.call("DELETE", "/v1/models/m", "").expect(409);
 
         assertThat(naming).hasValue(200);
+        api.shards.forEach(MemoryShard::catchUp);
         api.get("/v1/models/m").expect(200);
     }
 

@@ -38,13 +38,22 @@ public final class ModelTable {
     public static final class Stored extends Page {
         public final long version;
         private final long mark;
+
+        /** Of the last {@link GuardModel.Step#KEEP} since it was written, or 0. It fences only a deletion. */
+        private final long keptMark;
+
         public final List<ModelPiece> pieces;
 
         /** Null once it is deleted. */
         public final ModelCodec.@Nullable Header header;
 
         private Stored(long version, long mark, List<ModelPiece> pieces) {
+            this(version, mark, pieces, 0);
+        }
+
+        private Stored(long version, long mark, List<ModelPiece> pieces, long keptMark) {
             this.version = version;
+            this.keptMark = keptMark;
             this.mark = mark;
             this.pieces = pieces;
             header = headerOf(pieces.getFirst().bytes());
@@ -70,6 +79,9 @@ public final class ModelTable {
         @Override
         protected void write(WireWriter out) {
             out.number(version).number(mark).records(pieces, ModelPiece::write);
+            if (keptMark > 0) {
+                out.number(keptMark);
+            }
         }
 
         private static ModelCodec.@Nullable Header headerOf(byte[] start) {
@@ -141,8 +153,8 @@ public final class ModelTable {
             case BAR -> bars.put(name, new Bar(order.nextMark(), name));
             case KEEP ->
                 get(name)
-                        .ifPresent(
-                                model -> byName.put(name, new Stored(model.version, order.nextMark(), model.pieces)));
+                        .ifPresent(model -> byName.put(
+                                name, new Stored(model.version, model.mark, model.pieces, order.nextMark())));
             case LIFT -> bars.computeIfPresent(name, (_, bar) -> bar.mark == guard.bar() ? null : bar);
         }
         WriteOutcome outcome = get(name)
@@ -174,7 +186,10 @@ public final class ModelTable {
         if (put.basedOnVersion() != CampaignWrite.ANY_VERSION && put.basedOnVersion() != version) {
             return new WriteOutcome(WriteOutcome.Kind.STALE, version);
         }
-        if (before != null && put.fence() != null && order.isAfter(before.mark, put.fence())) {
+        if (before != null
+                && put.fence() != null
+                && order.isAfter(
+                        after.header == null ? Math.max(before.mark, before.keptMark) : before.mark, put.fence())) {
             return new WriteOutcome(WriteOutcome.Kind.FENCED, version);
         }
         if (!hasRoomFor(after)) {
@@ -231,7 +246,7 @@ public final class ModelTable {
                 var bar = new Bar(in.amount(), in.text());
                 bars.put(bar.name, bar);
             } else {
-                var model = new Stored(version, in.amount(), in.records(ModelPiece::read));
+                var model = new Stored(version, in.amount(), in.records(ModelPiece::read), in.more() ? in.amount() : 0);
                 if (keepPages) {
                     add(model);
                 }
