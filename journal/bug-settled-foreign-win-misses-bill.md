@@ -10,7 +10,7 @@
 
 **Relatives.** In 2,440 sequences of notices in five currencies, the same showed for a win at its bid whose multiplier came before its price. A doubted price keeps its estimate too. Some estimates are a billionth too low, though the manual allows only for one that is too high.
 
-**Fix.** From format 8, a notice that changes only the foreign bill logs a correction of zero dollars. The audit, which called every such line an offence, now accepts one that changes a foreign bill.
+**Fix.** From format 8, a notice that changes only the foreign bill logs a correction of zero dollars. The audit, which called every such line an offence, now accepts one that changes the bill of a logged win of that currency and day. At first it accepted one for any bid, which a tester noticed.
 
 **Tests.** The simulator's `RATES` scenario now sends some wins without their multiplier too, and failed first.
 

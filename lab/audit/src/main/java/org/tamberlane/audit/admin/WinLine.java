@@ -13,6 +13,7 @@ public record WinLine(
         long charged,
         long writtenOff,
         List<String> flags,
+        String currency,
         boolean changesOnlyBill) {
     public WinLine(
             String bidId,
@@ -23,7 +24,7 @@ public record WinLine(
             long charged,
             long writtenOff,
             List<String> flags) {
-        this(bidId, requestId, campaignDay, noticeTime, cost, charged, writtenOff, flags, false);
+        this(bidId, requestId, campaignDay, noticeTime, cost, charged, writtenOff, flags, "USD", false);
     }
 
     public WinLine(
@@ -52,10 +53,8 @@ public record WinLine(
                 Dollars.nanoUsd(json.required("charged")),
                 Dollars.nanoUsd(json.required("written_off")),
                 json.required("flags").valueStream().map(JsonNode::asText).toList(),
-                isZero(json, "cost")
-                        && isZero(json, "charged")
-                        && !isZero(json, "exchange_cost")
-                        && !json.path("exchange_currency").asText().equals("USD"));
+                json.path("exchange_currency").asText("USD"),
+                isZero(json, "cost") && isZero(json, "charged") && !isZero(json, "exchange_cost"));
     }
 
     private static boolean isZero(JsonNode json, String amount) {

@@ -10,6 +10,10 @@ import org.tamberlane.audit.summary.Tally;
 /** Folds the win log's corrections into their wins. It holds back only the wins that a later line may correct. */
 final class Corrections {
     private final Map<String, WinLine> correctableByBidId = new LinkedHashMap<>();
+
+    /** No flag shows that a win awaits its multiplier, so the bill of any of these may change. */
+    private final Map<String, WinLine> foreignByBidId = new LinkedHashMap<>();
+
     private final Consumer<WinLine> wins;
     private final Predicate<String> mayHaveBeenSpooled;
     private final Tally offences;
@@ -22,6 +26,9 @@ final class Corrections {
     }
 
     void read(WinLine line) {
+        if (!line.has("correction") && !line.currency().equals("USD")) {
+            foreignByBidId.put(line.bidId(), line);
+        }
         if (line.has("correction")) {
             correct(line);
         } else if (!(mayBeRepriced(line) || ((line.has("late") || line.has("restore")) && line.writtenOff() > 0))
@@ -36,15 +43,18 @@ final class Corrections {
 
     /** Only a missing or doubted price or a zero may be replaced, and by another doubted one only if that is lower. Any other correction charges what was written off. */
     private void correct(WinLine correction) {
-        WinLine win = correctableByBidId.get(correction.bidId());
-        if (win == null && correction.changesOnlyBill()) {
-            // No flag shows that a win awaits its multiplier.
+        WinLine foreign = foreignByBidId.get(correction.bidId());
+        if (correction.changesOnlyBill()
+                && foreign != null
+                && foreign.currency().equals(correction.currency())
+                && fitsDay(foreign, correction)) {
             return;
         }
+        WinLine win = correctableByBidId.get(correction.bidId());
         boolean allowed = win != null
-                && (win.campaignDay().equals(correction.campaignDay()) || followsFinalDay(win, correction))
+                && fitsDay(win, correction)
                 && (correction.cost() == 0
-                        ? correction.changesOnlyBill() || (win.charged() == 0 && correction.charged() > 0)
+                        ? win.charged() == 0 && correction.charged() > 0
                         : correction.has("unpriced")
                                 ? win.has("unpriced") && correction.cost() < 0
                                 : mayBeRepriced(win));
@@ -63,6 +73,10 @@ final class Corrections {
                         win.charged() + correction.charged(),
                         win.writtenOff() + correction.writtenOff(),
                         correction.flags()));
+    }
+
+    private boolean fitsDay(WinLine win, WinLine correction) {
+        return win.campaignDay().equals(correction.campaignDay()) || followsFinalDay(win, correction);
     }
 
     /** A later day shows the difference, and is charged nothing for it. */

@@ -44,6 +44,25 @@ class CorrectionsTest {
         assertThat(wins).extracting(WinLine::charged).containsExactly(5L);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "b, EUR, 2027-01-04, 0",
+        "other, EUR, 2027-01-04, 1",
+        "b, USD, 2027-01-04, 1",
+        "b, JPY, 2027-01-04, 1",
+        "b, EUR, 2027-01-03, 1"
+    })
+    void aBillChangesOnlyForAWinOfItsCurrencyAndDay(String bid, String currency, String day, long offenceCount) {
+        var offences = new Tally();
+        var corrections = new Corrections(_ -> {}, _ -> false, offences);
+
+        corrections.read(new WinLine(bid, "r", new CampaignDay("c", day), "", 5, 5, 0, List.of(), currency, false));
+        corrections.read(new WinLine(
+                "b", "r", new CampaignDay("c", "2027-01-04"), "", 0, 0, 0, List.of("correction"), "EUR", true));
+
+        assertThat(offences.count).isEqualTo(offenceCount);
+    }
+
     private static WinLine line(String day, long cost, long charged, String... flags) {
         return new WinLine("b", "r", new CampaignDay("c", day), "", cost, charged, cost - charged, List.of(flags));
     }
