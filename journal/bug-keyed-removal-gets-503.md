@@ -10,6 +10,10 @@
 
 **Relatives.** From reading: the key is then not remembered, so a late repeat could undo a later `add`. A `replace` at the leaving node takes the same path.
 
-**Suggested fix.** Have the first shard's leader record the key along with the change, or pass a keyed call to a member that stays.
+**Fix.** Just before a node takes itself out, it notes that the key's change was begun, and it notes nothing afterwards. A repeat that finds that note goes on if the first shard shows the change, and so finishes it. Otherwise the change is under way, has failed or was undone, and the repeat gets 503 and changes nothing.
 
-**State.** Open.
+**Rejected.** Noting the key as done beforehand would confirm a change that then failed. Noting nothing lets a late repeat undo an `add`. A note in the change itself needs a new entry in the consensus log.
+
+**Tests.** The script, and `ledger_keyed_repeat_removes_member`, which now also has a member remove itself. There is no unit test. In one run of three, on a heavily overloaded machine, a removal was made and the script got no answer, probably for its 15 s limit; that was not traced.
+
+**Cost.** If such a call fails before the first shard has changed, it must be sent under another key.

@@ -12,4 +12,4 @@
 
 **Tests.** That script, which failed first.
 
-**Cost.** One more commit. A node that removes itself under a key may answer 503, and the repeat at another node succeeds.
+**Cost.** One more commit. A node that removed itself under a key answered 503, which has [its own entry](bug-keyed-removal-gets-503.md).

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,10 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
 
     private static final Logger LOG = LoggerFactory.getLogger(LedgerRoutes.class);
 
+    private interface Change {
+        void make(Call call, Membership membership) throws IOException;
+    }
+
     List<Route> routes() {
         return List.of(
                 Route.get(PATH + "members", this::members).in(Lane.STATUS),
@@ -39,7 +44,12 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
                 new Route("POST", PATH + "remove", Role.OPERATE, List.of("node"), once(this::remove)),
                 new Route("POST", PATH + "replace", Role.OPERATE, List.of("old", "new"), once(this::replace)),
                 new Route("POST", PATH + "vouch", Role.OPERATE, List.of("node"), this::vouch),
-                new Route("POST", PATH + "confirm-time", Role.OPERATE, List.of("back"), once(this::confirmTime)),
+                new Route(
+                        "POST",
+                        PATH + "confirm-time",
+                        Role.OPERATE,
+                        List.of("back"),
+                        once((call, _) -> confirmTime(call))),
                 new Route("POST", PATH + "upgrade", Role.OPERATE, List.of(), this::upgrade),
                 new Route(
                         "POST",
@@ -82,42 +92,75 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
         return row;
     }
 
-    /** For a change whose repeat could undo a later one. Under a key, it succeeds only once the first shard remembers that. */
-    private Route.Handler once(Route.Handler change) {
+    /**
+     * For a change whose repeat could undo a later one. Under a key, it succeeds only once the first shard remembers that it
+     * was made, or, if it takes this node out, that it was begun.
+     */
+    private Route.Handler once(Change change) {
         return call -> {
             if (EditKeys.given(call).isEmpty()) {
-                change.handle(call);
+                change.make(call, new Membership(self, shards, () -> {}));
             } else {
-                long key =
+                long made =
                         EditKeys.of(call, TextNode.valueOf(call.request().uri().toString()));
-                HostedShard first = shards.getFirst();
-                first.catchUp();
-                if (!first.read(books -> books.state().knowsKey(key))) {
-                    change.handle(call);
-                    // The books remember an edit that stores nothing by its attempt.
-                    var _ = first.submit(new EditCommand.Edit(call.actor(), List.of()).withAttempt(key));
+                long begun = EditKeys.of(
+                        call, TextNode.valueOf("begun " + call.request().uri()));
+                shards.getFirst().catchUp();
+                if (!knows(made)) {
+                    if (knows(begun)) {
+                        requireInEffect(call);
+                    }
+                    var hasLeft = new AtomicBoolean();
+                    change.make(call, new Membership(self, shards, () -> {
+                        note(call, begun);
+                        hasLeft.set(true);
+                    }));
+                    if (!hasLeft.get()) {
+                        note(call, made);
+                    }
                 }
             }
             members(call);
         };
     }
 
-    private void add(Call call) {
+    /** Members change first in the first shard. If that doesn't show a change that was begun, it may have been undone. */
+    private void requireInEffect(Call call) {
+        var members = shards.getFirst().log().members();
+        String leaving = call.query().text("old").orElseGet(() -> required(call, "node"));
+        if (members.contains(leaving)
+                || !call.query().text("new").map(members::contains).orElse(true)) {
+            throw new UnavailableException(
+                    leaving
+                            + " began to leave under this key, and that is under way, has failed or was undone. To start anew, use another key or run the command again");
+        }
+    }
+
+    private boolean knows(long key) {
+        return shards.getFirst().read(books -> books.state().knowsKey(key));
+    }
+
+    /** The books remember an edit that stores nothing by its attempt. */
+    private void note(Call call, long key) {
+        var _ = shards.getFirst().submit(new EditCommand.Edit(call.actor(), List.of()).withAttempt(key));
+    }
+
+    private void add(Call call, Membership membership) {
         String joining = required(call, "node");
-        new Membership(self, shards).add(joining);
+        membership.add(joining);
         LOG.info("{} added the member {}", call.actor(), joining);
     }
 
-    private void remove(Call call) throws IOException {
+    private void remove(Call call, Membership membership) throws IOException {
         String leaving = required(call, "node");
-        new Membership(self, shards).remove(leaving);
+        membership.remove(leaving);
         LOG.info("{} removed the member {}", call.actor(), leaving);
     }
 
-    private void replace(Call call) throws IOException {
+    private void replace(Call call, Membership membership) throws IOException {
         String leaving = required(call, "old");
         String joining = required(call, "new");
-        new Membership(self, shards).replace(leaving, joining);
+        membership.replace(leaving, joining);
         LOG.info("{} replaced the member {} with {}", call.actor(), leaving, joining);
     }
 

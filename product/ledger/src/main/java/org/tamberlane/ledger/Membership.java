@@ -11,8 +11,12 @@ import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.ledger.shard.HostedShard;
 
-/** Adds, removes and replaces the ledger's members, shard by shard. Each is safe to repeat, which finishes it. */
-record Membership(String self, List<HostedShard> shards) {
+/**
+ * Adds, removes and replaces the ledger's members, shard by shard. Each is safe to repeat, which finishes it.
+ *
+ * @param beforeLeaving runs if this node is about to take itself out, after which it can commit nothing
+ */
+record Membership(String self, List<HostedShard> shards, Runnable beforeLeaving) {
     /** A change that a new leader cuts short is made again, this often. */
     private static final int MOST_LEADERS = 5;
 
@@ -94,6 +98,9 @@ record Membership(String self, List<HostedShard> shards) {
     }
 
     private void change(Set<String> leaving, Set<String> joining) {
+        if (leaving.contains(self)) {
+            beforeLeaving.run();
+        }
         for (HostedShard shard : shards) {
             try {
                 change(shard, leaving, joining);
