@@ -39,9 +39,15 @@ class FeederTest implements Feeder.Source {
     }
 
     @Test
-    void theOldListEndsOnTime() throws Exception {
+    void theOldListEndsOnTimeAndItsAudienceIsThenUnknown() throws Exception {
         wallMillis = 2;
-        assertThat(sealedAfter(OLD).items()).containsExactly(new Catalog.Item(1, Audience.EXPIRED, 1));
+        assertThat(sealedAfter(OLD)).isEqualTo(Catalog.EMPTY);
+    }
+
+    @Test
+    void aListThatExpiredBeforeItWasReplacedStaysEmptyMeanwhile() {
+        var expired = new Catalog(List.of(new Catalog.Item(1, Audience.EXPIRED, 1, 2)));
+        assertThat(NEW.loadedBefore(LOADING.serial(), expired.at(3))).isEqualTo(expired);
     }
 
     private Catalog sealedAfter(Catalog lastInForce) throws Exception {

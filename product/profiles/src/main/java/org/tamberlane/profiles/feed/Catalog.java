@@ -42,12 +42,14 @@ public record Catalog(List<Item> items) {
                 .toList());
     }
 
-    /** The ledger no longer tells when a list ends once it has been replaced. */
+    /**
+     * Without the lists that have ended, which the ledger no longer tells once they are replaced. Their audiences are then unknown.
+     * To call them empty would lift their blocks.
+     */
     public Catalog at(long wallMillis) {
         return new Catalog(items.stream()
-                .map(item -> item.endsWallMillis == 0 || item.endsWallMillis > wallMillis
-                        ? item
-                        : new Item(item.audience, Audience.EXPIRED, item.serial))
+                .filter(item ->
+                        item.endsWallMillis == 0 || item.endsWallMillis > wallMillis || item.list == Audience.EXPIRED)
                 .toList());
     }
 
