@@ -20,6 +20,8 @@ import org.tamberlane.profiles.feed.Batch;
 
 /** What one batch does to the profiles that it touches. Each that is written also loses what has expired or been erased. */
 final class Changes {
+    static final long NOT_LEVEL = Long.MAX_VALUE;
+
     private static final Comparator<Entry> NEWEST_FIRST = Comparator.comparingLong(
                     (Entry entry) -> -Profile.wallMillis(entry.tail))
             .thenComparingLong(Entry::tail)
@@ -31,16 +33,17 @@ final class Changes {
     private final Map<Long, List<Batch.Impression>> resentByUser = new HashMap<>();
     private final LongPredicate isListInUse;
     private final long wallMillis;
-    private final boolean erasesAllWins;
+    private final long levelMillis;
 
     private record Entry(long head, long tail) {}
 
     /**
      * @param others users whose profiles are only tidied
-     * @param erasesAllWins the batch's erasures are known to follow every stored win, whatever its date
+     * @param levelMillis when the store had all that the books had. An erasure made since follows every stored win, whatever its
+     *     date. An older one was handed in after a restore
      */
-    Changes(Batch batch, long[] others, LongPredicate isListInUse, boolean erasesAllWins) {
-        this.erasesAllWins = erasesAllWins;
+    Changes(Batch batch, long[] others, LongPredicate isListInUse, long levelMillis) {
+        this.levelMillis = levelMillis;
         this.isListInUse = isListInUse;
         wallMillis = batch.wallMillis();
         LongStream.of(others).forEach(this::touch);
@@ -73,8 +76,7 @@ final class Changes {
         List<Entry> entries = new ArrayList<>(added);
         long erasedUntil = erasedUntilByUser.getOrDefault(user, -1L);
         for (int at = 0; at < profile.length; at += Profile.ENTRY_BYTES) {
-            boolean isErasedWin =
-                    erasesAllWins && erasedUntil >= 0 && Profile.keptHours(Profile.headAt(profile, at)) > 0;
+            boolean isErasedWin = erasedUntil >= levelMillis && Profile.keptHours(Profile.headAt(profile, at)) > 0;
             if (!isErasedWin && Profile.wallMillis(Profile.tailAt(profile, at)) > erasedUntil) {
                 entries.add(new Entry(Profile.headAt(profile, at), Profile.tailAt(profile, at)));
             }

@@ -45,8 +45,8 @@ final class Feeder {
     /** Until then, seals of another feeder may vouch for any list. */
     private boolean hasWritten;
 
-    /** The last batch had every erasure, so all that the store holds came before any other. */
-    private boolean wasLevel;
+    /** The books' time at the last batch, if that had all their wins and erasures. */
+    private long levelMillis = Changes.NOT_LEVEL;
 
     Feeder(String region, Source ledger, Store store, ErasureFile erasures, LastCatalog last) throws IOException {
         this.region = region;
@@ -99,7 +99,7 @@ final class Feeder {
                 batch,
                 tidies ? store.someUsers() : new long[0],
                 list -> !hasWritten || listsInUse.contains(list),
-                wasLevel && batch.next().epoch() == progress.epoch());
+                batch.next().epoch() == progress.epoch() ? levelMillis : Changes.NOT_LEVEL);
         long[] users = changes.users();
         byte[][] profiles = store.read(users);
         int changed = 0;
@@ -127,7 +127,7 @@ final class Feeder {
         progress = batch.next();
         inForce = catalog;
         hasWritten = true;
-        wasLevel = tidies && batch.hasAllWins() && !batch.mayLackErasures();
+        levelMillis = tidies && batch.hasAllWins() && !batch.mayLackErasures() ? batch.wallMillis() : Changes.NOT_LEVEL;
         sealedUntilNanos = untilNanos;
     }
 

@@ -125,7 +125,11 @@ class ChangesTest {
 
     private void feed(List<Erasure> erasures, List<Members> members, Batch.Impression... wins) {
         var batch = new Batch(1, "", Progress.NONE, true, NOW, 0, null, erasures, List.of(wins), members, false);
-        profile = new Changes(Batch.decode(batch.encode()), new long[] {USER}, list -> list == LIST, isLevel)
+        profile = new Changes(
+                        Batch.decode(batch.encode()),
+                        new long[] {USER},
+                        list -> list == LIST,
+                        isLevel ? NOW : Changes.NOT_LEVEL)
                 .applyTo(USER, profile);
     }
 

@@ -90,6 +90,27 @@ class FeederFaultsTest implements Feeder.Source, Store {
         assertThat(states.getLast().seal().mayLackErasures()).isFalse();
     }
 
+    @Test
+    void anOldErasureThatNobodyAwaitedSparesLaterWins() throws Exception {
+        assertThat(firstHeadAfterAWinAndAnErasureOf(NOW - 1))
+                .isEqualTo(WIN.getFirst().head());
+    }
+
+    @Test
+    void aNewErasureTakesAWinThatIsDatedAhead() throws Exception {
+        assertThat(firstHeadAfterAWinAndAnErasureOf(NOW + 1)).isEqualTo(Profile.ERASED);
+    }
+
+    private long firstHeadAfterAWinAndAnErasureOf(long wallMillis) throws Exception {
+        var win = new Batch.Impression(1, WIN.getFirst().head(), Profile.tail(NOW + 10, 0), 16, 0);
+        next = new Batch(0, "", at(1), true, NOW, 0, Catalog.EMPTY, List.of(), List.of(win), List.of(), false);
+        feeder.feed();
+        next = new Batch(
+                0, "", at(1), true, NOW + 5, 0, null, List.of(new Erasure(1, wallMillis)), List.of(), List.of(), false);
+        feeder.feed();
+        return Profile.headAt(profiles.get(1L), 0);
+    }
+
     private static Progress at(long winRow) {
         return new Progress(1, List.of(winRow), 0, 1, 1);
     }
