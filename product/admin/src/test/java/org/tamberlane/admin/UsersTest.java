@@ -89,11 +89,7 @@ class UsersTest {
         assertThat(upload("a", "cat", "If-Match", first).expect(412).text("current_version"))
                 .isEqualTo(second);
 
-        String position = api.get("/v1/audiences/a")
-                .response()
-                .headers()
-                .firstValue("Tamberlane-Position")
-                .orElseThrow();
+        String position = positionOf("a");
         api.call("DELETE", "/v1/audiences/a", "", "If-Match", second).expect(200);
         upload("a", "cat", "Tamberlane-Fence", position).expect(412);
         upload("b", "cat", "Tamberlane-Fence", position).expect(200);
@@ -132,6 +128,20 @@ class UsersTest {
     }
 
     @Test
+    void anErasureChangesTheVersionOfAnAudienceThatHasTheDeviceInAnotherCase() throws IOException {
+        api = TestUsers.api(dir);
+        String ofOther = upload("b", "ann").text("version");
+        String position = positionOf("b");
+        String before = upload("a", "tv-x1").text("version");
+        api.call("DELETE", "/v1/users/TV-X1", "", "Tamberlane-Fence", position).expect(412);
+        api.call("DELETE", "/v1/users/TV-X1", "").expect(200);
+        api.shards.forEach(MemoryShard::restart);
+
+        upload("a", "tv-x1\ncat", "If-Match", before).expect(412);
+        upload("b", "cat", "If-Match", ofOther).expect(200);
+    }
+
+    @Test
     void audiencesComeInPages() throws IOException {
         api = TestUsers.api(dir);
         List.of("a", "b", "c").forEach(id -> upload(id, "ann").expect(200));
@@ -165,5 +175,13 @@ class UsersTest {
 
     private String members() {
         return api.get("/v1/audiences/a").text("members");
+    }
+
+    private String positionOf(String audience) {
+        return api.get("/v1/audiences/" + audience)
+                .response()
+                .headers()
+                .firstValue("Tamberlane-Position")
+                .orElseThrow();
     }
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Condition;
 import org.tamberlane.admin.http.EditKeys;
@@ -58,8 +59,13 @@ record ErasureRoute(UserShard home, Stalls stalls) {
                 ? Math.min(Math.max(leadMillis, 0) + Profile.MOST_CLOCK_LEAD_MILLIS, MOST_LAG_MILLIS)
                 : MOST_LAG_MILLIS;
         long doubtMillis = lagMillis + (agrees ? Math.max(-leadMillis, 0) : 0) + MARGIN_MILLIS;
-        long erasedMillis = LongStream.concat(users.stream().mapToLong(user -> user), hasher.spellings(call.id(), true))
-                .map(user -> home.read(state -> pastListsOf(user, nowMillis + lagMillis, state.users())))
+        List<Long> hidden = hasher.spellings(call.id(), true)
+                .distinct()
+                .boxed()
+                .filter(user -> !users.contains(user))
+                .toList();
+        long erasedMillis = Stream.concat(users.stream(), hidden.stream())
+                .mapToLong(user -> home.read(state -> pastListsOf(user, nowMillis + lagMillis, state.users())))
                 .max()
                 .orElseThrow();
         List<Erasure> erasures =
@@ -67,7 +73,11 @@ record ErasureRoute(UserShard home, Stalls stalls) {
 
         call.ticket().moveTo(Lane.EDIT, 0);
         home.commit(
-                call, fence, CampaignWrite.ANY_VERSION, key, conditions -> new UserCommand.Erase(erasures, conditions));
+                call,
+                fence,
+                CampaignWrite.ANY_VERSION,
+                key,
+                conditions -> new UserCommand.Erase(erasures, conditions, hidden));
         // No cut may queue behind the waits.
         call.ticket().moveTo(Lane.NONE, 0);
         if (home.hasFormat(Format.FENCED_USERS)) {

@@ -65,7 +65,7 @@ public final class BidEndpoint {
         this.parts = parts;
         reservations = new Reservations(parts, thread);
         auctioneer = new Auctioneer(reservations, ThreadLocalRandom.current().nextLong());
-        lookUps = new LookUps(parts.store());
+        lookUps = new LookUps(parts.store(), () -> formatOf(0));
         auctioneer.useProfiles(lookUps);
     }
 

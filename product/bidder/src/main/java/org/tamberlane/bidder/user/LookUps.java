@@ -9,10 +9,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.request.User;
 import org.tamberlane.auction.text.Text;
 import org.tamberlane.escrow.token.UserHasher;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.http.Postponed;
 import org.tamberlane.http.RequestHandler;
 import org.tamberlane.http.Responder;
@@ -38,6 +40,7 @@ public final class LookUps implements User.Profiles {
     static final int MOST_QUESTIONS = 256;
 
     private final StoreConnection store;
+    private final IntSupplier format;
     private final ArrayDeque<Question> awaited = new ArrayDeque<>();
 
     /** One can be used again once the store's thread has finished with it. One that it has lost is dropped. */
@@ -108,7 +111,9 @@ public final class LookUps implements User.Profiles {
         }
     }
 
-    public LookUps(StoreConnection store) {
+    /** @param format of the shard that keeps the erasures */
+    public LookUps(StoreConnection store, IntSupplier format) {
+        this.format = format;
         this.store = store;
     }
 
@@ -146,7 +151,9 @@ public final class LookUps implements User.Profiles {
         } else {
             status = sought.size() <= USERS_PER_REQUEST && mayAsk() ? User.Status.NOT_ASKED : User.Status.UNAVAILABLE;
         }
-        user.identify(sought.getLong(0), status);
+        // A request has one device's id. A bidder of format 7 seeks its wins only under the first spelling.
+        boolean mayChoose = ofDevice && format.getAsInt() >= Format.FENCED_USERS;
+        user.identify(mayChoose ? spellings[keyed.placeOfWins()] : sought.getLong(0), status);
     }
 
     private void hash(List<Text> ids, boolean ofDevice, UserHasher keyed) {

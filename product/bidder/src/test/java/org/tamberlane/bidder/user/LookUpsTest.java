@@ -24,6 +24,7 @@ import org.tamberlane.auction.request.User;
 import org.tamberlane.auction.text.Text;
 import org.tamberlane.campaign.Profile;
 import org.tamberlane.escrow.token.UserHasher;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.http.Postponed;
 import org.tamberlane.http.Responder;
 import org.tamberlane.profiles.feed.Catalog;
@@ -38,7 +39,8 @@ class LookUpsTest implements StoreReader, Postponed {
 
     private final Seal sound = new Seal(HASHER.fingerprint(), Catalog.EMPTY.digest(), 0, false);
     private final StoreConnection store = new StoreConnection("key", this);
-    private final LookUps lookUps = new LookUps(store);
+    private int format = Format.NEWEST;
+    private final LookUps lookUps = new LookUps(store, () -> format);
     private final Context context = new Context();
     private final List<User.Status> resumed = new ArrayList<>();
     private final List<Integer> questions = new ArrayList<>();
@@ -101,6 +103,26 @@ class LookUpsTest implements StoreReader, Postponed {
         unsealed = HASHER.hash("bob");
         askAndWait();
         assertThat(resumed).containsExactly(User.Status.KNOWN, User.Status.UNAVAILABLE);
+    }
+
+    @Test
+    void aDevicesWinsAreFiledWhereItsErasureAndEverySpellingFindThem() {
+        List<String> spellings = List.of("TV-X1", "Tv-x1", "tv-x1", " TV-X1");
+        for (String id : spellings) {
+            ids = List.of(Text.of(id));
+            askAndWait();
+            long filed = context.user.hash();
+            assertThat(HASHER.erasedWith(id)).as(id).contains(filed);
+            spellings.forEach(other -> assertThat(HASHER.spellings(other, true)).contains(filed));
+        }
+    }
+
+    @Test
+    void beforeTheUpgradeADevicesWinsAreFiledWhereOlderBiddersSeekThem() {
+        format = Format.FENCED_USERS - 1;
+        ids = List.of(Text.of("TV-X1"));
+        askAndWait();
+        assertThat(context.user.hash()).isEqualTo(HASHER.hash("tv-x1"));
     }
 
     @Test

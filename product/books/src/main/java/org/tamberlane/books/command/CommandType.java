@@ -51,7 +51,7 @@ public enum CommandType {
             case ADD_MEMBERS -> new UserCommand.AddMembers(Members.read(in));
             case SET_AUDIENCE -> UserCommand.SetAudience.read(in);
             case REMOVE_AUDIENCE -> new UserCommand.RemoveAudience(in.text(), in.number(), Conditions.read(in));
-            case ERASE -> new UserCommand.Erase(in.list(Erasure::read), Conditions.read(in));
+            case ERASE -> UserCommand.Erase.read(in);
             case ERASURES_COPIED -> UserCommand.ErasuresCopied.read(in);
             case STEP -> TimeCommand.Step.read(in);
             case WALL_TIME -> TimeCommand.WallTime.read(in);

@@ -1,6 +1,7 @@
 package org.tamberlane.books.command;
 
 import java.util.List;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -63,7 +64,12 @@ public sealed interface UserCommand extends Command {
         }
     }
 
-    record Erase(List<Erasure> erasures, Conditions conditions) implements UserCommand {
+    /** @param hidden the id's other spellings, which stay in their lists but no longer count for a device */
+    record Erase(List<Erasure> erasures, Conditions conditions, List<Long> hidden) implements UserCommand {
+        public Erase(List<Erasure> erasures, Conditions conditions) {
+            this(erasures, conditions, List.of());
+        }
+
         @Override
         public CommandType type() {
             return CommandType.ERASE;
@@ -72,6 +78,14 @@ public sealed interface UserCommand extends Command {
         @Override
         public void write(WireWriter out) {
             conditions.write(out.list(erasures, Erasure::write));
+            if (out.has(Format.FENCED_USERS)) {
+                out.list(hidden, WireWriter::number);
+            }
+        }
+
+        static Erase read(WireReader in) {
+            return new Erase(
+                    in.list(Erasure::read), Conditions.read(in), in.more() ? in.list(WireReader::number) : List.of());
         }
     }
 

@@ -125,7 +125,8 @@ public final class UserEdits {
     private Result erase(UserCommand.Erase erase) {
         Map<String, Long> membersById = new TreeMap<>();
         users.audiences().stream()
-                .filter(audience -> erase.erasures().stream().anyMatch(each -> users.lists(audience, each.user())))
+                .filter(audience -> hidesMember(erase, audience.id())
+                        || erase.erasures().stream().anyMatch(each -> users.lists(audience, each.user())))
                 .forEach(audience -> membersById.put(audience.id(), membersOf(audience.id())));
         if (membersById.keySet().stream()
                 .anyMatch(id -> isSetAfter(id, erase.conditions().fence()))) {
@@ -134,11 +135,16 @@ public final class UserEdits {
         erasureMark = order.nextMark();
         Result result = make(erase);
         membersById.forEach((id, before) -> {
-            if (membersOf(id) < before) {
+            if (membersOf(id) < before || hidesMember(erase, id)) {
                 users.raiseVersion(id);
             }
         });
         return result;
+    }
+
+    private boolean hidesMember(UserCommand.Erase erase, String audience) {
+        return erase.hidden().stream()
+                .anyMatch(user -> users.lists(users.audience(audience).orElseThrow(), user));
     }
 
     private long membersOf(String audience) {

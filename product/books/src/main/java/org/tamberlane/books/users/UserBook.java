@@ -72,7 +72,7 @@ public final class UserBook {
                     drop(list);
                 }
             }
-            case UserCommand.Erase(List<Erasure> all, var _) -> all.forEach(this::erase);
+            case UserCommand.Erase erase -> erase.erasures().forEach(this::erase);
             case UserCommand.ErasuresCopied copied -> copies.note(copied);
         }
         return Result.DONE;

@@ -32,6 +32,7 @@ public final class UserHasher {
     private final byte[] digest = new byte[Hmac.BYTES];
     private final ByteBuffer view = ByteBuffer.wrap(digest);
     private final long fingerprint;
+    private int placeOfWins;
 
     public UserHasher(String key) {
         hmac = new Hmac(key.getBytes(UTF_8));
@@ -51,10 +52,11 @@ public final class UserHasher {
     }
 
     /**
-     * Writes the hashes under which a request's id is sought, and returns their number, which is zero if it names nobody. Its wins
-     * are filed under the first. They may repeat.
+     * Writes the hashes under which a request's id is sought, and returns their number, which is zero if it names nobody. They
+     * may repeat. Before format 8 its wins are filed under the first.
      */
     public int spellings(byte[] bytes, int from, int length, boolean ofDevice, long[] into) {
+        placeOfWins = 0;
         Kind kind = id.read(bytes, from, length);
         if (kind == Kind.NOBODY) {
             return 0;
@@ -72,10 +74,16 @@ public final class UserHasher {
             into[count++] = hash(ofDevice ? Spelling.AS_SENT : Spelling.LOWER);
             into[count++] = hash(Spelling.UPPER);
             if (kind == Kind.TEXT) {
+                placeOfWins = id.hasCapitals() ? count : 0;
                 into[count++] = hashOfDevice();
             }
         }
         return count;
+    }
+
+    /** Which of the last {@link #spellings} its wins are filed under from format 8. The erasure of that id names this one. */
+    public int placeOfWins() {
+        return placeOfWins;
     }
 
     public LongStream spellings(String text, boolean ofDevice) {
@@ -99,7 +107,7 @@ public final class UserHasher {
         return LongStream.concat(spellings(text, false), ofDevice).distinct();
     }
 
-    /** Stands for a device in every letter case, and for no {@code buyeruid}. Only erasures are filed under it. */
+    /** Stands for a device in every letter case, and for no {@code buyeruid}. */
     private long hashOfDevice() {
         int length = id.write(Spelling.LOWER, spelt);
         spelt[length] = DEVICE_TAG;

@@ -69,6 +69,16 @@ final class UserId {
         return kind();
     }
 
+    /** Of the id last read. */
+    boolean hasCapitals() {
+        for (int i = 0; i < text.length(); i++) {
+            if (lower((byte) text.charAt(i)) != (byte) text.charAt(i)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Of the id last read. Returns the length. */
     int write(Spelling spelling, byte[] into) {
         int length = 0;
