@@ -8,6 +8,7 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 - Timely wins can be written off if two links in turn are silent for nearly 10 s each, or while a restarted bidder is still reading a very large spool. `OverdueWinsTest` shows both. In the first, the win goes through another broker than its bid did.
 - A win is lost with its bidder's disk, or when a drain gives up after 25 s with neither disk nor ledger taking it.
 - A bidder that has not heard the ledger since its start charges a doubted price at its bid.
+- Under a `price_step` of a cent, an agreed price with a float's error, such as 1.100000023841858, is bid as 1.11.
 - A loss that the ledger can't take is not kept, so its money stays held.
 - A foreign block of a win log would be believed if it is from before format 8, or from another restore of the same backup.
 - A restore that loses a move east can bill two budgets on one real day (`MovedDayTest`).
@@ -31,7 +32,8 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 
 - A list from a false date passes that date to erasures, and one that is uploaded in the first second after a long outage can end early.
 - A large store takes hours to rebuild, and then misses wins that are past `win_retention`.
-- A list's `ifa` in mixed case that is no UUID matches only requests in that case. A fence does not stop a late erasure from hiding such an id in another case.
+- A list's `ifa` in mixed case that is no UUID matches only requests in that case. If it is erased in another case than its requests have, or was bid on before the upgrade, an earlier bid that is billed later still counts.
+- An unlisted profiles node that hands in an erasure while the ledger awaits `confirm-time` drops that user's later wins.
 - During an upgrade, old bidders miss what new nodes file for ids in braces, quotes or spaces. Until its profiles node is upgraded, a new bidder can find a user who was erased under another spelling.
 - A second fleet takes over a store whose node is down for 10 s. With the same user key, its bidders believe the first fleet's seals.
 - A win is filed only under a user's first id of an `eids` source, so the second alone escapes a cap, and its erasure leaves the win. A hex `buyeruid` in mixed case escapes its cap in another case.

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.knownissues.KnownIssues;
 import org.tamberlane.simulator.scenario.Scenario;
 import org.tamberlane.simulator.scenario.Simulation;
 
@@ -77,6 +78,14 @@ class FailedSeedsTest {
     void winsThatAnElectionTimedOutAreNoOverload(long seed) {
         var plan = new Simulation.Plan(Scenario.ELECTION, List.of(), 0);
         assertThat(Simulation.run(plan, seed, _ -> {}).failure()).isNull();
+    }
+
+    @Test
+    void theLedgersTimeCatchesUpAfterBootsBesideASlowClock() {
+        var failure = Simulation.run(new Simulation.Plan(Scenario.FAULTS, List.of(), 0), 214175638931084L, _ -> {})
+                .failure();
+        assertThat(String.valueOf(failure)).containsAnyOf("null", "wall time is still");
+        KnownIssues.expectToFail(() -> assertThat(failure).isNull());
     }
 
     @Test
