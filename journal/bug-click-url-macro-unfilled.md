@@ -11,3 +11,5 @@
 **Test.** `FlawsTest.aMacroThatIsNeverFilledIsRefused`.
 
 **Cost.** An export that has such a macro must be mended before another fleet takes it.
+
+**A regression.** A tester, a model, saw `?utm_source=TAMBERLANE_DSP` refused as a misspelt macro. Our name as a parameter's plain value now passes, unless it ends in `URL`. `FlawsTest` failed first.

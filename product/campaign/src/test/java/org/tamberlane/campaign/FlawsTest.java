@@ -263,7 +263,12 @@ class FlawsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"cb=[CACHEBUSTING], 1", "id={gclid}, 1", "filter[SIZE]=%C3%A9&price=$5, 0"})
+    @CsvSource({
+        "cb=[CACHEBUSTING], 1",
+        "id={gclid}, 1",
+        "utm_source=TAMBERLANE_DSP, 0",
+        "filter[SIZE]=%C3%A9&price=$5, 0"
+    })
     void whatMayBeOneHasAWarning(String query, int warnings) {
         ObjectNode json = with("cities", "Bonn");
         ((ObjectNode) json.at("/creatives/0")).put("click_url", "https://acme.example/?" + query);

@@ -22,6 +22,9 @@ public final class Flaws {
     private static final Pattern MISSPELT_MACRO = Pattern.compile(
             "TAMBERLANE_|(?:[{\\[]|%7[Bb]|%%)\\s{0,9}+(?i:t[ambe]{2}[amberlni]{5,9}[_ -]\\w{0,12}[_ -]?(?:url|bil)|(?:t\\w{0,12}_)?billing_url\\s{0,9}+(?:}|%7D))");
 
+    /** Our name as a parameter's plain value, as in {@code utm_source=TAMBERLANE_DSP}. */
+    private static final Pattern SOURCE_TAG = Pattern.compile("=TAMBERLANE_(?!\\w*URL)");
+
     /** As OpenRTB and Google write them. */
     private static final Pattern MACRO = Pattern.compile("\\$\\{[^}]*+}|%%[^%]++%%");
 
@@ -119,7 +122,10 @@ public final class Flaws {
     private void checkServing(String path) {
         String page = serving.clickUrl();
         String unfilled = ", which nobody can fill, since the page is signed into the click's address";
-        if (MACRO.matcher(page).find() || MISSPELT_MACRO.matcher(page).find()) {
+        if (MACRO.matcher(page).find()
+                || MISSPELT_MACRO
+                        .matcher(SOURCE_TAG.matcher(page).replaceAll("="))
+                        .find()) {
             add(path + "click_url", page, "has a macro" + unfilled);
         } else if (LIKELY_MACRO.matcher(page).find()) {
             warn(path + "click_url", page, "seems to have a macro" + unfilled);
