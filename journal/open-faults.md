@@ -23,6 +23,9 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 - A former sole member that returns with its old disk and fleet file confirms edits until the real leader reaches it.
 - At format 6, a refused write can still be made (`OrderedEditsTest`), and a late resume can undo a pause that changed nothing. A win that is too old to judge then blocks its spool, which `LastingWinsTest` shows.
 - `ledger vouch` and `settle` take an idempotency key and do not remember it.
+- An ad that a file changed before `ledger upgrade` is approved again by an edited copy of that file.
+- After a 412, the console's next save replaces a colleague's creatives, and with them a rejection. Removing a reset approval's row is called saved, and the row stays.
+- `spend reconcile` refuses a sound bill with unnamed totals or subtotals.
 - An import of over 64 KiB goes to one node, and waits 5 s if that freezes.
 - An endless stream of cuts keeps a group's money from being divided again.
 - `/v1/changes?from=` can miss the edits of a false date.
