@@ -625,5 +625,10 @@ The project's README says which are still open.
 | [bug-slow-ledger-refuses-raises](bug-slow-ledger-refuses-raises.md) | A slow ledger refuses patches that cut nothing |
 | [bug-store-restart-admits-second-fleet](bug-store-restart-admits-second-fleet.md) | A store's restart can hand it to a second fleet |
 | [tests-read-again](tests-read-again.md) | The changed tests, read by one who wrote none of them |
+| [bug-keyed-removal-gets-503](bug-keyed-removal-gets-503.md) | A member that removes itself under a key answers 503 |
+| [bug-named-model-refuses-fence](bug-named-model-refuses-fence.md) | Naming a model gets its next fenced upload refused |
+| [bug-price-step-stops-tied-campaigns](bug-price-step-stops-tied-campaigns.md) | A price step stops the bids of thousands of equal campaigns |
+| [bug-spools-drain-slowly-after-overload](bug-spools-drain-slowly-after-overload.md) | After an overload, the spools can take over 60 s to drain |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since 996f03a2 cost the default benchmark |
 | [open-faults](open-faults.md) | More open faults |
 | [unreleased-features](unreleased-features.md) | Features and speed work that were never released |
