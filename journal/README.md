@@ -630,5 +630,6 @@ The project's README says which are still open.
 | [bug-price-step-stops-tied-campaigns](bug-price-step-stops-tied-campaigns.md) | A price step stops the bids of thousands of equal campaigns |
 | [bug-spools-drain-slowly-after-overload](bug-spools-drain-slowly-after-overload.md) | After an overload, the spools can take over 60 s to drain |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since 996f03a2 cost the default benchmark |
+| [bug-time-stays-behind-after-boots](bug-time-stays-behind-after-boots.md) | The ledger's time can stay seconds behind after many boots |
 | [open-faults](open-faults.md) | More open faults |
 | [unreleased-features](unreleased-features.md) | Features and speed work that were never released |

@@ -20,6 +20,6 @@
 
 The backlog varies as widely without a hand-over, so we left that alone. Why it varies is still unknown.
 
-**State.** Open, and no fix was built. The test keeps its 60 s. If it misses only those, it waits 60 s more, audits the run as usual, and reports itself as skipped for this known issue. No second reader has checked that change.
+**State.** Open, and no fix was built. The test keeps its 60 s. If it misses them with spools that lasted 50 s, it waits 60 s more, audits the run as usual, and reports itself as skipped for this known issue. A second reader, a model, called that weaker, and asked for the condition on the spools.
 
 **To try.** Throttle before the first 503s, or let a bidder drop the spooled wins that the ledger already has without sending them whole.

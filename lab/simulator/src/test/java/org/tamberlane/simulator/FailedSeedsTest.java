@@ -84,8 +84,8 @@ class FailedSeedsTest {
     void theLedgersTimeCatchesUpAfterBootsBesideASlowClock() {
         var failure = Simulation.run(new Simulation.Plan(Scenario.FAULTS, List.of(), 0), 214175638931084L, _ -> {})
                 .failure();
-        assertThat(String.valueOf(failure)).containsAnyOf("null", "wall time is still");
         KnownIssues.expectToFail(() -> assertThat(failure).isNull());
+        assertThat(String.valueOf(failure)).contains("wall time is still");
     }
 
     @Test

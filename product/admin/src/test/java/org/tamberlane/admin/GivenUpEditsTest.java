@@ -286,16 +286,18 @@ class GivenUpEditsTest extends ApiTest {
 
     @Test
     void oneThatIsHeldUpAfterManyRefusalsUndoesNoCut() throws Exception {
-        leaveAtTheThirdTry(1);
+        assertThat(leaveAtTheThirdTry(1)).isEqualTo(503);
+        assertThat(stored()).isEqualTo("5.00 paused");
     }
 
     /** Expected to fail. */
     @Test
     void norDoesOneThatCommitsWithinItsGrace() {
-        expectToFail(() -> leaveAtTheThirdTry(0));
+        assertThat(leaveAtTheThirdTry(0)).isIn(200, 503);
+        expectToFail(() -> assertThat(stored()).isEqualTo("5.00 paused"));
     }
 
-    private void leaveAtTheThirdTry(int heldUpSeconds) {
+    private int leaveAtTheThirdTry(int heldUpSeconds) {
         var tries = new AtomicInteger();
         var sent = new CompletableFuture<Socket>();
         shard.beforeSubmit = _ -> {
@@ -307,11 +309,10 @@ class GivenUpEditsTest extends ApiTest {
         };
         try (Socket socket = send(patch("{\"daily_budget\": 900}"))) {
             sent.complete(socket);
-            assertThat(status(socket)).isEqualTo(503);
+            return status(socket);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        assertThat(stored()).isEqualTo("5.00 paused");
     }
 
     @Test
