@@ -1,0 +1,13 @@
+# After a restore of an older backup, `ledger backup` replaces the newer one
+
+**Found by** an independent tester, a model. It is open.
+
+**Promise.** A backup of a ledger with another founding is never replaced, and the manual calls a restore a founding too.
+
+**How it showed.** An operator restored the weekly backup in place of the nightly one. The nightly job then exited 0, and replaced the only copy of 20 acknowledged wins with a file that has none.
+
+**Cause.** `Backup.areOfOtherLedgers` asks only whether the two lists of epochs have a tag in common. It does not ask whether the running ledger descends from the file: its last epoch may be unknown there, or may have ended at an earlier row of the win log.
+
+**Relatives, from reading.** A fleet that was restored for a drill replaces the real fleet's backup in the same way.
+
+**Script.** `ops_backup_replaces_later_history`.

@@ -1,0 +1,14 @@
+# A mistaken `ledger init` empties the bidders' spools
+
+**Found by** an independent tester, a model. It is open.
+
+**Promise.** A spooled win is kept and forwarded until it is on record, and only a restore that lacks its campaign refuses it.
+
+**How it showed.** The ledger's disk was lost, and a bidder spooled 20 wins. The operator ran `ledger init`, saw an empty ledger, and restored the backup. The broker and the bidder had exited and been restarted meanwhile, as a supervisor does.
+The spool was empty, and none of the wins was on record. Without the `init` all 20 were.
+
+**Cause.** `Outcomes.record` gives the receipt `GONE` to a bid of an epoch that the books have never heard of, as it does to one past the horizon. The bidder takes that as final, and deletes the file.
+
+**Relatives, from reading.** A bidder that is started once with another fleet's files loses its spool too. So does one that meets the restore of too old a backup, before the right one is restored.
+
+**Script.** `ops_mistaken_init_empties_spools`.

@@ -1,0 +1,14 @@
+# A bidder that missed a key's rotation refuses true wins as it starts
+
+**Found by** an independent tester, a model. It is open.
+
+**Promise.** A bidder whose keys are not exactly those that are pinned answers 503, in place of 403, to a notice that it can't verify.
+
+**How it showed.** A bidder was down while key 2 was added and began to sign, and came back with its old fleet file. Wins of key 2 got 403 until it first heard the ledger, and an exchange does not send those again.
+That took 0.2 s with a broker up. With none it lasted as long as the outage, while `/readyz/notices` passed.
+
+**Cause.** Before any pins are heard, `KeyCheck.isAgreed` goes by the data folder's notes, and `choose` compares their number with that of an empty set of pins. So `hasEveryKey` is true. The notes prove the values of the keys that the bidder has, but not that the fleet has no others.
+
+**Relatives, from reading.** A running bidder that is cut off throughout a rotation goes by its old pins in the same way.
+
+**Script.** `keys_returning_bidder_refuses_wins`.
