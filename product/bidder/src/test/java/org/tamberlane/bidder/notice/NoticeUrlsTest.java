@@ -24,7 +24,6 @@ import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.knownissues.KnownIssues;
 
 class NoticeUrlsTest {
     private final NoticeUrls urls = new NoticeUrls(Samples.SETTINGS);
@@ -122,17 +121,32 @@ class NoticeUrlsTest {
                 .isEqualTo(new Notice(Notice.Kind.UNPRICED_WIN, bid, 2_500_000, 0));
     }
 
-    /** The keys and the price of 100 are Google's published example. */
+    @ParameterizedTest
+    @CsvSource({"encrypted,", "encrypted, ${V}", "removed,"})
+    void aPriceIsReadWithTheKeysOfItsBidThoughTheyHaveBeenReplaced(String exchange, String scanMacro) {
+        assertThat(((Notice) read(urls, underGooglesKeys(1, exchange, scanMacro))).costNanoUsd())
+                .isEqualTo(100_000);
+    }
+
+    /** Keys may have been replaced because they leaked. */
     @Test
-    void aPriceUnderKeysThatHaveBeenReplacedIsNotRead() {
+    void theKeysOfOneBidSetNoOthersPrice() {
+        String[] old = underGooglesKeys(1, "encrypted", null).split(";seal=", -1);
+        String[] other = underGooglesKeys(2, "encrypted", null).split(";seal=", -1);
+
+        for (String seal : new String[] {old[1], other[1].substring(4), "!".repeat(86), ""}) {
+            assertThat(((Notice) read(urls, other[0] + ";seal=" + seal)).kind()).isEqualTo(Notice.Kind.UNPRICED_WIN);
+        }
+    }
+
+    /** The keys and the price of 100 are Google's published example. */
+    private String underGooglesKeys(int number, String exchange, String scanMacro) {
         var keys = new PriceCipher(
                 "skU7Ax_NL5pPAFyKdkfZjZz2-VhIN8bjj1rVFOaJ_5o=", "arO23ykdNqUQ5LEoQ0FVmPkBd7xB5CO89PDZlSjpFxo=");
-        Bid open = Samples.bid(1, "encrypted", 1_000_000);
-        String url = winUrl(open, new PriceFormat("${P}", PriceUnit.IMPRESSION_MICROS, keys));
-
-        var win = (Notice) read(urls, url.replace("${P}", "YWJjMTIzZGVmNDU2Z2hpN7fhCuPemCce_6msaw"));
-
-        KnownIssues.expectToFail(() -> assertThat(win.costNanoUsd()).isEqualTo(100_000));
+        var format = new PriceFormat("${P}", PriceUnit.IMPRESSION_MICROS, keys, scanMacro);
+        return winUrl(Samples.bid(number, exchange, 1_000_000), format)
+                .replace("${P}", "YWJjMTIzZGVmNDU2Z2hpN7fhCuPemCce_6msaw")
+                .replace("${V}", "0");
     }
 
     @Test
