@@ -202,10 +202,10 @@ class OverdueWinsTest {
         assertItIsChargedUnless(isKnownIssue);
     }
 
-    /** Expected to fail if the reading is slow, which stands for a spool of millions. */
+    /** The slow reading stands for a spool of millions. */
     @ParameterizedTest
-    @CsvSource({"2, false", "60000, true"})
-    void itIsChargedThoughItsRestartedBidderTakesLongToReadItsSpool(long readMillis, boolean isKnownIssue) {
+    @ValueSource(longs = {2, 60_000})
+    void itIsChargedThoughItsRestartedBidderTakesLongToReadItsSpool(long readMillis) {
         spoolTheWin(NOTICES);
         run(ofSeconds(60));
         bidder.crash();
@@ -216,7 +216,7 @@ class OverdueWinsTest {
         world.network().removeFilter(NOTICES);
         run(ofSeconds(15));
 
-        assertItIsChargedUnless(isKnownIssue);
+        assertItIsChargedUnless(false);
     }
 
     @Test

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.notice.SpoolDisk;
+import org.tamberlane.escrow.notice.WinSums;
 
 /** A {@link Spool} with a thread each to write, read, reread, delete and count, as a stalled disk can often still be read. */
 public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
@@ -125,6 +126,11 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
                 throw new UncheckedIOException(e);
             }
         });
+    }
+
+    @Override
+    public @Nullable WinSums unread(long segment) {
+        return spool.unread(segment);
     }
 
     @Override

@@ -130,7 +130,7 @@ public final class NoticeCommitter {
         tickNanos = nowNanos;
         throttle.sawStamp(stampMillis, nowNanos);
         bidShare = throttle.update(wins.size(), !pending.isEmpty(), nowNanos);
-        boolean overdue = wins.hasWaited(ClaimSender.OVERDUE_NANOS, nowNanos) || !pending.isEmpty();
+        boolean overdue = wins.hasWaited(ClaimSender.OVERDUE_NANOS, nowNanos) || pending.needsClaims();
         boolean claiming = claims.isDue(stampMillis, overdue, nowNanos);
         // Claims must count every win that was taken under an older stamp than theirs.
         var takenBy = new TakenBy(taker, claims.stampMillis(stampMillis) + (claiming ? 1 : 0), false);

@@ -3,6 +3,7 @@ package org.tamberlane.escrow.notice;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 
@@ -22,6 +23,11 @@ public interface SpoolDisk {
     CompletableFuture<Void> append(long segment, List<List<Notice>> batches);
 
     CompletableFuture<List<Notice>> read(long segment);
+
+    /** What those wins of an inherited or read segment have reserved that no read has given. Null if that is not known. */
+    default @Nullable WinSums unread(long segment) {
+        return null;
+    }
 
     /** All that was read of it is on record. One that could be read only in part is kept, and may be mended. */
     void remove(long segment);
