@@ -1,0 +1,14 @@
+# One more win lets `ledger settle` charge the write-offs that were accepted
+
+**Found by** an independent tester, a model. It is open.
+
+**Promise.** A settled day is charged again only by a file that states more for it, and a charge can't be taken back.
+
+**How it showed.** A restore lost an order's daily budget of $10 and its member's raise. The operator stated both, so $10 was charged, $9 stayed written off, and the day was settled. One more win then came, as when an exchange sends its notices again.
+`ledger settle` with no file, which is the only way to list the days, charged all $20.
+
+**Cause.** `WinTotals.count` takes the day back to `AWAITED`, and keeps the campaign's stated budget. The order's statement is stored nowhere. `SettleRoute.staysAccepted` protects only closed days, so every win is offered again, under the campaign's stated budget and the order's budget in force. [The earlier fix](bug-settle-charges-accepted-write-off.md) left this way open.
+
+**Relatives, from reading.** A file that states the order's total budget for another day also offers this day's wins again, without its stated daily budget. A day that stays open for a second group's budget is charged past the first group's statement by the next listing.
+
+**Script.** `ops_late_win_reopens_accepted_write_off`.
