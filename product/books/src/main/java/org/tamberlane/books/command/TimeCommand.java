@@ -13,12 +13,17 @@ public sealed interface TimeCommand extends Command {
      * Advances ledger time, unless another step has moved it from {@code fromMillis} first.
      *
      * @param afterGap time has passed that no step covers, as in an election
+     * @param awaitsBrokers periods close later while any broker is silent, as from {@link Format#AWAITED_BROKERS}
      */
-    record Step(long fromMillis, long byMillis, boolean afterGap) implements TimeCommand {
+    record Step(long fromMillis, long byMillis, boolean afterGap, boolean awaitsBrokers) implements TimeCommand {
         public static final long LONGEST_MILLIS = 1_000;
 
         public Step(long fromMillis, long byMillis) {
             this(fromMillis, byMillis, false);
+        }
+
+        public Step(long fromMillis, long byMillis, boolean afterGap) {
+            this(fromMillis, byMillis, afterGap, false);
         }
 
         @Override
@@ -30,10 +35,13 @@ public sealed interface TimeCommand extends Command {
         public void write(WireWriter out) {
             out.number(fromMillis).number(byMillis);
             out.flag(afterGap);
+            if (awaitsBrokers && out.has(Format.AWAITED_BROKERS)) {
+                out.flag(true);
+            }
         }
 
         static Step read(WireReader in) {
-            return new Step(in.amount(), in.amount(), in.more() && in.flag());
+            return new Step(in.amount(), in.amount(), in.more() && in.flag(), in.more() && in.flag());
         }
     }
 

@@ -85,7 +85,7 @@ final class LedgerClock {
         boolean afterGap = hasDropped || coveredMillis < elapsedMillis;
         List<Step> steps = new ArrayList<>(1);
         for (long left = coveredMillis; left > 0; left -= Step.LONGEST_MILLIS) {
-            steps.add(new Step(proposedMillis, Math.min(left, Step.LONGEST_MILLIS), afterGap));
+            steps.add(new Step(proposedMillis, Math.min(left, Step.LONGEST_MILLIS), afterGap, true));
             proposedMillis += steps.getLast().byMillis();
         }
         countedNanos = (isOverdue ? proposedNanos : countedNanos) + elapsedMillis * Terms.NANOS_PER_MILLI;

@@ -92,7 +92,8 @@ final class TimeHandler {
             } else {
                 timeline.medianClock.step(millis, timeline.format());
             }
-            advance(millis);
+            boolean awaits = step.awaitsBrokers() && timeline.format() >= Format.AWAITED_BROKERS;
+            advance(millis, awaits && claimants.silent.anyMayBringWins());
             users.expire(timeline.ledgerMillis());
             campaigns.calendar.advance(Math.min(millis, MOST_CALENDAR_MILLIS) * Calendar.CAMPAIGNS_PER_MILLI);
             if (timeline.format() >= Format.RECORDS) {
@@ -156,13 +157,17 @@ final class TimeHandler {
     }
 
     void advance(long millis) {
+        advance(millis, false);
+    }
+
+    private void advance(long millis, boolean awaitsBroker) {
         for (long outlasting : timeline.outlastingNext(millis)) {
             leases.all()
                     .forEach(lease -> lease.rows().forEach(account -> periods.holdUntilClosing(account, outlasting)));
         }
         ClosedPeriods before = timeline.closedPeriods();
         long period = Timeline.periodOf(timeline.ledgerMillis());
-        timeline.advance(millis, leases.watermarks);
+        timeline.advance(millis, leases.watermarks, awaitsBroker);
         leases.expireOverdue(claimants.silent);
         boolean claimsMayHaveEnded = claimants.forgetExpired(millis);
         timeline.restoreWait.review(claimants);

@@ -209,6 +209,9 @@ public final class Format {
     /** Claims end in the packed names of their wins. */
     public static final int EXACT_CLAIMS = 8;
 
+    /** A step of ledger time says that periods close later while any broker is silent. */
+    public static final int AWAITED_BROKERS = 8;
+
     /** A win with no believable price counts against its budgets for its whole bid, and costs the least that its notices say. */
     public static final int DOUBTED_PRICES = 8;
 
