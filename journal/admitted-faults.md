@@ -7,9 +7,9 @@ Readers, which were models, went through 996f03a2. They numbered the faults that
 | J1 | Partly fixed | A lower price or changed offer is prompt or refused. `OrderedEditsTest` shows a lagging replica's case |
 | J2, D6 | Open | `GivenUpEditsTest`. Dropping the grace kept stops out, and was undone |
 | J3, D29 | Fixed | Erasures survive a restore, in two checksummed files at each profiles node |
-| J4 | Open | `SpoolTest`. A file that is set aside has no test |
-| J5, D12 | Open | `OverdueWinsTest`, where the win goes through another broker than its bid did |
-| J6 | Open | `OverdueWinsTest`. [It needs each file's sums](money-faults-left-open.md) |
+| J4 | Fixed | [bug-32](bug-32-bad-sector-in-spool.md#a-sector-that-never-returns) |
+| J5 | Fixed | [bug-silent-links-write-off-timely-win](bug-silent-links-write-off-timely-win.md) |
+| J6 | Fixed | [bug-unread-wins-claim-nothing](bug-unread-wins-claim-nothing.md) |
 | J7 | Partly fixed | No session resumes. An open connection outlives its certificate |
 | J8, J29, D10 | Open | `ConnectionLimitTest` describes the crowd. Floods of handshakes have no test |
 | J9 | Partly fixed | Tokens protect at most three quarters of the connections |
@@ -44,6 +44,7 @@ Readers, which were models, went through 996f03a2. They numbered the faults that
 | D7, T3 | Open | `record_stalls_delay_money` and `LedgerClockTest`. [The fixes that we found risk write-offs](bug-stalls-delay-money.md) |
 | D11 | Open | `lab/measure/overload` measures it |
 | D13, D14, D17 | Fixed | A group's late win waits for its other shards, and a single joining holds from its arrival |
+| D12 | Open | A win is lost with its bidder's whole disk, which has no test |
 | D15 | Open | `LastingWinsTest` |
 | D16 | Fixed | A deep discount is charged as stated, and a foreign win is rounded once |
 | D18 | Open | `WrongClockTest` |

@@ -4,8 +4,8 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 
 ## Wins and money
 
-- A spool's file that is set aside claims no money meanwhile.
-- Timely wins can be written off if two links in turn are silent for nearly 10 s each, or while a restarted bidder is still reading a very large spool. `OverdueWinsTest` shows both. In the first, the win goes through another broker than its bid did.
+- A `*.recent` page has no copy until the next start has read it, so a kill and a bad sector together lose wins that had no answer yet. Nor has it sums, nor has an older build's file, so those claim nothing while they can't be read.
+- A long bid whose win window was shortened since gets no further grace while another broker is silent.
 - A win is lost with its bidder's disk, or when a drain gives up after 25 s with neither disk nor ledger taking it.
 - A bidder that has not heard the ledger since its start charges a doubted price at its bid.
 - Under a `price_step` of a cent, an agreed price with a float's error, such as 1.100000023841858, is bid as 1.11.
