@@ -37,7 +37,8 @@ public sealed interface GroupCommand extends Command {
             @Nullable EditPosition fence,
             long attempt,
             String actor,
-            long graceUntilMillis)
+            long graceUntilMillis,
+            RestFields fields)
             implements GroupCommand {
         public static final long NO_GRACE = -1;
 
@@ -53,17 +54,58 @@ public sealed interface GroupCommand extends Command {
                     null,
                     NO_KEY,
                     "",
-                    NO_GRACE);
+                    NO_GRACE,
+                    RestFields.ALL);
         }
 
         public Write with(long newKey, @Nullable EditPosition newFence, long newAttempt) {
             return new Write(
-                    group, parts, basedOnVersion, shared, zones, newKey, newFence, newAttempt, actor, graceUntilMillis);
+                    group,
+                    parts,
+                    basedOnVersion,
+                    shared,
+                    zones,
+                    newKey,
+                    newFence,
+                    newAttempt,
+                    actor,
+                    graceUntilMillis,
+                    fields);
         }
 
         public Write by(String newActor, long newGraceUntilMillis) {
             return new Write(
-                    group, parts, basedOnVersion, shared, zones, key, fence, attempt, newActor, newGraceUntilMillis);
+                    group,
+                    parts,
+                    basedOnVersion,
+                    shared,
+                    zones,
+                    key,
+                    fence,
+                    attempt,
+                    newActor,
+                    newGraceUntilMillis,
+                    fields);
+        }
+
+        public Write with(RestFields newFields) {
+            return new Write(
+                    group,
+                    parts,
+                    basedOnVersion,
+                    shared,
+                    zones,
+                    key,
+                    fence,
+                    attempt,
+                    actor,
+                    graceUntilMillis,
+                    newFields);
+        }
+
+        public Write basedOn(long version) {
+            return new Write(
+                    group, parts, version, shared, zones, key, fence, attempt, actor, graceUntilMillis, fields);
         }
 
         /** What it makes of the stored group. */
@@ -91,6 +133,7 @@ public sealed interface GroupCommand extends Command {
                     .number(attempt)
                     .text(actor)
                     .number(graceUntilMillis);
+            fields.write(out);
         }
 
         static Write read(WireReader in) {
@@ -104,7 +147,8 @@ public sealed interface GroupCommand extends Command {
                     in.optional(EditPosition::read),
                     in.number(),
                     in.text(),
-                    in.number());
+                    in.number(),
+                    RestFields.read(in));
         }
     }
 
