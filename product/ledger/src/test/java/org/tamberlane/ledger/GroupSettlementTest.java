@@ -66,6 +66,24 @@ class GroupSettlementTest {
         assertThat(charged(shoes)).isEqualTo(5);
     }
 
+    @Test
+    void aLateRepeatUndoesNoLaterStatement() throws IOException {
+        order(null, null);
+        String shoes = member(0, 1);
+        restore();
+        win(shoes, 3);
+        var route = new SettleRoute(shards);
+        route.settleOnce("dana", statement(shoes + ",100,"), 1);
+        route.settleOnce("dana", statement(shoes + ",10,"), 2);
+        win(shoes, 17);
+
+        route.settleOnce("dana", statement(shoes + ",100,"), 1);
+        assertThat(charged(shoes)).isEqualTo(3);
+
+        route.settleOnce("dana", statement(shoes + ",100,"), 3);
+        assertThat(charged(shoes)).isEqualTo(20);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {2, 9})
     void andAgainstABudgetThatIsOnlyStated(int days) throws IOException {
@@ -235,8 +253,12 @@ class GroupSettlementTest {
         }
     }
 
-    /** Each line has a name, a budget and a total budget. */
     private void settle(String... lines) throws IOException {
+        new SettleRoute(shards).settle("dana", statement(lines));
+    }
+
+    /** Each line has a name, a budget and a total budget. */
+    private static ObjectNode statement(String... lines) {
         ObjectNode body = Json.MAPPER.createObjectNode();
         ArrayNode rows = body.putArray("budgets");
         for (String line : lines) {
@@ -247,7 +269,7 @@ class GroupSettlementTest {
                     .put("budget", cells[1])
                     .put("total_budget", cells[2].isEmpty() ? null : cells[2]);
         }
-        new SettleRoute(shards).settle("dana", body);
+        return body;
     }
 
     private long charged(String id) throws IOException {
