@@ -19,10 +19,9 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 
 ## Cuts and writes
 
-- A lagging replica can take a cut for a raise, which slow replicas then delay past 2 s (`OrderedEditsTest` shows the mistake, but not the delay).
-- A former sole member that returns with its old disk and fleet file confirms edits until the real leader reaches it.
+- A former sole member that returns with its old disk and fleet file confirms edits until the real leader or a broker reaches it.
 - At format 6, a refused write can still be made (`OrderedEditsTest`), and a late resume can undo a pause that changed nothing. A win that is too old to judge then blocks its spool, which `LastingWinsTest` shows.
-- `ledger vouch` and `settle` take an idempotency key and do not remember it.
+- `ledger vouch` takes an idempotency key and [can't remember it](bug-settle-forgets-its-key.md).
 - An ad that a file changed before `ledger upgrade` is approved again by an edited copy of that file.
 - After a 412, the console's next save replaces a colleague's creatives, and with them a rejection. Removing a reset approval's row is called saved, and the row stays.
 - `spend reconcile` refuses a sound bill with unnamed totals or subtotals.
