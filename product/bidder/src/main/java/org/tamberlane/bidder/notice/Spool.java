@@ -317,8 +317,8 @@ final class Spool {
                     failure.toString());
         } else if (copy.bytes.limit() == 0) {
             // A page has none yet, nor has an older build's file.
-            try {
-                Files.write(segment.copy, blocks.bytes.array());
+            try (FileChannel newCopy = FileChannel.open(segment.copy, CREATE, WRITE)) {
+                write(newCopy, List.of(blocks.bytes), new AtomicLong());
             } catch (IOException e) {
                 noteFailedCopy(segment, e);
             }

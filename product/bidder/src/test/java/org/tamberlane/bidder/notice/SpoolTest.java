@@ -184,6 +184,16 @@ class SpoolTest {
     }
 
     @Test
+    void aFileWithoutACopyGetsOneWhenItIsRead() throws IOException {
+        new Spool(0, dataDir).append(1, List.of(List.of(win(1))));
+        Files.delete(copy());
+
+        new Spool(0, dataDir).read(1);
+
+        assertThat(copy()).hasSameBinaryContentAs(file());
+    }
+
+    @Test
     void whatUnreadWinsHaveReservedIsKnownOnlyFromSumsThatAreComplete() throws IOException {
         Path sums = dataDir.resolve("notices-0/000000000000000001.sums");
         var first = new Spool(0, dataDir);
