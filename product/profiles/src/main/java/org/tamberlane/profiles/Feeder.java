@@ -100,6 +100,11 @@ final class Feeder {
                 tidies ? store.someUsers() : new long[0],
                 list -> !hasWritten || listsInUse.contains(list),
                 batch.next().epoch() == progress.epoch() ? levelMillis : Changes.NOT_LEVEL);
+        long[] erased = changes.erasedUsers();
+        byte[][] ofErased = store.read(erased);
+        for (int i = 0; i < erased.length; i++) {
+            changes.followLinks(erased[i], ofErased[i]);
+        }
         long[] users = changes.users();
         byte[][] profiles = store.read(users);
         int changed = 0;

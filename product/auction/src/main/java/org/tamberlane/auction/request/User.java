@@ -2,6 +2,7 @@ package org.tamberlane.auction.request;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -40,7 +41,8 @@ public final class User {
 
     /** The audiences that are in force. */
     public interface Audiences {
-        boolean has(long audience);
+        /** Whether it has a list that no erasure up to that time can have touched. */
+        boolean has(long audience, long afterMillis);
 
         /** Zero if the list is not in force. */
         long audienceOf(long list);
@@ -77,6 +79,15 @@ public final class User {
     /** For each, the time up to which only another spelling's erasure covers it. */
     private final LongArrayList hiddenUntilMillis = new LongArrayList();
 
+    /** The hashes of the ids after the first. */
+    private final LongArrayList otherHashes = new LongArrayList();
+
+    private final LongArrayList tails = new LongArrayList();
+
+    /** Entries up to then may have gone with another user's erasure. Or -1. */
+    private long doubtedUntilMillis = -1;
+
+    private boolean canBeCounted;
     private @Nullable Ids ids;
     private boolean resolved;
     private boolean mayBeErased;
@@ -102,6 +113,14 @@ public final class User {
         status = newStatus;
     }
 
+    /** Has wins filed under a further id too. No cap lets a user with more than {@code most} of them pass. */
+    public void identifyAlso(long other, int most) {
+        if (other != hash && !otherHashes.contains(other)) {
+            otherHashes.add(other);
+            canBeCounted = otherHashes.size() <= most;
+        }
+    }
+
     /**
      * @param inForce null if they can't be told
      * @param booksMillis the ledger's time as the store has it, or zero
@@ -122,6 +141,14 @@ public final class User {
         }
     }
 
+    /** Takes the profile of the device with that id's text, after those of its spellings. */
+    public void addNamesake(int id, byte[] profile) {
+        long ownMillis = erasedMillisOf(id);
+        if (ownMillis < erasedMillis(profile)) {
+            doubtedUntilMillis = Math.max(doubtedUntilMillis, ownMillis);
+        }
+    }
+
     public Status status() {
         if (!resolved) {
             resolved = true;
@@ -135,6 +162,11 @@ public final class User {
         return status() == Status.NO_ID ? 0 : hash;
     }
 
+    /** Zero past the last. */
+    public long otherHash(int place) {
+        return place < otherHashes.size() ? otherHashes.getLong(place) : 0;
+    }
+
     /** The keys of the audiences that have this user, or {@link #ANY_AUDIENCE} while the store has not been asked. */
     public KeySet memberships() {
         var _ = status();
@@ -143,7 +175,7 @@ public final class User {
 
     /** Whether an audience's absence from the {@link #memberships} can be relied on. */
     public boolean shows(long audience) {
-        return showsAudiences() && Objects.requireNonNull(audiences).has(audience);
+        return showsAudiences() && Objects.requireNonNull(audiences).has(audience, doubtedUntilMillis);
     }
 
     public boolean mayBeTargeted() {
@@ -166,17 +198,30 @@ public final class User {
         return profileMillis == 0 ? ownMillis : profileMillis;
     }
 
-    /** The wins under a cap's key after a time, and this response's bids. If some were dropped, it is more than any cap. */
+    /** The wins under a cap's key after a time, and this response's bids. If some may be missing, it is more than any cap. */
     public int impressions(long key, long afterMillis) {
-        int count = 0;
+        if (!canBeCounted || doubtedUntilMillis > Math.max(afterMillis, -1)) {
+            return Profile.MOST_ENTRIES;
+        }
+        tails.clear();
         for (int i = 0; i < found.size(); i++) {
             byte[] profile = found.get(i);
             long fromMillis = Math.max(afterMillis, hiddenUntilMillis.getLong(i));
             for (int at = 0; at < profile.length; at += Profile.ENTRY_BYTES) {
                 long head = Profile.headAt(profile, at);
                 if (Profile.key(head) == key && millisAt(profile, at) > fromMillis) {
-                    count += Profile.followsDroppedWins(head) ? Profile.MOST_ENTRIES : 1;
+                    if (Profile.followsDroppedWins(head)) {
+                        return Profile.MOST_ENTRIES;
+                    }
+                    tails.add(Profile.tailAt(profile, at));
                 }
+            }
+        }
+        int count = tails.size();
+        if (found.size() > 1) { // One win may be in several.
+            LongArrays.quickSort(tails.elements(), 0, count);
+            for (int i = 1; i < tails.size(); i++) {
+                count -= tails.getLong(i) == tails.getLong(i - 1) ? 1 : 0;
             }
         }
         for (int i = 0; i < ofThisResponse.size(); i++) {
@@ -205,6 +250,9 @@ public final class User {
         idOfFound.clear();
         erasedUntilMillis.clear();
         hiddenUntilMillis.clear();
+        otherHashes.clear();
+        canBeCounted = true;
+        doubtedUntilMillis = -1;
         entries = 0;
         memberships.clear();
         ofThisResponse.clear();
@@ -247,13 +295,19 @@ public final class User {
     }
 
     private long hiddenMillis(int place) {
+        long latest = erasedMillisOf(idOfFound.getInt(place));
+        return latest > erasedUntilMillis.getLong(place) + Profile.OTHER_CASE_MILLIS ? latest : -1;
+    }
+
+    /** The latest of that id's spellings, or -1. */
+    private long erasedMillisOf(int id) {
         long latest = -1;
         for (int i = 0; i < found.size(); i++) {
-            if (idOfFound.getInt(i) == idOfFound.getInt(place)) {
+            if (idOfFound.getInt(i) == id) {
                 latest = Math.max(latest, erasedUntilMillis.getLong(i));
             }
         }
-        return latest > erasedUntilMillis.getLong(place) ? latest : -1;
+        return latest;
     }
 
     /** Or -1. */

@@ -1,7 +1,6 @@
 package org.tamberlane.bidder.user;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,6 +19,7 @@ import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.StoreConfig;
 import org.tamberlane.profiles.feed.Catalog;
 import org.tamberlane.profiles.store.OwnStoreReader;
+import org.tamberlane.profiles.store.Owner;
 import org.tamberlane.profiles.store.Seal;
 import org.tamberlane.profiles.store.StoreReader;
 import org.tamberlane.profiles.store.Valkey;
@@ -53,20 +53,21 @@ public final class StoreConnection {
     private record Place(
             String node, Address address, @Nullable StoreConfig store) {}
 
-    private record Lists(long digest, Long2LongOpenHashMap audienceByList, LongOpenHashSet audiences)
+    private record Lists(long digest, Long2LongOpenHashMap audienceByList, Long2LongOpenHashMap millisByAudience)
             implements User.Audiences {
         static Lists of(Catalog catalog) {
-            var lists = new Lists(catalog.digest(), new Long2LongOpenHashMap(), new LongOpenHashSet());
+            var lists = new Lists(catalog.digest(), new Long2LongOpenHashMap(), new Long2LongOpenHashMap());
             for (Catalog.Item item : catalog.items()) {
                 lists.audienceByList.put(item.list(), item.audience());
-                lists.audiences.add(item.audience());
+                lists.millisByAudience.put(
+                        item.audience(), item.isExpired() ? Long.MAX_VALUE : item.uploadedWallMillis());
             }
             return lists;
         }
 
         @Override
-        public boolean has(long audience) {
-            return audiences.contains(audience);
+        public boolean has(long audience, long afterMillis) {
+            return millisByAudience.getOrDefault(audience, -1) > afterMillis;
         }
 
         @Override
@@ -162,7 +163,6 @@ public final class StoreConnection {
         try (StoreReader opened = place.store == null
                 ? new OwnStoreReader(node.certificate(), place.address, place.node)
                 : new Valkey(place.store)) {
-            reader = opened;
             try {
                 probe(opened, place, node);
             } finally {
@@ -172,8 +172,16 @@ public final class StoreConnection {
     }
 
     private void probe(StoreReader opened, Place place, Node<BidderConfig> node) {
+        CompletableFuture<Owner> owner = askOwner(opened);
+        requireOwn(owner, node);
+        reader = opened;
         for (int warming = WARMING_PROBES, failures = 0; placeOf(node).equals(Optional.of(place)); ) {
             key = Objects.requireNonNull(node.fleet().userKey()).text();
+            // In a cluster, the server that has the owner's key may be down while the others are of use.
+            if (owner.isDone()) {
+                requireOwn(owner, node);
+                owner = askOwner(opened);
+            }
             long[] users = ThreadLocalRandom.current().longs(2).toArray();
             boolean answered = CompletableFuture.completedFuture(users)
                     .thenComposeAsync(
@@ -189,6 +197,21 @@ public final class StoreConnection {
             boolean warms = isSound() && warming > 0;
             warming -= warms ? 1 : 0;
             LockSupport.parkNanos(PROBE_GAP.toNanos() / (warms ? 100 : 1));
+        }
+    }
+
+    private static CompletableFuture<Owner> askOwner(StoreReader opened) {
+        return CompletableFuture.completedFuture(opened)
+                .thenComposeAsync(StoreReader::owner, opened.thread())
+                .exceptionally(_ -> Owner.NOBODY)
+                .completeOnTimeout(Owner.NOBODY, LOST_NANOS, TimeUnit.NANOSECONDS);
+    }
+
+    /** Under the same user key, another fleet's seals would vouch for profiles that have none of this one's wins. */
+    private static void requireOwn(CompletableFuture<Owner> owner, Node<BidderConfig> node) {
+        if (!owner.join().admits(Owner.of(node.fleet()))) {
+            throw new IllegalStateException("it is fed by another fleet, that of "
+                    + owner.join().marks().getFirst());
         }
     }
 

@@ -40,7 +40,12 @@ public class NoticeFields {
     static final int CURRENCY = 20;
     static final int FOREIGN_COST = 21;
     static final int BILLED = 22;
-    static final int NUMBERS = 23;
+
+    /** The first of those that came with {@link Format#OTHER_USERS}. They are set in order. */
+    static final int OTHER_USERS = 23;
+
+    static final int MOST_OTHER_USERS = 3;
+    static final int NUMBERS = OTHER_USERS + MOST_OTHER_USERS;
 
     // These are packed in ways of their own.
     static final int CAMPAIGN = NUMBERS;
@@ -102,6 +107,10 @@ public class NoticeFields {
         setBid(bid.lease(), bid.thread(), bid.number(), bid.stampMillis(), bid.source());
         setAmounts(bid.reservedNanoUsd(), bid.quantityMillionths());
         numbers[USER] = bid.user();
+        for (int i = 0; i < MOST_OTHER_USERS; i++) {
+            numbers[OTHER_USERS + i] =
+                    i < bid.otherUsers().size() ? bid.otherUsers().get(i) : 0;
+        }
         numbers[CURRENCY] = bid.foreign().currency();
         numbers[FOREIGN_COST] = bid.foreign().costNanos();
         exchange.set(bid.exchange());
@@ -216,7 +225,8 @@ public class NoticeFields {
                 epoch(),
                 source(),
                 numbers[USER],
-                ForeignBid.of((int) numbers[CURRENCY], numbers[FOREIGN_COST]));
+                ForeignBid.of((int) numbers[CURRENCY], numbers[FOREIGN_COST]),
+                otherUsers());
         return new Notice(
                 kind(),
                 bid,
@@ -226,8 +236,20 @@ public class NoticeFields {
                 numbers[BILLED]);
     }
 
+    private List<Long> otherUsers() {
+        return numbers[OTHER_USERS] == 0
+                ? List.of()
+                : Arrays.stream(numbers, OTHER_USERS, OTHER_USERS + MOST_OTHER_USERS)
+                        .filter(user -> user != 0)
+                        .boxed()
+                        .toList();
+    }
+
     /** The oldest format whose readers drop none of it. */
     public final int leastFormat() {
+        if (numbers[OTHER_USERS] != 0) {
+            return Format.OTHER_USERS;
+        }
         long added = 0;
         for (int field = RESTART + 1; field < NUMBERS; field++) {
             added |= numbers[field];

@@ -206,6 +206,9 @@ public final class Format {
     /** The books agree on the user key, end lists by wall time too, and note where that time went back. */
     public static final int STAMPED_USERS = 8;
 
+    /** A bid names all the ids that its request has for the user, and a hex id is filed in lower case. */
+    public static final int OTHER_USERS = 8;
+
     /** Claims end in the packed names of their wins. */
     public static final int EXACT_CLAIMS = 8;
 

@@ -252,7 +252,12 @@ public final class UserFeed {
                 serial,
                 page);
         var catalog = new Catalog(audiences.stream()
-                .map(each -> new Catalog.Item(each.key(), each.listInForce(), each.serial(), each.endsWallMillis()))
+                .map(each -> new Catalog.Item(
+                        each.key(),
+                        each.listInForce(),
+                        each.serial(),
+                        each.endsWallMillis(),
+                        each.uploadedWallMillis()))
                 .toList());
         return new Batch(
                 ask.id(),
@@ -267,8 +272,9 @@ public final class UserFeed {
                 erasures,
                 reads.stream()
                         .flatMap(read -> read.wins().stream())
-                        .filter(win -> !users.erasures()
-                                .coversWin(win.impression().user(), win.bidMillis(), win.isBeforeTurn()))
+                        .filter(win -> win.users().stream()
+                                .noneMatch(
+                                        user -> users.erasures().coversWin(user, win.bidMillis(), win.isBeforeTurn())))
                         .map(CappedWins.Win::impression)
                         .toList(),
                 members,
