@@ -48,7 +48,7 @@ Readers, which were models, went through 996f03a2. They numbered the faults that
 | D15 | Open | `LastingWinsTest` |
 | D16 | Fixed | A deep discount is charged as stated, and a foreign win is rounded once |
 | D18 | Open | `WrongClockTest` |
-| D19 | Open | `users_widened_cap_misses_wins` |
+| D19 | Partly fixed | More `impressions` miss no win. [A longer `per` or a joining](bug-widened-cap-misses-wins.md) still does |
 | D20 | Impossible | [No copy is left](bug-erasure-file-has-no-checksum.md) once the ledger's and every profiles node's disks are lost |
 | D21 | Partly fixed | Shed feedback counts. A loss that the ledger can't take has no test |
 | D22 | Open, no test | A script's requests can't be read from its markup |
