@@ -1,6 +1,6 @@
 # A YAML alias in the fleet file is read as its own name
 
-**Found by** an independent tester, a model. It is open.
+**Found by** an independent tester, a model.
 
 **Promise.** The fleet file is YAML, `config check` refuses what nodes can't run with, and an advertiser is never charged more than the exchange bills.
 
@@ -12,3 +12,9 @@ No exchange fills that in, so a win of $0.002 was charged at its bid of $0.01.
 **Relatives, from reading.** An alias as a `data_dir` names a folder beside the fleet file. One in `key_files` names a new file, which `config keygen` then fills. Others are `host`, `eid_sources`, `bid_ext` and a token's `advertisers`.
 
 **Script.** `config_alias_read_as_its_name`.
+
+**Fix.** The mapper uses Jackson's `YAMLAnchorReplayingFactory`, which follows aliases and merge keys, and refuses an alias without an anchor. The tester's lead was true too: settings in a second document, after `---`, were passed over. Such a file is now refused.
+
+**Tests.** Three in `FleetConfigTest`, which failed first.
+
+**Cost.** A file that ran with an alias's name now runs with its value, so an aliased `data_dir` or key file changes. The changelog has that step.

@@ -1,6 +1,6 @@
 # `NA` in a notice is read as a CPM of $4
 
-Found by an independent tester, a model. State: Open. It came with [the reading of base64](bug-unreadable-price-macro.md).
+Found by an independent tester, a model. It came with [the reading of base64](bug-unreadable-price-macro.md).
 
 **Promise.** M6 and M11: an unreadable price is charged at the bid and flagged `unpriced`, and a readable one then corrects it. R34: an advertiser is never charged more than the exchange bills.
 
@@ -12,4 +12,8 @@ Found by an independent tester, a model. State: Open. It came with [the reading 
 
 **Wrong guesses.** `NULL`, `None`, `NaN` and `Nil` decode to no number, and are flagged.
 
-**Suggested fix.** Decode only for a bid whose macro asked for base64.
+**Fix.** Base64 without its padding is decoded only if the exchange's macro asks for it. Padded text still is, whatever the macro, since tokens don't say which macro their bid had.
+
+**Test.** Three rows of `PriceFormatTest`, which fail without the fix.
+
+**Cost.** If the macro is changed while bids are open, their unpadded prices are unreadable, and are charged at the bid with a flag.

@@ -8,7 +8,6 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 - A long bid whose win window was shortened since gets no further grace while another broker is silent.
 - A win is lost with its bidder's disk, or when a drain gives up after 25 s with neither disk nor ledger taking it.
 - A bidder that has not heard the ledger since its start charges a doubted price at its bid.
-- Under a `price_step` of a cent, an agreed price with a float's error, such as 1.100000023841858, is bid as 1.11.
 - A loss that the ledger can't take is not kept, so its money stays held.
 - A foreign block of a win log would be believed if it is from before format 8, or from another restore of the same backup.
 - A restore that loses a move east can bill two budgets on one real day (`MovedDayTest`).
@@ -23,7 +22,6 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 - At format 6, a refused write can still be made (`OrderedEditsTest`), and a late resume can undo a pause that changed nothing. A win that is too old to judge then blocks its spool, which `LastingWinsTest` shows.
 - `ledger vouch` takes an idempotency key and [can't remember it](bug-settle-forgets-its-key.md).
 - An ad that a file changed before `ledger upgrade` is approved again by an edited copy of that file.
-- After a 412, the console's next save replaces a colleague's creatives, and with them a rejection. Removing a reset approval's row is called saved, and the row stays.
 - `spend reconcile` refuses a sound bill with unnamed totals or subtotals.
 - An import of over 64 KiB goes to one node, and waits 5 s if that freezes.
 - An endless stream of cuts keeps a group's money from being divided again.

@@ -340,6 +340,10 @@ class GroupsTest {
                     .containsExactly("orders/spring on-call null 50.00", "orders/spring on-call 50.00 10.00");
         }
         api.get("/v1/changes?campaign=orders/none").expect(404);
+        assertThat(api.get("/v1/budget-changes?campaign=orders/none")
+                        .expect(400)
+                        .body())
+                .contains("/v1/changes");
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.tamberlane.auction.notice;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Base64;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -122,10 +123,11 @@ public record PriceFormat(
         return cpmNanoUsd(digits, 0, digits.length, decimal.start(2) < 0 ? 0 : Integer.parseInt(decimal.group(2)));
     }
 
-    /** Undoes the encoding of {@code ${AUCTION_PRICE:B64}}. No number looks like its result, so the token need not say. */
-    private static String withoutBase64(String text) {
+    /** Undoes the encoding of {@code ${AUCTION_PRICE:B64}}. Without padding it looks like a word, such as NA, so the macro must ask for it. */
+    private String withoutBase64(String text) {
         try {
-            return BASE64.matcher(text).matches()
+            return (text.length() % 4 == 0 || macro.toUpperCase(Locale.ROOT).contains("B64"))
+                            && BASE64.matcher(text).matches()
                     ? new String(Base64.getDecoder().decode(text), US_ASCII)
                     : text;
         } catch (IllegalArgumentException _) {

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLAnchorReplayingFactory;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
@@ -20,12 +21,13 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.UUID;
 import org.tamberlane.command.UserError;
 
 /** Reads and writes YAML files. JSON is YAML too. */
 public final class Yaml {
-    private static final YAMLMapper MAPPER = YAMLMapper.builder()
+    private static final YAMLMapper MAPPER = YAMLMapper.builder(new YAMLAnchorReplayingFactory())
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
@@ -37,7 +39,7 @@ public final class Yaml {
     public static JsonNode read(Path file) {
         try {
             byte[] bytes = Files.readAllBytes(file);
-            JsonNode root = MAPPER.readTree(bytes);
+            JsonNode root = onlyDocument(file, bytes);
             keepAsWritten(bytes, root);
             return root;
         } catch (JacksonException e) {
@@ -47,6 +49,17 @@ public final class Yaml {
             throw new UserError("there is no file " + file, e);
         } catch (IOException e) {
             throw new UserError("cannot read " + file, e);
+        }
+    }
+
+    private static JsonNode onlyDocument(Path file, byte[] yaml) throws IOException {
+        try (JsonParser parser = MAPPER.createParser(yaml)) {
+            List<JsonNode> documents = MAPPER.readValues(parser, JsonNode.class).readAll();
+            if (!documents.stream().skip(1).allMatch(JsonNode::isEmpty)) {
+                throw new UserError(
+                        file + " has settings after a line of ---, which ends the document; remove that line");
+            }
+            return documents.isEmpty() ? MAPPER.missingNode() : documents.getFirst();
         }
     }
 

@@ -34,6 +34,30 @@ class FleetConfigTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"bid_ext: {a: &ours 0042}\n    seat: *ours", "bid_ext: &ours {seat: 0042}\n    <<: *ours"})
+    void anAliasStandsForItsAnchorsValue(String settings) throws IOException {
+        TestFleet.edit(file, "final_losses: true", settings);
+
+        assertThat(FleetConfig.read(file).exchanges().getLast().seat()).isEqualTo("0042");
+    }
+
+    @Test
+    void aSecondDocumentIsRefusedUnlessItIsEmpty() throws IOException {
+        Files.writeString(file, Files.readString(file) + "\n---\n");
+        assertThatNoException().isThrownBy(() -> FleetConfig.read(file));
+
+        Files.writeString(file, Files.readString(file) + "win_window: 9m\n");
+        assertThatThrownBy(() -> FleetConfig.read(file)).hasMessageContaining("---");
+    }
+
+    @Test
+    void anAliasWithoutAnAnchorIsRefused() throws IOException {
+        TestFleet.edit(file, "final_losses: true", "seat: *ours");
+
+        assertThatThrownBy(() -> FleetConfig.read(file)).hasMessageContainingAll("not valid YAML", "ours");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"1.0", "+1", "0x1", "0_1", "01"})
     void aNumberMayBeInAnyOfYamlsForms(String one) throws IOException {
         TestFleet.edit(file, "version: 1", "version: " + one);
