@@ -30,15 +30,14 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 
 ## Users
 
-- A list from a false date passes that date to erasures, and one that is uploaded in the first second after a long outage can end early.
+- A list from a false date passes that date to erasures (`users_false_dated_list_lifts_cap`), and one that is uploaded in the first second after a long outage can end early (`UserBookTest`).
 - A large store takes hours to rebuild, and then misses wins that are past `win_retention`.
-- A list's `ifa` in mixed case that is no UUID matches only requests in that case. If it is erased in another case than its requests have, or was bid on before the upgrade, an earlier bid that is billed later still counts.
-- An unlisted profiles node that hands in an erasure while the ledger awaits `confirm-time` drops that user's later wins.
-- During an upgrade, old bidders miss what new nodes file for ids in braces, quotes or spaces. Until its profiles node is upgraded, a new bidder can find a user who was erased under another spelling.
-- A second fleet takes over a store whose node is down for 10 s. With the same user key, its bidders believe the first fleet's seals.
-- A win is filed only under a user's first id of an `eids` source, so the second alone escapes a cap, and its erasure leaves the win. A hex `buyeruid` in mixed case escapes its cap in another case.
-- Protobuf with foreign data in fields 201 to 203 gets 400.
-- After a restore, one of two profiles nodes in a region reports for both.
+- A list's `ifa` in mixed case that is no UUID or hex number matches only requests in that case, and an erasure in another only hides it (`UserHasherTest`).
+- An unlisted profiles node that hands in an erasure while the ledger awaits `confirm-time` drops that user's later wins (`FeederFaultsTest`).
+- During an upgrade, old bidders miss what new nodes file for ids in braces, quotes or spaces (`UserHasherTest`). Until its profiles node is upgraded, a new bidder can find a user who was erased under another spelling.
+- A second fleet's node can take a store that is empty at that node's start.
+- Each key of another program in a store hides the deletion of one profile.
+- A fleet file can't list two profiles nodes in a region. But after a restore, one that has replaced another reports for both.
 
 ## Crashes, stalls and access
 
