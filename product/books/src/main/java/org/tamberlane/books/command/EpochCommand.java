@@ -17,10 +17,15 @@ public sealed interface EpochCommand extends Command {
      * @param wallMillis the time of the restore
      * @param winLogEnd where the backup's win log ends
      * @param nonce a positive number that the leader draws, which parts two restores of one backup and makes the epoch's tag
+     * @param joinsDates false in entries from before {@link Format#LOST_MOVES}
      */
-    record Restore(long wallMillis, long winLogEnd, long nonce) implements EpochCommand {
+    record Restore(long wallMillis, long winLogEnd, long nonce, boolean joinsDates) implements EpochCommand {
         /** Of a restore that an earlier build logged, whose rules stay in force until the next. */
         public static final long NO_NONCE = 0;
+
+        public Restore(long wallMillis, long winLogEnd, long nonce) {
+            this(wallMillis, winLogEnd, nonce, nonce != NO_NONCE);
+        }
 
         public Restore(long wallMillis, long winLogEnd) {
             this(wallMillis, winLogEnd, NO_NONCE);
@@ -36,11 +41,18 @@ public sealed interface EpochCommand extends Command {
             out.number(wallMillis).number(winLogEnd);
             if (nonce != NO_NONCE) {
                 out.number(nonce);
+                if (joinsDates && out.has(Format.LOST_MOVES)) {
+                    out.flag(true);
+                }
             }
         }
 
         static Restore read(WireReader in) {
-            return new Restore(in.amount(), in.more() ? in.amount() : 0, in.more() ? in.amount() : NO_NONCE);
+            return new Restore(
+                    in.amount(),
+                    in.more() ? in.amount() : 0,
+                    in.more() ? in.amount() : NO_NONCE,
+                    in.more() && in.flag());
         }
     }
 

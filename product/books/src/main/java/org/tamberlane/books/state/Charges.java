@@ -171,6 +171,9 @@ final class Charges {
 
     /** Charges money that is not held for the bid, if there is that much. */
     private boolean chargeUnheld(NoticeFields notice, boolean afterLoss, CampaignBook book, Day day, long nanoUsd) {
+        if (timeline.restoreWait.mayShareRealDay(notice) && nanoUsd > book.budget.leftByRealDayNanoUsd(day)) {
+            return false;
+        }
         if (nanoUsd <= book.budget.uncommittedNanoUsd(day)) {
             book.budget.move(day, nanoUsd, 0);
             return true;

@@ -230,6 +230,12 @@ public final class Format {
     /** After a boot, a count of the time needs a second witness, and one from before a confirmation is none. */
     public static final int TWO_WITNESSES = 8;
 
+    /** A report says when its clocks were read, and nothing from before an outage holds a count of the time back. */
+    public static final int FRESH_COUNTS = 8;
+
+    /** After a restore that lost a move east, late wins of the later date share today's budget. */
+    public static final int LOST_MOVES = 8;
+
     /** A bid in a long billing window keeps the win window that it was made under. */
     public static final int LONG_BIDS_KEEP_WINDOW = 8;
 
