@@ -112,7 +112,7 @@ class ReleasedDataTest {
             fleet.onDisk(name, "restore", folder.resolve("ledger.backup").toString());
         }
         fleet.start(ALL);
-        fleet.awaitReady(ALL);
+        Stream.of(ALL).forEach(this::awaitDoubtOfTheTime);
         compare();
     }
 

@@ -61,8 +61,29 @@ public sealed interface TimeCommand extends Command {
             List<String> members,
             @Nullable BooksSettings settings,
             KeyPins keyPins,
-            long userKey)
+            long userKey,
+            Taken taken)
             implements TimeCommand {
+        /** When the clocks were read. The order is part of the format. */
+        public enum Taken {
+            /** In entries from before {@link Format#FRESH_COUNTS}, which replay by their own rules. */
+            UNSTATED,
+            NOW,
+            /** At {@code ledger init} or {@code ledger restore}, and the machine has booted since. */
+            BEFORE_BOOT
+        }
+
+        public WallTime(
+                String replica,
+                ClockReading clocks,
+                long seenMillis,
+                List<String> members,
+                @Nullable BooksSettings settings,
+                KeyPins keyPins,
+                long userKey) {
+            this(replica, clocks, seenMillis, members, settings, keyPins, userKey, Taken.NOW);
+        }
+
         public WallTime(
                 String replica,
                 ClockReading clocks,
@@ -111,6 +132,9 @@ public sealed interface TimeCommand extends Command {
             if (out.has(Format.STAMPED_USERS)) {
                 out.number(userKey);
             }
+            if (out.has(Format.FRESH_COUNTS) && taken != Taken.UNSTATED) {
+                out.choice(taken);
+            }
         }
 
         static WallTime read(WireReader in) {
@@ -126,7 +150,8 @@ public sealed interface TimeCommand extends Command {
                             members,
                             settings,
                             KeyPins.read(in),
-                            in.more() ? in.number() : 0)
+                            in.more() ? in.number() : 0,
+                            in.more() ? in.choice(Taken.values()) : Taken.UNSTATED)
                     : new WallTime(
                             replica, new ClockReading(wallMillis, ClockReading.NO_BOOT, 0), 0, members, settings);
         }

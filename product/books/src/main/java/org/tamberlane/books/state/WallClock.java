@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.books.command.TimeCommand.WallTime.Taken;
 import org.tamberlane.books.state.ReplicaClock.State;
 import org.tamberlane.escrow.message.BooksTime;
 import org.tamberlane.escrow.wire.WireReader;
@@ -163,9 +164,10 @@ public final class WallClock {
 
     void report(TimeCommand.WallTime time, boolean hasBrokers) {
         ClockReading reading = time.clocks();
-        if (reading.boot() == ClockReading.NO_BOOT) {
+        if (reading.boot() == ClockReading.NO_BOOT || (isSet && time.taken() == Taken.BEFORE_BOOT)) {
             return;
         }
+        boolean isOldReport = time.taken() == Taken.UNSTATED || !needsTwoWitnesses.getAsBoolean();
         boolean isNew = !byReplica.containsKey(time.replica());
         ReplicaClock clock = byReplica.computeIfAbsent(time.replica(), _ -> new ReplicaClock(reading));
         byReplica.keySet().retainAll(time.members());
@@ -180,15 +182,19 @@ public final class WallClock {
             if (needsTwoWitnesses.getAsBoolean()) {
                 heard().filter(other -> other.state == State.TOLD).forEach(other -> other.state = State.LOST);
             }
+            if (!isOldReport && clock.showsGap(reading)) {
+                heard().filter(other -> other.state == State.COUNTING).forEach(ReplicaClock::fallSilent);
+            }
         }
-        clock.hear(reading, seenMillis);
+        clock.hear(reading, seenMillis, isOldReport);
         if (!isSet) {
-            clocksMillis().ifPresent(this::set);
+            clocksMillis().ifPresent(isOldReport ? this::set : this::setFirst);
             return;
         }
         if ((isNew || clock.state == State.TOLD) && clock.isNear(millis)) {
-            clock.countFrom(reading.wallMillis());
-        } else if (clock.state == State.TOLD && !isPast(seenMillis)) {
+            clock.countFrom(isOldReport ? reading.wallMillis() : Math.max(reading.wallMillis(), seenMillis));
+        } else if (clock.state == State.TOLD
+                && millis - seenMillis <= (isOldReport ? ReplicaClock.LEAP_MILLIS : ReplicaClock.SILENT_MILLIS)) {
             clock.countFrom(seenMillis);
         }
         if (clock.state == State.COUNTING && countOf(State.LOST) > 0 && needsTwoWitnesses.getAsBoolean()) {
@@ -272,6 +278,14 @@ public final class WallClock {
 
     private long latestCountMillis() {
         return needsTwoWitnesses.getAsBoolean() ? witnesses.latestMillis() : witnessedMillis;
+    }
+
+    /** If a restored backup is later than the clocks, either may be false, so the shard waits. */
+    private void setFirst(long clocksMillis) {
+        set(clocksMillis);
+        if (isPast(clocksMillis)) {
+            byReplica.values().forEach(clock -> clock.state = State.LOST);
+        }
     }
 
     /** The replicas that show this time count on from it, and the others will take it from the books. */
