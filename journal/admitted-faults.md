@@ -18,7 +18,7 @@ Readers, which were models, went through 996f03a2. They numbered the faults that
 | J12 | Open, no test | Not attempted |
 | J13 | Fixed | From format 8, but for two restores of one backup |
 | J14 | Partly fixed | A flood holds back its own connections. The README has the rest |
-| J15 | Open | `MovedDayTest`. [It needs notes at the bidders](money-faults-left-open.md) |
+| J15 | Fixed | [bug-restore-loses-zone-move](bug-restore-loses-zone-move.md) |
 | J16 | Partly fixed | Edits wait for the date. Bids can be dated yesterday for a round trip |
 | J17 | Fixed | [A race with the indexer](bug-resumed-campaign-bids-old-price.md) |
 | J18 | Open | Only at format 6. `OrderedEditsTest` shows the refused write. The late resume has no test |

@@ -8,4 +8,3 @@ Readers of the journal and the docs, which were models, listed these. Each test 
 | Before format 7, a win that is too old to judge holds up its spool | Those replicas must stop at it, and those bidders know no receipt that means "later". A bidder could halve a batch that gets no answer while others do. | `LastingWinsTest.untilTheUpgradeSuchAWinHoldsUpNoOther` |
 | A copy of a refused notice counts again after 32,768 others | The books would need the arrivals on disk, or each notice a number in its taker's order. The second would also tell two real repeats in one millisecond apart. | `RefusedNoticesTest.aCopyCountsOnceHoweverManyOthersCameBetween` |
 | Clocks that are minutes ahead after every machine has booted open a day early | [The cure](steady-time.md#what-no-system-can-do) costs up to 15 minutes of bids each day after a plain power cut, until an operator acts. An ordinary restart must need none. | `WrongClockTest.suchClocksOpenNoDayEarly` |
-| A restore that lost a move east bills two budgets on one real day | Until a win of the later date comes, the backup and all input are those of a campaign that never moved. Only notes at the bidders, as for long windows, could tell. | `MovedDayTest.aRealDayIsChargedOneBudgetThoughNoWinTellsTheRestoredBooksOfItsMove` |

@@ -10,7 +10,6 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 - A bidder that has not heard the ledger since its start charges a doubted price at its bid.
 - A loss that the ledger can't take is not kept, so its money stays held.
 - A foreign block of a win log would be believed if it is from before format 8, or from another restore of the same backup.
-- A restore that loses a move east can bill two budgets on one real day (`MovedDayTest`).
 - After an outage over midnight, bids can be dated yesterday for one round trip.
 - A refused win of a group's final day counts against today, unless its own shard's share of that day covers it.
 - A leader that has read a snapshot since a bidder's death keeps small paced campaigns from bidding for minutes (`PacingTest`). One that has read it just after midnight can let a rush take 1.7% of a budget, and not 1.5%, which has no test.
