@@ -2,6 +2,7 @@ package org.tamberlane.escrow.message;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -204,7 +205,9 @@ public sealed interface QuorumMessage extends Message {
 
         @Override
         public void write(WireWriter out, int format) {
-            Wire.write(out.text(broker), message);
+            // Every leader reads packed notices. Repacking them would keep both nodes' votes waiting.
+            boolean isPacked = message instanceof NoticeMessage.Notices;
+            Wire.write(out.text(broker), message, isPacked ? Format.OLDEST_LIVE : Format.RECORDS);
         }
 
         static Forward read(WireReader in, int shard) {
