@@ -17,8 +17,8 @@ All runs were of `lab/promise-check/run 42 2 spools`, on six processors of a mac
 | b3ad4fd6, beside a stray cluster | Stopped by us, with its ledger [two minutes into its restart](bug-uncompiled-replay-outlasts-the-check.md) before it had a leader |
 | With earlier snapshots | Passed, though bids fell as above |
 | And no copies while wavering | 96,420 of 200,000 bids came |
-| And packed detours | RUN3 |
+| And packed detours | 157,320 of 200,000 bids came |
 
 **Cost.** If a link is really cut within 2 s of a change of way, its wins wait up to 3 s for their repeat, and a renewal up to 0.5 s.
 
-**Left open.** In the run that failed, the ledger's threads got a quarter of the processor time that they asked for. Every node's links thread was busy throughout, links broke and were dialled again, and leaders changed for 15 s. `lab/run-tests` still excuses too few bids before the flood. The links' handshakes are the next suspect.
+**Left open.** Bids still fall, and these few runs show no gain from the two fixes. In the first run that failed, the ledger's threads got a quarter of the processor time that they asked for. Every node's links thread was busy throughout, links broke and were dialled again, and leaders changed for 15 s. `lab/run-tests` still excuses too few bids before the flood. The links' handshakes are the next suspect.

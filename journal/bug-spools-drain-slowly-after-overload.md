@@ -26,8 +26,6 @@ The backlog varies as widely without a hand-over, so we left that alone. Why it 
 
 **Test.** `OverloadFaultsTest` fails again after 60 s. No run missed that limit just before the fix, so no test was seen to fail first.
 
-RUNS
-
 **Cost.** A spooled batch with no copies is packed once in vain.
 
 **Left.** The time still grows with the backlog. Wins follow their bids by up to 5 s, so some 100,000 are owed before the throttle can act, and the slowed ledger commits 2,000 to 4,000 a second.

@@ -12,6 +12,6 @@
 
 **Fix.** A shard's log was 5 MB in 3,100 entries, and a snapshot of its books is about 70 KB. A snapshot is now also due once the log is eight times the last one's size, and at least 2 MB, and 10 s have passed. The scenario is unchanged, and `lab/run-tests` no longer excuses a ledger that is unready.
 
-**Tests.** `ShortReplayTest` failed first. `SnapshotScheduleTest` has the rule. On a busy machine, the first leader was ready 73 s after the last node had started. In the runs with the fix, one led before that node had started.
+**Tests.** `ShortReplayTest` failed first. `SnapshotScheduleTest` has the rule. Without the fix, on a busy machine, the first leader was ready 73 s after the last node had started. In the runs with the fix, one led before that node had started.
 
 **Cost.** Books of under 16 MB take more snapshots, at most one in 10 s. Their log is trimmed sooner, so a replica that was away needs a snapshot sooner. The processor time was not measured.
