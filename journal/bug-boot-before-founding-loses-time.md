@@ -17,3 +17,5 @@ Those stale reports passed for two witnesses, and the third began to count from 
 **Test.** `WrongClockTest.clocksFromBeforeABootThatAreReportedAgainAreNoWitnesses`, which was ten minutes behind without the fix.
 
 **Cost.** A byte in each report, `FRESH_COUNTS`.
+
+**Still open.** A follower that restores a backup of format 7 sends its first reports in that format, which lacks the byte. So the race remains if its machine boots between that `ledger restore` and its start.

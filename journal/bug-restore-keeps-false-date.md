@@ -16,6 +16,7 @@ A node is ready before those clocks are heard, so its answers could change a sec
 
 **Fix.** A backup with a false date and a restore under slow clocks give the same input, so neither time is believed. If the first clocks that agree are over 10 s behind the backup, the shard waits as after a long outage.
 `confirm-time --back` ends that, and so do clocks that are corrected to within 15 minutes after the backup. `ledger restore` says so. This was the tester's suggestion.
+At first a backup of format 7 escaped this, as followers sent their first reports in its format. `ReleasedDataTest` caught that, and the leader now marks them.
 
 **Tests.** `FalseDateTest.aRestoreGrantsNothingOnItsBackupsFalseDateAndLeavesItOnceTheClocksAreConfirmed`. The script now confirms the time if the ledger asks for that, and `ops_restore_on_slow_clock_opens_budget` corrects its clock. `ReleasedDataTest` expects the wait.
 
