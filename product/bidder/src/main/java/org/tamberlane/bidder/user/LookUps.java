@@ -84,6 +84,7 @@ public final class LookUps implements User.Profiles {
         @Nullable
         Seal lastSeal;
 
+        boolean isLastSealLive;
         int requests;
         long dueNanos;
         volatile boolean finished = true;
@@ -108,11 +109,11 @@ public final class LookUps implements User.Profiles {
         @SuppressWarnings("ReferenceEquality")
         public void found(int place, byte[] profile, @Nullable Seal seal) {
             profiles[place] = profile;
-            seals.setRelease(place, seal);
             if (seal != lastSeal) {
                 lastSeal = seal;
-                store.heard(seal, Objects.requireNonNull(reader));
+                isLastSealLive = store.heard(seal, Objects.requireNonNull(reader));
             }
+            seals.setRelease(place, isLastSealLive ? seal : null);
         }
     }
 

@@ -39,6 +39,7 @@ public final class StoreConnection {
     static final long LOST_NANOS = 2 * StoreReader.PATIENCE.toNanos();
 
     private final ClockCorrection correction = new ClockCorrection();
+    private final Renewals renewals = new Renewals();
     private volatile @Nullable String key;
     private volatile @Nullable StoreReader reader;
     private volatile long soundUntilNanos = System.nanoTime();
@@ -137,10 +138,10 @@ public final class StoreConnection {
         return known != null && known.digest == seal.catalogDigest() ? known : null;
     }
 
-    /** On the reader's thread. */
-    void heard(@Nullable Seal seal, StoreReader from) {
-        if (seal == null) {
-            return;
+    /** On the reader's thread. Returns whether the seal may be believed. */
+    boolean heard(@Nullable Seal seal, StoreReader from) {
+        if (seal == null || !renewals.vouchFor(seal.madeNanos(), System.nanoTime())) {
+            return false;
         }
         soundUntilNanos = System.nanoTime() + StoreReader.PATIENCE.toNanos();
         correction.hear(seal.wallMillis(), System.currentTimeMillis(), System.nanoTime());
@@ -156,6 +157,7 @@ public final class StoreConnection {
                     })
                     .whenComplete((_, _) -> catalogDueNanos = System.nanoTime());
         }
+        return true;
     }
 
     /** Returns when the fleet file names another, or it is time to dial again. */

@@ -104,6 +104,16 @@ class LookUpsTest implements StoreReader, Postponed {
     }
 
     @Test
+    void aSealCountsOnlyOnceItsMakerIsSeenToRenewIt() {
+        for (long second : new long[] {600, 600, 601, 30, 30, 31}) {
+            seal = new Seal(sound.fingerprint(), sound.catalogDigest(), 0, false, second * 1_000_000_000);
+            store.heard(sound, this);
+            askAndWait();
+        }
+        assertThat(resumed).map(User.Status.KNOWN::equals).containsExactly(false, false, true, false, false, true);
+    }
+
+    @Test
     void aWinIsFiledUnderEachIdAndCountsOnceOrElseNoCapPasses() {
         long cap = Profile.keyOf("cap");
         List.of("a", "b").forEach(id -> stored.put(HASHER.hash(id), entry(Profile.head(cap, 24), 5)));
