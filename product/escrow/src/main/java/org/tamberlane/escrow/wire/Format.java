@@ -197,6 +197,12 @@ public final class Format {
     /** A group's budget holds through joinings, time zones and refused wins. */
     public static final int HARD_GROUPS = 8;
 
+    /** A date that a group has ended gets no more money when the group moves west. */
+    public static final int ENDED_DATES = 8;
+
+    /** A notice says which multiplier it stated, and the books keep that and its foreign bill for a correction. */
+    public static final int STATED_MULTIPLIERS = 8;
+
     /** A shard's limits count all the bytes that a command stores or touches. */
     public static final int COUNTED_SIZES = 8;
 
