@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Until `ledger upgrade`, members change only to take out one that does not answer, which the upgrade would wait for."""
+"""Until `ledger upgrade`, members change only to take out one that does not answer, which the
+upgrade would wait for."""
 
 from lib.check import eventually, require, run
 from ops_fleet import THIS_RELEASE, fleet_folder, old_release
