@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.codec.GroupCodec;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -26,6 +27,7 @@ public sealed interface GroupCommand extends Command {
      * @param zones the rules of the group's time zone
      * @param attempt with the key and the fence, as in {@link EditCommand.Edit}
      * @param graceUntilMillis up to this ledger time its caller is taken to be waiting, so the fence does not apply
+     * @param keepsDates a change of zone follows {@link Format#ENDED_DATES}
      */
     record Write(
             Group group,
@@ -38,7 +40,8 @@ public sealed interface GroupCommand extends Command {
             long attempt,
             String actor,
             long graceUntilMillis,
-            RestFields fields)
+            RestFields fields,
+            boolean keepsDates)
             implements GroupCommand {
         public static final long NO_GRACE = -1;
 
@@ -55,7 +58,8 @@ public sealed interface GroupCommand extends Command {
                     NO_KEY,
                     "",
                     NO_GRACE,
-                    RestFields.ALL);
+                    RestFields.ALL,
+                    true);
         }
 
         public Write with(long newKey, @Nullable EditPosition newFence, long newAttempt) {
@@ -70,7 +74,8 @@ public sealed interface GroupCommand extends Command {
                     newAttempt,
                     actor,
                     graceUntilMillis,
-                    fields);
+                    fields,
+                    keepsDates);
         }
 
         public Write by(String newActor, long newGraceUntilMillis) {
@@ -85,7 +90,8 @@ public sealed interface GroupCommand extends Command {
                     attempt,
                     newActor,
                     newGraceUntilMillis,
-                    fields);
+                    fields,
+                    keepsDates);
         }
 
         public Write with(RestFields newFields) {
@@ -100,12 +106,24 @@ public sealed interface GroupCommand extends Command {
                     attempt,
                     actor,
                     graceUntilMillis,
-                    newFields);
+                    newFields,
+                    keepsDates);
         }
 
         public Write basedOn(long version) {
             return new Write(
-                    group, parts, version, shared, zones, key, fence, attempt, actor, graceUntilMillis, fields);
+                    group,
+                    parts,
+                    version,
+                    shared,
+                    zones,
+                    key,
+                    fence,
+                    attempt,
+                    actor,
+                    graceUntilMillis,
+                    fields,
+                    keepsDates);
         }
 
         /** What it makes of the stored group. */
@@ -134,6 +152,7 @@ public sealed interface GroupCommand extends Command {
                     .text(actor)
                     .number(graceUntilMillis);
             fields.write(out);
+            writeKeepsDates(out, keepsDates);
         }
 
         static Write read(WireReader in) {
@@ -148,12 +167,17 @@ public sealed interface GroupCommand extends Command {
                     in.number(),
                     in.text(),
                     in.number(),
-                    RestFields.read(in));
+                    RestFields.read(in),
+                    in.more() && in.flag());
         }
     }
 
     /** Takes those of another shard's groups that are newer than this one's. */
-    record Copy(List<Group> groups, List<Zone> zones) implements GroupCommand {
+    record Copy(List<Group> groups, List<Zone> zones, boolean keepsDates) implements GroupCommand {
+        public Copy(List<Group> groups, List<Zone> zones) {
+            this(groups, zones, true);
+        }
+
         @Override
         public CommandType type() {
             return CommandType.COPY_GROUPS;
@@ -162,10 +186,11 @@ public sealed interface GroupCommand extends Command {
         @Override
         public void write(WireWriter out) {
             out.list(groups, GroupCommand::writeGroup).records(zones, Zone::write);
+            writeKeepsDates(out, keepsDates);
         }
 
         static Copy read(WireReader in) {
-            return new Copy(in.list(GroupCommand::readGroup), in.records(Zone::read));
+            return new Copy(in.list(GroupCommand::readGroup), in.records(Zone::read), in.more() && in.flag());
         }
     }
 
@@ -263,6 +288,12 @@ public sealed interface GroupCommand extends Command {
             in.list(item -> Map.entry(item.index(), item.amount()))
                     .forEach(each -> amounts.put(each.getKey(), each.getValue()));
             return amounts;
+        }
+    }
+
+    private static void writeKeepsDates(WireWriter out, boolean keepsDates) {
+        if (keepsDates && out.has(Format.ENDED_DATES)) {
+            out.flag(true);
         }
     }
 

@@ -89,7 +89,10 @@ final class GroupHandler {
             }
             long version = before == null ? 1 : before.version() + 1;
             campaigns.zones.learn(write.zones());
-            store(wanted.withVersion(Math.max(version, timeline.restoreWait.leastVersion())), write.shared());
+            store(
+                    wanted.withVersion(Math.max(version, timeline.restoreWait.leastVersion())),
+                    write.shared(),
+                    write.keepsDates());
             Objects.requireNonNull(groups.get(wanted.id())).recordChange(history, write.actor(), before);
         }
         marks.set(
@@ -135,18 +138,18 @@ final class GroupHandler {
         for (Group group : copy.groups()) {
             GroupBook book = groups.get(group.id());
             if (book == null || group.version() > book.group().version()) {
-                store(group, true);
+                store(group, true, copy.keepsDates());
             }
         }
         return Result.DONE;
     }
 
-    private void store(Group group, boolean shared) {
+    private void store(Group group, boolean shared, boolean keepsDates) {
         GroupBook book = groups.get(group.id());
         boolean redefines = book == null ? group.concernsBidders() : !group.sameForBidders(book.group());
         List<CampaignBook> members = groups.membersOf(group.id());
         members.forEach(member -> campaigns.calendar.visitIfDue(member.number()));
-        groups.store(group, shared);
+        groups.store(group, shared, keepsDates && timeline.format() >= Format.ENDED_DATES);
         members.forEach(member -> campaigns.followGroups(member, redefines));
     }
 
