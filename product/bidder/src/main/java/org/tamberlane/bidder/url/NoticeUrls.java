@@ -181,7 +181,23 @@ public final class NoticeUrls {
             token.setOutcome(doubted ? Notice.Kind.UNPRICED_WIN : kind, costNanoUsd, token.bidTimeMillis(), wallMillis)
                     .setBilled(inDollars ? 0 : billedNanos);
         }
+        if (format >= Format.STATED_MULTIPLIERS) {
+            token.setStated(statedForBooks(stated, token));
+        }
         return null;
+    }
+
+    /** Zero wherever the cost says all, which keeps the usual wins small. */
+    private static long statedForBooks(long millionths, Token win) {
+        if (win.kind() == Notice.Kind.WIN) {
+            return millionths > 0 && millionths < win.quantityMillionths() ? millionths : 0;
+        }
+        if (millionths > 0) {
+            return millionths;
+        }
+        boolean hasOwnBill = win.billedNanos() != 0
+                && (win.billedNanos() != win.get(BidField.FOREIGN_COST) || win.costNanoUsd() != win.reservedNanoUsd());
+        return hasOwnBill ? Notice.NO_MULTIPLIER : 0;
     }
 
     /** Null if neither the token nor the settings say. */

@@ -21,6 +21,7 @@ import org.tamberlane.campaign.Currencies;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.wire.Format;
@@ -197,23 +198,25 @@ class NoticeUrlsTest {
     /** The bid is for 40 impressions at a CPM of $0.0625. */
     @ParameterizedTest
     @CsvSource({
-        "0.05, 10.5, WIN, 525000",
-        "0.05, 1e1, WIN, 500000",
-        "0.05, 40, WIN, 2000000",
-        "0.05, 41, WIN, 2050000",
-        "1000000, 40, WIN, 40000000000000",
-        "'', 50, UNPRICED_WIN, 3125000",
-        "0.05, 0, WIN_WITHOUT_MULTIPLIER, 2000000",
-        "0.05, -3, WIN_WITHOUT_MULTIPLIER, 2000000",
-        "0.05, '', WIN_WITHOUT_MULTIPLIER, 2000000",
-        "0.05, ${AUCTION_MULTIPLIER}, WIN_WITHOUT_MULTIPLIER, 2000000",
-        "'', 10, UNPRICED_WIN, 625000",
-        "${AUCTION_PRICE}, ${AUCTION_MULTIPLIER}, UNPRICED_WIN, 2500000",
+        "0.05, 10.5, WIN, 525000, 10500000",
+        "0.05, 1e1, WIN, 500000, 10000000",
+        "0.05, 40, WIN, 2000000, 0",
+        "0.05, 41, WIN, 2050000, 0",
+        "1000000, 40, WIN, 40000000000000, 0",
+        "'', 50, UNPRICED_WIN, 3125000, 50000000",
+        "0.05, 0, WIN_WITHOUT_MULTIPLIER, 2000000, 0",
+        "0.05, -3, WIN_WITHOUT_MULTIPLIER, 2000000, 0",
+        "0.05, '', WIN_WITHOUT_MULTIPLIER, 2000000, 0",
+        "0.05, ${AUCTION_MULTIPLIER}, WIN_WITHOUT_MULTIPLIER, 2000000, 0",
+        "'', 10, UNPRICED_WIN, 625000, 10000000",
+        "${AUCTION_PRICE}, ${AUCTION_MULTIPLIER}, UNPRICED_WIN, 2500000, 0",
     })
-    void costsWhatTheStatedMultiplierBills(String price, String multiplier, Notice.Kind kind, long costNanoUsd) {
+    void costsWhatTheStatedMultiplierBills(
+            String price, String multiplier, Notice.Kind kind, long costNanoUsd, long stated) {
         Bid several = Samples.bid(1, "plain", 40_000_000);
         String url = winUrl(several, price).replace("${AUCTION_MULTIPLIER}", multiplier);
-        var expected = new Notice(kind, several, costNanoUsd, 0);
+        assertThat(read(urls, url, 7)).isEqualTo(new Notice(kind, several, costNanoUsd, 0));
+        var expected = new Notice(kind, several, costNanoUsd, 0, TakenBy.NONE, 0, stated);
         assertThat(read(urls, url)).isEqualTo(expected);
         assertThat(read(urls, url.replace(";qty=", "%3Bqty%3D"))).isEqualTo(expected);
         assertThat(read(urls, url + "?cb=7")).isEqualTo(expected);

@@ -45,7 +45,8 @@ public class NoticeFields {
     static final int OTHER_USERS = 23;
 
     static final int MOST_OTHER_USERS = 3;
-    static final int NUMBERS = OTHER_USERS + MOST_OTHER_USERS;
+    static final int STATED = OTHER_USERS + MOST_OTHER_USERS;
+    static final int NUMBERS = STATED + 1;
 
     // These are packed in ways of their own.
     static final int CAMPAIGN = NUMBERS;
@@ -119,6 +120,7 @@ public class NoticeFields {
         impId.set(bid.impId());
         return setOutcome(notice.kind(), notice.costNanoUsd(), bid.timeMillis(), notice.timeMillis())
                 .setBilled(notice.billedNanos())
+                .setStated(notice.statedMillionths())
                 .setTakenBy(notice.takenBy());
     }
 
@@ -150,6 +152,7 @@ public class NoticeFields {
     public final NoticeFields setOutcome(Notice.Kind kind, long newCostNanoUsd, long bidTimeMillis, long timeMillis) {
         numbers[KIND] = kind.ordinal();
         numbers[BILLED] = 0;
+        numbers[STATED] = 0;
         costNanoUsd = newCostNanoUsd;
         numbers[OTHER_COST] = costNanoUsd == usualCostNanoUsd() ? 0 : 1;
         set(BidField.TIME, bidTimeMillis);
@@ -167,6 +170,20 @@ public class NoticeFields {
     public final NoticeFields setBilled(long nanos) {
         numbers[BILLED] = nanos;
         return this;
+    }
+
+    /** See {@link Notice#statedMillionths}. Call it after {@link #setOutcome}. */
+    public final NoticeFields setStated(long millionths) {
+        numbers[STATED] = millionths;
+        return this;
+    }
+
+    public final long statedMillionths() {
+        return numbers[STATED];
+    }
+
+    public final long billedNanos() {
+        return numbers[BILLED];
     }
 
     public final long get(BidField field) {
@@ -233,7 +250,8 @@ public class NoticeFields {
                 costNanoUsd,
                 timeMillis(),
                 new TakenBy(taker(), takenStampMillis(), isForwarded()),
-                numbers[BILLED]);
+                numbers[BILLED],
+                numbers[STATED]);
     }
 
     private List<Long> otherUsers() {
@@ -247,6 +265,9 @@ public class NoticeFields {
 
     /** The oldest format whose readers drop none of it. */
     public final int leastFormat() {
+        if (numbers[STATED] != 0) {
+            return Format.STATED_MULTIPLIERS;
+        }
         if (numbers[OTHER_USERS] != 0) {
             return Format.OTHER_USERS;
         }
