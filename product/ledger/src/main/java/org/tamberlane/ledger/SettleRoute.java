@@ -84,7 +84,9 @@ record SettleRoute(Shards shards) {
         Shard first = shards.all().getFirst();
         if (first.read(books -> books.state().knowsKey(key))) {
             List<UnsettledDay> days = unsettledDays();
-            return answer(days, days, 0, 0, new GroupSettlement(shards));
+            var groups = new GroupSettlement(shards);
+            groups.recall(days);
+            return answer(days, days, 0, 0, groups);
         }
         ObjectNode answer = settle(actor, body);
         var _ = first.submit(EditCommand.Edit.noteOf(actor, key));
@@ -96,6 +98,7 @@ record SettleRoute(Shards shards) {
         var groups = new GroupSettlement(shards);
         Map<CampaignDay, Statement> statements = statementsIn(body, groups);
         List<UnsettledDay> before = unsettledDays();
+        groups.recall(before);
         Map<Shard, List<Statement>> statedByShard = new HashMap<>();
         // In one order, so that two calls at once count each other's charges against a group.
         for (var ofShard : before.stream()
@@ -110,6 +113,10 @@ record SettleRoute(Shards shards) {
                     .filter(Objects::nonNull)
                     .toList();
             statedByShard.put(ofShard.getKey(), stated);
+            groups.statementsOver(ofShard.getValue()).stream()
+                    .gather(Gatherers.windowFixed(MOST_IN_A_COMMAND))
+                    .forEach(some ->
+                            commit(ofShard.getKey(), new EpochCommand.StateBudgets(actor, List.of(), false, some)));
             state(ofShard.getKey(), actor, stated, false);
 
             charge(ofShard.getKey(), ofShard.getValue(), groups);
@@ -173,7 +180,7 @@ record SettleRoute(Shards shards) {
         return answer;
     }
 
-    /** The books keep no group's statement, so a settled day is charged again only if the file says more than its listing. */
+    /** A settled day is charged again only if the file says more than its listing. */
     private static boolean staysAccepted(UnsettledDay day, @Nullable Statement statement, GroupSettlement groups) {
         return day.isClosed()
                 && !groups.hasStatementOver(day)

@@ -163,6 +163,44 @@ class GroupSettlementTest {
         assertThat(charged(shoes)).isEqualTo(15);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"orders/spring,10,", "orders/spring,,10"})
+    void aGroupsStatementLimitsLaterCommands(String statement) throws IOException {
+        order(null, null);
+        String shoes = member(0, 1);
+        String hats = member(1, 1);
+        restore();
+        win(shoes, 19);
+        settle(shoes + ",100,", statement);
+        assertThat(charged(shoes)).isEqualTo(10);
+
+        win(shoes, 1);
+        settle();
+        settle(shoes + ",100,");
+        assertThat(charged(shoes)).isEqualTo(10);
+
+        win(hats, 5);
+        settle(hats + ",100,");
+        assertThat(charged(hats)).isEqualTo(1);
+
+        settle(statement.replace("10", "15"));
+        settle();
+        assertThat(charged(shoes) + charged(hats)).isEqualTo(15);
+    }
+
+    @Test
+    void statingTheTotalKeepsTheDailyStatement() throws IOException {
+        order(null, null);
+        String shoes = member(0, 1);
+        restore();
+        win(shoes, 20);
+        settle(shoes + ",100,", "orders/spring,10,");
+
+        settle("orders/spring,,1000");
+
+        assertThat(charged(shoes)).isEqualTo(10);
+    }
+
     private void order(String daily, String total) {
         everywhere(new TimeCommand.WallTime("a", now.toEpochMilli(), List.of("a")));
         everywhere(new TimeCommand.Configure(

@@ -77,8 +77,14 @@ public sealed interface EpochCommand extends Command {
      * Takes an operator's word for the budgets of days that have write-offs of a restore. Other days are passed over.
      *
      * @param closes false before the days' wins are charged, and true after that, which lets them become final
+     * @param groups the same for the budgets of those days' groups
      */
-    record StateBudgets(String actor, List<Statement> statements, boolean closes) implements EpochCommand {
+    record StateBudgets(String actor, List<Statement> statements, boolean closes, List<GroupCommand.Amounts> groups)
+            implements EpochCommand {
+        public StateBudgets(String actor, List<Statement> statements, boolean closes) {
+            this(actor, statements, closes, List.of());
+        }
+
         @Override
         public CommandType type() {
             return CommandType.STATE_BUDGETS;
@@ -87,10 +93,17 @@ public sealed interface EpochCommand extends Command {
         @Override
         public void write(WireWriter out) {
             out.text(actor).records(statements, Statement::write).flag(closes);
+            if (!groups.isEmpty() && out.has(Format.KEPT_STATEMENTS)) {
+                out.records(groups, GroupCommand.Amounts::write);
+            }
         }
 
         static StateBudgets read(WireReader in) {
-            return new StateBudgets(in.text(), in.records(Statement::read), in.flag());
+            return new StateBudgets(
+                    in.text(),
+                    in.records(Statement::read),
+                    in.flag(),
+                    in.more() ? in.records(GroupCommand.Amounts::read) : List.of());
         }
     }
 

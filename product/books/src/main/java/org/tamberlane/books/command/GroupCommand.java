@@ -269,11 +269,11 @@ public sealed interface GroupCommand extends Command {
 
     /** An amount for some of a group's {@link GroupBalance.Line spans}. */
     record Amounts(GroupId group, SortedMap<Integer, Long> nanoUsdBySpan) {
-        static void write(WireWriter out, Amounts amounts) {
+        public static void write(WireWriter out, Amounts amounts) {
             writeBySpan(writeId(out, amounts.group), amounts.nanoUsdBySpan);
         }
 
-        static Amounts read(WireReader in) {
+        public static Amounts read(WireReader in) {
             return new Amounts(readId(in), readBySpan(in));
         }
 

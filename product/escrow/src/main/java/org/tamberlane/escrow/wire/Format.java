@@ -215,6 +215,9 @@ public final class Format {
     /** A bid names all the ids that its request has for the user, and a hex id is filed in lower case. */
     public static final int OTHER_USERS = 8;
 
+    /** A day with write-offs of a restore keeps the budgets that were stated for its groups. */
+    public static final int KEPT_STATEMENTS = 8;
+
     /** Claims end in the packed names of their wins. */
     public static final int EXACT_CLAIMS = 8;
 
