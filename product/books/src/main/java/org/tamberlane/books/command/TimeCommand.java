@@ -14,8 +14,10 @@ public sealed interface TimeCommand extends Command {
      *
      * @param afterGap time has passed that no step covers, as in an election
      * @param awaitsBrokers periods close later while any broker is silent, as from {@link Format#AWAITED_BROKERS}
+     * @param revision its leader's {@link Format#REVISION}, whose rules apply from here on
      */
-    record Step(long fromMillis, long byMillis, boolean afterGap, boolean awaitsBrokers) implements TimeCommand {
+    record Step(long fromMillis, long byMillis, boolean afterGap, boolean awaitsBrokers, int revision)
+            implements TimeCommand {
         public static final long LONGEST_MILLIS = 1_000;
 
         public Step(long fromMillis, long byMillis) {
@@ -24,6 +26,10 @@ public sealed interface TimeCommand extends Command {
 
         public Step(long fromMillis, long byMillis, boolean afterGap) {
             this(fromMillis, byMillis, afterGap, false);
+        }
+
+        public Step(long fromMillis, long byMillis, boolean afterGap, boolean awaitsBrokers) {
+            this(fromMillis, byMillis, afterGap, awaitsBrokers, 0);
         }
 
         @Override
@@ -35,13 +41,20 @@ public sealed interface TimeCommand extends Command {
         public void write(WireWriter out) {
             out.number(fromMillis).number(byMillis);
             out.flag(afterGap);
-            if (awaitsBrokers && out.has(Format.AWAITED_BROKERS)) {
+            if (revision > 0 && out.has(Format.REVISIONS)) {
+                out.flag(awaitsBrokers).number(revision);
+            } else if (awaitsBrokers && out.has(Format.AWAITED_BROKERS)) {
                 out.flag(true);
             }
         }
 
         static Step read(WireReader in) {
-            return new Step(in.amount(), in.amount(), in.more() && in.flag(), in.more() && in.flag());
+            return new Step(
+                    in.amount(),
+                    in.amount(),
+                    in.more() && in.flag(),
+                    in.more() && in.flag(),
+                    in.more() ? in.index() : 0);
         }
     }
 

@@ -82,12 +82,18 @@ final class TimeHandler {
     }
 
     private void step(TimeCommand.Step step) {
+        if (timeline.format() >= Format.REVISIONS) {
+            timeline.revision = Math.max(timeline.revision, step.revision());
+        }
         if (step.afterGap() && timeline.format() >= Format.LONG_CLAIMS) {
             timeline.lastGapMillis = timeline.ledgerMillis();
         }
         if (step.fromMillis() == timeline.ledgerMillis()) {
             long millis = Math.min(step.byMillis(), TimeCommand.Step.LONGEST_MILLIS);
             if (timeline.isSteady()) {
+                if (step.revision() >= Format.RUNNING_DATE_REVISION && timeline.format() >= Format.REVISIONS) {
+                    timeline.wallClock.runOnIfUnheard(millis);
+                }
                 timeline.wallClock.step(millis);
             } else {
                 timeline.medianClock.step(millis, timeline.format());

@@ -33,6 +33,9 @@ public final class WallClock {
     /** For a replica or broker that still counts to be heard, and for dead ones to fall silent. */
     private static final long PATIENCE_MILLIS = 5_000;
 
+    /** Less than the time by which a day opens before its midnight. */
+    private static final long MOST_LAG_MILLIS = 8_000;
+
     private final NavigableMap<String, ReplicaClock> byReplica = new TreeMap<>();
     private int members;
     private long millis;
@@ -150,6 +153,25 @@ public final class WallClock {
         for (ReplicaClock clock : byReplica.values()) {
             clock.age(byMillis);
         }
+    }
+
+    /** Moves by ledger time, which never runs fast, while too few replicas' reports reach the leader. */
+    void runOnIfUnheard(long byMillis) {
+        if (lacksMajority() && !awaitsTime()) {
+            millis += byMillis;
+        }
+    }
+
+    /** Whether those that are heard meanwhile show that it has missed some time, so that today may have ended. */
+    public boolean hasFallenBehind() {
+        return lacksMajority()
+                && heard().anyMatch(clock -> clock.state == State.COUNTING
+                        ? clock.countedMillis - millis > MOST_LAG_MILLIS
+                        : Math.abs(clock.last.wallMillis() - millis) > MOST_LAG_MILLIS);
+    }
+
+    private boolean lacksMajority() {
+        return isSet && heard().count() < majority();
     }
 
     void witness(String region, BooksTime counted) {

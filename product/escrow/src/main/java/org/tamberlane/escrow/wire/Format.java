@@ -281,6 +281,18 @@ public final class Format {
     /** The newest that this build knows. */
     public static final int NEWEST = 8;
 
+    /** A step of ledger time names a revision, which switches on rules that the format's earlier logs did not have. */
+    public static final int REVISIONS = 8;
+
+    /** The wall time moves by ledger time while no majority's clocks are heard. */
+    public static final int RUNNING_DATE_REVISION = 1;
+
+    /** A refused win of a date that a restore skipped counts against that date's budget. */
+    public static final int SKIPPED_BUDGETS_REVISION = 1;
+
+    /** The newest that this build knows. */
+    public static final int REVISION = 1;
+
     private Format() {}
 
     /** @throws NewerFormatException if only a later version can read it */

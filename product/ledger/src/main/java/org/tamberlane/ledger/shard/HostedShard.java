@@ -59,6 +59,9 @@ public final class HostedShard implements Shard {
     private static final String AWAITS_TIME =
             "the whole ledger was down, and can't tell for how long; check its clocks and run `ledger confirm-time`";
 
+    private static final String LACKS_CLOCKS =
+            "bidding waits for the time, as too few ledger nodes reach the leader's link_port";
+
     private final String self;
     private final ShardBooks books;
     private final ReplicatedLog<List<Result>> log;
@@ -322,7 +325,10 @@ public final class HostedShard implements Shard {
                         } else if (System.nanoTime() - caughtUpUntilNanos > 0) {
                             yield "this replica is replaying its log";
                         }
-                        yield books.awaitsTime() ? AWAITS_TIME : null;
+                        if (books.awaitsTime()) {
+                            yield AWAITS_TIME;
+                        }
+                        yield books.lacksClocks() ? LACKS_CLOCKS : null;
                     }
                 });
     }
