@@ -12,8 +12,10 @@ Found by an independent tester, a model. State: Fixed.
 
 **Relatives,** by reading. No flight starts meanwhile, caps and rates don't age, and no change of the agreed settings is counted. Edits need the same links, so a pause is refused while bidding goes on.
 
-**Fix.** While no majority is heard, `WallClock.runOnIfUnheard` adds each step of ledger time to the wall time. Ledger time never runs fast, so no lone clock can start a date early, as following the one count that is heard could. Only stopping the bidding would have been simpler, but bidding is promised wherever a broker reaches a majority.
+**Fix.** While no majority is heard, `WallClock.runOnIfUnheard` adds each step of ledger time to the wall time, up to the least count that is heard. Ledger time never runs fast, so no lone clock can start a date early, as following the one count that is heard could. Only stopping the bidding would have been simpler, but bidding is promised wherever a broker reaches a majority.
 Ledger time drops outages. So once a replica that is heard has counted 8 s more than the books, replies stop the bidding and `/readyz` says why, until a majority reports. That changes no state, so it holds at format 7 too, where the time still stands.
+
+**What failed.** Without that bound, seed 30168501485807 put the books 869 ms ahead: a step that commits late can cover time from before the last reports.
 
 **Tests.** The script failed first. `UnheardClocksTest` came with the fix, and its case at format 7 shows the time standing.
 

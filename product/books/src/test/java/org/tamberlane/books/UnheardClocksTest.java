@@ -32,6 +32,16 @@ class UnheardClocksTest {
     }
 
     @Test
+    void lateStepsDoNotCountTheTimeTwice() {
+        run(1, Story.REPLICAS);
+        Instant reported = now;
+
+        run(5, List.of());
+
+        assertThat(story.books.reports().wallMillis()).isEqualTo(reported.toEpochMilli());
+    }
+
+    @Test
     void afterAnOutageTooBiddingWaitsForAMajority() {
         run(1, Story.REPLICAS);
         run(5, LEADER);

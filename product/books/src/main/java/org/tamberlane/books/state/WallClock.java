@@ -158,7 +158,12 @@ public final class WallClock {
     /** Moves by ledger time, which never runs fast, while too few replicas' reports reach the leader. */
     void runOnIfUnheard(long byMillis) {
         if (lacksMajority() && !awaitsTime()) {
-            millis += byMillis;
+            // Slow commits' steps may cover time that the last reports had covered already.
+            long countedMillis = heard().filter(clock -> clock.state == State.COUNTING)
+                    .mapToLong(clock -> clock.countedMillis)
+                    .min()
+                    .orElse(millis);
+            millis = Math.clamp(countedMillis, millis, millis + byMillis);
         }
     }
 
