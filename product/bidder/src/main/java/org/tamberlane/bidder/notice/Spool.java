@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -83,6 +84,8 @@ final class Spool {
         final Path copy;
         final SumsFile sums;
         volatile Path file;
+        /** It has refused wins that no other file would take. */
+        volatile boolean mustStay;
         /** The records outside it are on record. */
         volatile Span owed = Span.ALL;
 
@@ -107,6 +110,8 @@ final class Spool {
     private static final String SUMS_SUFFIX = ".sums";
     private static final String PAGE_SUFFIX = ".recent";
     private static final Pattern SET_ASIDE = Pattern.compile("\\.(\\d{1,18})-(\\d{1,18})\\.damaged$");
+    private static final String REFUSED_SUFFIX = ".refused";
+    private static final long FULL_OF_REFUSED_BYTES = 1 << 20;
     private static final int BLOCK_BYTES = 4096;
     private static final int PROBE_BYTES = 16 * BLOCK_BYTES;
 
@@ -126,6 +131,7 @@ final class Spool {
 
     private long lastInheritedFile;
     private volatile boolean copyFailed;
+    private @Nullable Path refusedFile;
 
     Spool(int shard, Path dataDir) throws IOException {
         this(shard, dataDir, FileChannel::read);
@@ -251,6 +257,50 @@ final class Spool {
         } catch (IOException e) {
             LOG.debug("Cannot make room in the notice spool", e);
         }
+    }
+
+    /** Appends to a file that is named after the epoch. Only the thread that removes segments may call it. */
+    void keepRefused(long number, long epoch, List<Notice> wins) {
+        Path path = refusedFile == null
+                ? folder.resolve(prefixOf(epoch) + UUID.randomUUID() + REFUSED_SUFFIX)
+                : refusedFile;
+        refusedFile = null;
+        try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
+            if (file.size() == 0) {
+                sync(folder);
+                LOG.warn("The ledger refuses spooled wins. {} keeps them for the next restore", path);
+            }
+            write(file, List.of(record(wins, Format.RECORDS)), new AtomicLong(file.size()));
+            file.force(false);
+            refusedFile = file.size() < FULL_OF_REFUSED_BYTES ? path : null;
+        } catch (IOException e) {
+            LOG.error("Cannot write {}, so the next start forwards its wins again: {}", path, e.toString());
+            Segment segment = segments.get(number);
+            if (segment != null) {
+                segment.mustStay = true;
+            }
+        }
+    }
+
+    /** Makes a segment of each file of wins that another epoch has refused. Returns their numbers, which are negative. */
+    List<Long> adoptRefused(long epoch) {
+        List<Long> numbers = new ArrayList<>();
+        try (var files = Files.newDirectoryStream(folder, "*" + REFUSED_SUFFIX)) {
+            for (Path file : files) {
+                if (!file.getFileName().toString().startsWith(prefixOf(epoch))) {
+                    long number = -1L - numbers.size();
+                    segments.put(number, new Segment(file, Files.size(file)));
+                    numbers.add(number);
+                }
+            }
+        } catch (IOException e) {
+            LOG.error("Cannot list {}, so refused wins wait for the next start: {}", folder, e.toString());
+        }
+        return numbers;
+    }
+
+    private static String prefixOf(long epoch) {
+        return "epoch-" + epoch + "-";
     }
 
     /** Makes a page of recent wins. */
@@ -408,6 +458,9 @@ final class Spool {
      */
     boolean remove(long number) {
         Segment segment = segment(number);
+        if (segment.mustStay) {
+            return true;
+        }
         if (segment.condition == Condition.PARTLY_READ) {
             keepUnread(segment);
             return false;

@@ -142,6 +142,16 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
         });
     }
 
+    @Override
+    public void keepRefused(long segment, long epoch, List<Notice> wins) {
+        deleter.execute(() -> spool.keepRefused(segment, epoch, wins));
+    }
+
+    @Override
+    public void offerRefusedTo(long epoch) {
+        deleter.execute(() -> mended.addAll(spool.adoptRefused(epoch)));
+    }
+
     private void rereadAfter(long millis, long segment) {
         Runnable reread = () -> {
             if (spool.isMended(segment)) {

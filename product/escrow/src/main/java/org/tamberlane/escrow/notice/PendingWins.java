@@ -213,6 +213,16 @@ final class PendingWins {
         return next;
     }
 
+    void keepRefused(Batch batch, long epoch, List<Notice> wins) {
+        if (!wins.isEmpty()) {
+            disk.keepRefused(batch.segment == null ? 0 : batch.segment.number, epoch, wins);
+        }
+    }
+
+    void offerRefusedTo(long epoch) {
+        disk.offerRefusedTo(epoch);
+    }
+
     void committed(Batch batch) {
         forget(batch);
         if (batch.segment != null) {
