@@ -221,7 +221,8 @@ class ApprovalsTest extends ApiTest {
             read.withObject("/creatives/0/exchanges/one").put("status", verdict);
             api.put(read).expect(200);
 
-            assertThat(api.put(file).text(STATUS)).isEqualTo(verdict);
+            // A rejection of an approved ad may be news, though it looks like the repeat.
+            assertThat(api.put(file).text(STATUS)).isEqualTo(carried.equals("rejected") ? carried : verdict);
         }
     }
 

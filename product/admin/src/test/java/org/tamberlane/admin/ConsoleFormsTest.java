@@ -153,6 +153,24 @@ class ConsoleFormsTest extends BrowserTest {
     }
 
     @Test
+    void anApprovalIsNotCarriedOverToAColleaguesNewAd() {
+        ObjectNode judged = campaign("judged");
+        judged.withObject("/creatives/0/exchanges/one").put("status", "pending");
+        api.put(judged).expect(201);
+        open("write", "campaigns/judged/settings");
+        type("name", "Judged");
+        browser.findElement(By.xpath("//option[.='approved']")).click();
+        judged.withObject("/creatives/0").put("markup", "<i>New</i>");
+        api.put(judged).expect(200);
+
+        assertThat(save()).contains("save again");
+        click("#save");
+        awaitText("#outcome", "Saved.");
+
+        assertThat(api.get("/v1/campaigns/judged").json().at("/creatives/0/exchanges/one/status").asText()).isEqualTo("pending");
+    }
+
+    @Test
     void aRejectedAdCanBeMadePending() {
         ObjectNode rejected = campaign("rejected");
         rejected.withObject("/creatives/0/exchanges/one").put("status", "rejected");

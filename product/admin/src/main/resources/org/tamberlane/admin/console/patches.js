@@ -35,10 +35,15 @@ export const byAd = (object) => ({
 export function rebased(before, edited, fresh) {
   const [old, mine, theirs] = [before, edited, fresh].map(byAd);
   const merged = patched(theirs, patchOf(old, mine));
-  // An edited ad that they removed comes back whole.
-  const ads = Object.entries(merged.creatives ?? {}).map(([key, ad]) =>
-    theirs.creatives?.[key] ? ad : mine.creatives[key],
-  );
+  const ads = Object.entries(merged.creatives ?? {}).map(([key, ad]) => {
+    const their = theirs.creatives?.[key];
+    if (!their) {
+      return mine.creatives[key];
+    }
+    // The user's verdicts are not on an ad that they have changed.
+    const isChanged = Object.keys(patchOf(old.creatives?.[key], their)).some((field) => field !== "exchanges");
+    return isChanged ? { ...ad, exchanges: their.exchanges } : ad;
+  });
   return { ...merged, creatives: merged.creatives && ads.filter(Boolean) };
 }
 

@@ -84,7 +84,7 @@ public record PriceFormat(
         return terms == terms()
                 ? this
                 : new PriceFormat(
-                        STANDARD.macro,
+                        cipher == null ? macro : STANDARD.macro,
                         PriceUnit.values()[terms >> UNIT_SHIFT],
                         (terms & ENCRYPTED) == 0 ? null : Objects.requireNonNullElse(cipher, PriceCipher.KEYLESS),
                         (terms & MARKS_SCANS) == 0 ? null : macro);
@@ -123,10 +123,10 @@ public record PriceFormat(
         return cpmNanoUsd(digits, 0, digits.length, decimal.start(2) < 0 ? 0 : Integer.parseInt(decimal.group(2)));
     }
 
-    /** Undoes the encoding of {@code ${AUCTION_PRICE:B64}}. Without padding it looks like a word, such as NA, so the macro must ask for it. */
+    /** Undoes the encoding of {@code ${AUCTION_PRICE:B64}}. A short price without its padding looks like a word, such as NA, so the macro must ask for it. */
     private String withoutBase64(String text) {
         try {
-            return (text.length() % 4 == 0 || macro.toUpperCase(Locale.ROOT).contains("B64"))
+            return (text.length() >= 4 || macro.toUpperCase(Locale.ROOT).contains("B64"))
                             && BASE64.matcher(text).matches()
                     ? new String(Base64.getDecoder().decode(text), US_ASCII)
                     : text;

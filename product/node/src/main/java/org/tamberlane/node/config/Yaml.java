@@ -12,7 +12,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLAnchorReplayingFactory;
+import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
@@ -27,7 +27,7 @@ import org.tamberlane.command.UserError;
 
 /** Reads and writes YAML files. JSON is YAML too. */
 public final class Yaml {
-    private static final YAMLMapper MAPPER = YAMLMapper.builder(new YAMLAnchorReplayingFactory())
+    private static final YAMLMapper MAPPER = YAMLMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
@@ -39,6 +39,7 @@ public final class Yaml {
     public static JsonNode read(Path file) {
         try {
             byte[] bytes = Files.readAllBytes(file);
+            refuseAliases(file, bytes);
             JsonNode root = onlyDocument(file, bytes);
             keepAsWritten(bytes, root);
             return root;
@@ -49,6 +50,18 @@ public final class Yaml {
             throw new UserError("there is no file " + file, e);
         } catch (IOException e) {
             throw new UserError("cannot read " + file, e);
+        }
+    }
+
+    /** Jackson reads one as its own name, and its factory that replays them loses those within an anchor. */
+    private static void refuseAliases(Path file, byte[] yaml) throws IOException {
+        try (YAMLParser parser = MAPPER.getFactory().createParser(yaml)) {
+            while (parser.nextToken() != null) {
+                if (parser.isCurrentAlias()) {
+                    throw new UserError("%s, line %d: the alias *%s can't be read; write out its value"
+                            .formatted(file, parser.currentTokenLocation().getLineNr(), parser.getText()));
+                }
+            }
         }
     }
 

@@ -35,10 +35,10 @@ class FleetConfigTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"bid_ext: {a: &ours 0042}\n    seat: *ours", "bid_ext: &ours {seat: 0042}\n    <<: *ours"})
-    void anAliasStandsForItsAnchorsValue(String settings) throws IOException {
+    void anAliasIsRefused(String settings) throws IOException {
         TestFleet.edit(file, "final_losses: true", settings);
 
-        assertThat(FleetConfig.read(file).exchanges().getLast().seat()).isEqualTo("0042");
+        assertThatThrownBy(() -> FleetConfig.read(file)).hasMessageContaining("the alias *ours");
     }
 
     @Test
@@ -48,13 +48,6 @@ class FleetConfigTest {
 
         Files.writeString(file, Files.readString(file) + "win_window: 9m\n");
         assertThatThrownBy(() -> FleetConfig.read(file)).hasMessageContaining("---");
-    }
-
-    @Test
-    void anAliasWithoutAnAnchorIsRefused() throws IOException {
-        TestFleet.edit(file, "final_losses: true", "seat: *ours");
-
-        assertThatThrownBy(() -> FleetConfig.read(file)).hasMessageContainingAll("not valid YAML", "ours");
     }
 
     @ParameterizedTest
