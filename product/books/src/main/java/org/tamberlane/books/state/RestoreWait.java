@@ -230,6 +230,11 @@ final class RestoreWait {
         return awaitsStatements && hasReleased(bid) && bid.stampMillis() >= openFromMillis;
     }
 
+    /** Whether there has been a restore since {@link Format#LOST_MOVES}. */
+    boolean joinsDates() {
+        return joinsDates;
+    }
+
     /** Whether this bid was lost, and its campaign has had money again since, perhaps under an earlier date than the bid's. */
     boolean mayShareRealDay(NoticeFields bid) {
         return joinsDates && hasReleased(bid) && !holdsBack(bid.campaign());

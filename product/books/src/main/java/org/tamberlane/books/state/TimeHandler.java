@@ -122,7 +122,7 @@ final class TimeHandler {
         if (timeline.isSteady()) {
             boolean wasSet = timeline.wallClock.isSet();
             long beforeMillis = timeline.wallMillis();
-            timeline.wallClock.report(time, !leases.all().isEmpty());
+            timeline.wallClock.report(time, !leases.all().isEmpty(), timeline.restoreWait.joinsDates());
             if (!wasSet) {
                 noteLeapFrom(beforeMillis);
             }

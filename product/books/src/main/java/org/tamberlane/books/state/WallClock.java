@@ -189,7 +189,7 @@ public final class WallClock {
         }
     }
 
-    void report(TimeCommand.WallTime time, boolean hasBrokers) {
+    void report(TimeCommand.WallTime time, boolean hasBrokers, boolean isRestored) {
         ClockReading reading = time.clocks();
         if (reading.boot() == ClockReading.NO_BOOT || (isSet && time.taken() == Taken.BEFORE_BOOT)) {
             return;
@@ -215,7 +215,7 @@ public final class WallClock {
         }
         clock.hear(reading, seenMillis, isOldReport);
         if (!isSet) {
-            clocksMillis().ifPresent(isOldReport ? this::set : this::setFirst);
+            clocksMillis().ifPresent(isOldReport || !isRestored ? this::set : this::setFirst);
             return;
         }
         if ((isNew || clock.state == State.TOLD) && clock.isNear(millis)) {
