@@ -1,6 +1,6 @@
 # One mistyped protobuf field hides a DSA requirement
 
-Found by an independent tester, a model. State: Open. It is a regression of 224a7079, as b3ad4fd6 passes.
+Found by an independent tester, a model. It is a regression of 224a7079, as b3ad4fd6 passes.
 
 **Promise.** E10: a restriction that can't be judged gets no bid. E12: protobuf gets the decision of its JSON. E16: a field that we read with the wrong type gets 400.
 
@@ -10,4 +10,6 @@ Found by an independent tester, a model. State: Open. It is a regression of 224a
 
 **Relatives.** Opt-outs in 201 and 202 hold, as do a floor and Google's excluded creatives beside a foreign 208.
 
-**Suggested fix.** Refuse the request if an unreadable 201 is a well-formed message that has a message in field 4.
+**Fix.** A value with a `dsa` message is never taken for foreign, so a fault in it gets 400. A readable 201 no longer merges into an unreadable one before it. `aFaultInAnEarlierExtensionHidesNoRequiredDisclosure` failed first.
+
+**Cost.** An unreadable foreign 201 with text or a message in its field 4 gets 400.

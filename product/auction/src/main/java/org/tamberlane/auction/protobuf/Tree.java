@@ -2,6 +2,7 @@ package org.tamberlane.auction.protobuf;
 
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.protobuf.Member.ValueType;
 import org.tamberlane.auction.text.Effort;
 import org.tamberlane.auction.text.MalformedRequest;
@@ -115,10 +116,11 @@ final class Tree {
                 skip(tag & 7, end);
                 continue;
             }
-            if (member.mayBeForeign() && !canRead(member, tag & 7, end)) {
+            if (member.mayBeForeign() && !canRead(member, tag & 7, end) && !holdsDsa(member, tag & 7, end)) {
                 skip(tag & 7, end);
                 effort.spend(1);
                 int unreadable = add(member);
+                set(unreadable, NUMBER, 0); // A readable value that follows must not merge into this one.
                 set(unreadable, KIND, ValueType.INT.ordinal() << 1);
                 set(unreadable, NEXT_ITEM, ~unreadable);
                 set(unreadable, LAST_ITEM, unreadable);
@@ -171,6 +173,29 @@ final class Tree {
         } finally {
             at = start;
             count = countBefore;
+        }
+    }
+
+    /** Whether the value ahead may require a disclosure, which no fault beside it may hide. */
+    private boolean holdsDsa(Member member, int wireType, int end) {
+        if (wireType != WireType.DELIMITED) {
+            return false;
+        }
+        int start = at;
+        try {
+            for (int valueEnd = endOfDelimited(end); at < valueEnd; ) {
+                int tag = tag(valueEnd);
+                Member inner = member.shape().wanted(tag >>> WireType.BITS);
+                if (inner != null && inner.field() == Field.DSA && (tag & 7) == WireType.DELIMITED) {
+                    return true;
+                }
+                skip(tag & 7, valueEnd);
+            }
+            return false;
+        } catch (MalformedRequest _) {
+            return false;
+        } finally {
+            at = start;
         }
     }
 
