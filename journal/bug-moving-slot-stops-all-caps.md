@@ -1,6 +1,6 @@
 # One moving slot stops every capped campaign
 
-Found by an independent tester, a model. State: Open. It is a regression of 721cce3c, as b3ad4fd6 passes. It costs bids, and gives no wrong answer.
+Found by an independent tester, a model. It is a regression of 721cce3c, as b3ad4fd6 passes. It costs bids, and gives no wrong answer.
 
 **Promise.** U2: the store may be a cluster.
 
@@ -10,4 +10,6 @@ Found by an independent tester, a model. State: Open. It is a regression of 721c
 
 **Relatives.** A slot whose keys are half moved stops the feeder too. By reading, b3ad4fd6 also stops once a script's keys lie on two servers.
 
-**Suggested fix.** Pass over the count of a bucket that answers `TRYAGAIN`, or leave only that bucket unsealed.
+**Fix.** The count of a bucket that answers `TRYAGAIN` waits until its slot has moved. Such a slot also refuses the look-up of a missing profile. The script is the test.
+
+**Left open.** A half-moved slot still stops the feeder.

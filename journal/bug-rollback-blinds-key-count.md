@@ -1,6 +1,6 @@
 # After a rollback, the count of profiles misses deletions
 
-Found by an independent tester, a model. State: Open. It is a gap in 721cce3c. b3ad4fd6 has no count, and fails too.
+Found by an independent tester, a model. It is a gap in 721cce3c. b3ad4fd6 has no count, and fails too.
 
 **Promise.** U16, and docs/users.md: the node rebuilds a store if even one profile is gone.
 
@@ -10,4 +10,6 @@ Found by an independent tester, a model. State: Open. It is a gap in 721cce3c. b
 
 **Relatives.** By reading, if the old release removed more profiles than it added, the second upgrade rebuilds a whole store.
 
-**Suggested fix.** Count again when the stored progress lacks the flag that 996f03a2 does not write. `ValkeyStore.decode` already tells that.
+**Fix.** A feeder that counts ends its progress in a second flag, and counts again where that is missing. The first flag would not do, as b3ad4fd6 writes it. `LostKeysTest.profilesAreCountedAgainAfterAnOlderReleaseHasFedTheStore` failed first.
+
+**Cost.** One scan after each such upgrade.

@@ -12,6 +12,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.StoreConfig;
 import org.tamberlane.profiles.feed.Catalog;
@@ -153,6 +156,23 @@ class LostKeysTest {
         }
         server.cli("del", "other");
         assertThat(progress()).isEqualTo(FED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void profilesAreCountedAgainAfterAnOlderReleaseHasFedTheStore(int itsFlags) throws Exception {
+        var bare = new WireWriter();
+        Progress.write(bare, FED);
+        String feeds = "redis.call('SET', 'tl:fed', redis.call('GET', 'tl:fed'):sub(1, %d))"
+                .formatted(bare.toBytes().length + itsFlags);
+        server.cli("eval", feeds, "0");
+        server.cli("set", "tl:newcomer", "its own profile.");
+        try (var store = open()) {
+            assertThat(store.progress().winRows()).isEqualTo(FED.winRows());
+            store.write(new long[0], new byte[0][], sealed(FED));
+        }
+        server.cli("del", "tl:newcomer");
+        assertThat(progress()).isEqualTo(Progress.NONE);
     }
 
     @Test

@@ -2,6 +2,7 @@ package org.tamberlane.profiles.store;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.lettuce.core.RedisCommandExecutionException;
 import io.lettuce.core.ScriptOutputType;
 import io.lettuce.core.cluster.SlotHash;
 import java.util.concurrent.CompletableFuture;
@@ -86,7 +87,16 @@ final class LossCheck {
                 .toArray(byte[][]::new);
         return valkey.commands
                 .<Boolean>eval(COUNT, ScriptOutputType.BOOLEAN, keys, values)
-                .toCompletableFuture();
+                .toCompletableFuture()
+                .exceptionallyCompose(e -> isOfMovingSlot(e)
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(e));
+    }
+
+    /** Its count can wait, since such a slot also refuses a bidder's look-up of a profile that it lacks. */
+    private static boolean isOfMovingSlot(Throwable failure) {
+        return failure instanceof RedisCommandExecutionException
+                && String.valueOf(failure.getMessage()).startsWith("TRYAGAIN");
     }
 
     static CompletableFuture<Finding> run(Valkey valkey, int bucket, boolean isOpening) {

@@ -156,6 +156,7 @@ public final class ValkeyStore implements Store {
             while (isLosingKeys()) {
                 Thread.sleep(QUIET);
             }
+            dropStaleCounts();
             var _ = isShort();
             for (int number = 0; number < valkey.buckets(); number++) {
                 var bucket = new Bucket(number, await(valkey.get(number, Valkey.TOKEN)));
@@ -288,6 +289,29 @@ public final class ValkeyStore implements Store {
                 .orElseThrow());
     }
 
+    /** An older release may have fed the store since it was counted. */
+    private void dropStaleCounts() throws IOException {
+        for (int number = 0; number < valkey.buckets(); number++) {
+            if (!isOfCountingFeeder(await(valkey.get(number, Valkey.PROGRESS)))) {
+                var _ = await(
+                        valkey.commands.del(valkey.key(number, Valkey.COUNT)).toCompletableFuture());
+            }
+        }
+    }
+
+    /** Such a feeder ends its progress in a second flag. */
+    private static boolean isOfCountingFeeder(byte[] progress) {
+        if (progress.length == 0) {
+            return false;
+        }
+        var in = new WireReader(progress);
+        var _ = Progress.read(in);
+        if (!in.atEnd()) {
+            var _ = in.flag();
+        }
+        return !in.atEnd();
+    }
+
     /** For the buckets that are new, have lost some, or were fed by an older release. */
     private void countProfiles() throws IOException {
         List<Bucket> uncounted = new ArrayList<>();
@@ -324,7 +348,7 @@ public final class ValkeyStore implements Store {
         var keys = new ArrayList<>(
                 List.of(valkey.key(bucket.number, Valkey.PROGRESS), valkey.key(bucket.number, Valkey.SEAL)));
         var values = new ArrayList<>(List.of(
-                progress.flag(true).toBytes(),
+                progress.flag(true).flag(true).toBytes(),
                 state.seal().encode(),
                 Long.toString(expiryMillis).getBytes(US_ASCII)));
         if (bucket.number == 0 && !state.catalog().equals(written)) {
