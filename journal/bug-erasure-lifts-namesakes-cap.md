@@ -1,6 +1,6 @@
 # An erasure lifts the cap of a namesake
 
-Found by an independent tester, a model. State: Open. It is a regression of c55f993e, as b3ad4fd6 passes.
+Found by an independent tester, a model. It is a regression of c55f993e, as b3ad4fd6 passes.
 
 **Promise.** R36, U16 and U18: each win counts, from the time of its notice. docs/privacy.md: another user whose id differs in letter case is not taken for new.
 
@@ -15,4 +15,6 @@ Found by an independent tester, a model. State: Open. It is a regression of c55f
 
 **Relatives.** The namesake also loses its place in every targeted list (U28, U33), now in capitals too. If `bob` and then `BOB` are erased, the `buyeruid` `bob` counts as a namesake, and gets no capped bid for a whole `per`.
 
-**Suggested fix.** Follow no links from an erasure of another letter case, and keep the other ids' wins in the feed. Let the doubt last for the horizon of notices too.
+**Fix.** That part of c55f993e is undone, with its doubt. Sparing links and lengthening the doubt would still have deleted another user's wins and places in lists. `UsersTest.anErasureSparesTheIdThatDiffersInCase` is back, and failed first.
+
+**Cost.** [The older bug](bug-erased-device-stays-listed.md) is open again.

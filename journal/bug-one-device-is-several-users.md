@@ -9,7 +9,7 @@
 **Fix.** `UserId` reads every id. An id is filed under one hash, and a bidder seeks it under those of all its spellings, and of all the ids of its `eids` source. One of them is always the hash that the last release took, so nothing stored is lost.
 
 An erasure names only hashes that can be no other user's, and leaves an entry in each profile, which hides the older entries of the id's other spellings. One of those hashes stands for the id as a device's, in any case. So `Kx7Qa` erases the `ifa` `kx7qa` and spares that `buyeruid`.
-That left a device's entries in place, which [a later fix](bug-erased-device-stays-listed.md) mends.
+Until `ledger upgrade` it names the lower case too, since older bidders know no such entry.
 
 | Weighed on paper | Why not |
 |---|---|

@@ -75,9 +75,7 @@ class UsersTest {
         api = TestUsers.api(dir, Format.NEWEST);
         assertThat(erase("Idempotency-Key", "k").expect(503).text("detail")).contains("a restore would undo");
 
-        TestUsers.copy(
-                api,
-                new UserHasher(TestUsers.KEY).spellings("bob", true).distinct().count());
+        TestUsers.copy(api, new UserHasher(TestUsers.KEY).erasedWith("bob").count());
         erase("Idempotency-Key", "k").expect(200);
     }
 
@@ -122,9 +120,9 @@ class UsersTest {
     }
 
     @Test
-    void anErasureTakesADeviceOutOfAListInEveryLetterCase() throws IOException {
+    void anErasureSparesTheIdThatDiffersInCase() throws IOException {
         api = TestUsers.api(dir);
-        assertThat(upload("a", "Kx7Qa\nkx7qa\nKX7QA\nann").text("members")).isEqualTo("4");
+        assertThat(upload("a", "Kx7Qa\nkx7qa").text("members")).isEqualTo("2");
         api.call("DELETE", "/v1/users/Kx7Qa", "").expect(200);
         assertThat(members()).isEqualTo("1");
     }

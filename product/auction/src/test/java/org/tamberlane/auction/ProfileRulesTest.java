@@ -37,7 +37,7 @@ class ProfileRulesTest {
                 market.exchange.withPrivacy(new PrivacyTerms(0, true, List.of("first.example", "second.example")));
         var audiences = new User.Audiences() {
             @Override
-            public boolean has(long audience, long afterMillis) {
+            public boolean has(long audience) {
                 return audience != Profile.keyOf("missing");
             }
 

@@ -27,9 +27,6 @@ public final class Profile {
     /** The head of an erasure. It hides the older entries of the id's other spellings. */
     public static final long ERASED = keyOf(" erased");
 
-    /** An erasure is dated so much earlier for the letter cases of its id that may be another user's. */
-    public static final long OTHER_CASE_MILLIS = 1;
-
     /** A bidder whose clock is no further ahead of the books dates its bids by that clock. */
     public static final long MOST_CLOCK_LEAD_MILLIS = 1_500;
 

@@ -85,12 +85,8 @@ final class Changes {
                 .toArray();
     }
 
-    /** The latest first, so that a namesake's erasure shows before it takes anything. */
     long[] erasedUsers() {
-        return erasedUntilByUser.entrySet().stream()
-                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-                .mapToLong(Map.Entry::getKey)
-                .toArray();
+        return erasedUntilByUser.keySet().stream().mapToLong(Long::longValue).toArray();
     }
 
     /** Has an erased user's wins leave the profiles of the other ids that they were filed under. */

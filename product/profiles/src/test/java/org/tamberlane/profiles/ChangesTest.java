@@ -90,17 +90,6 @@ class ChangesTest {
     }
 
     @Test
-    void theDatesOfUploadsChangeNoDigest() {
-        for (long ends : new long[] {0, 9}) {
-            var dated = new Catalog(List.of(new Catalog.Item(1, 10, 1, ends, 5), new Catalog.Item(2, 20, 2, 0, 6)));
-            var plain = new Catalog(List.of(new Catalog.Item(1, 10, 1, ends), new Catalog.Item(2, 20, 2)));
-            assertThat(Catalog.decode(dated.encode())).isEqualTo(dated);
-            assertThat(Catalog.decode(plain.encode())).isEqualTo(plain);
-            assertThat(dated.digest()).isEqualTo(plain.digest());
-        }
-    }
-
-    @Test
     void expiredWinsAndListsOutOfUseGo() {
         feed(List.of(), List.of(page(LIST, 9_000), page(Profile.keyOf("old"), 1)), win(59, 0, 1), win(61, 0, 1));
 

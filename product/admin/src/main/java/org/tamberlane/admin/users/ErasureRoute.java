@@ -59,25 +59,25 @@ record ErasureRoute(UserShard home, Stalls stalls) {
                 ? Math.min(Math.max(leadMillis, 0) + Profile.MOST_CLOCK_LEAD_MILLIS, MOST_LAG_MILLIS)
                 : MOST_LAG_MILLIS;
         long doubtMillis = lagMillis + (agrees ? Math.max(-leadMillis, 0) : 0) + MARGIN_MILLIS;
-        // They may be another user's buyeruid, whose bidders tell that by the earlier date.
-        List<Long> ofOtherCases = hasher.spellings(call.id(), true)
+        List<Long> hidden = hasher.spellings(call.id(), true)
                 .distinct()
                 .boxed()
                 .filter(user -> !users.contains(user))
                 .toList();
-        long erasedMillis = Stream.concat(users.stream(), ofOtherCases.stream())
-                .mapToLong(user -> home.read(
-                        state -> pastListsOf(user, nowMillis + lagMillis - Profile.OTHER_CASE_MILLIS, state.users())))
+        long erasedMillis = Stream.concat(users.stream(), hidden.stream())
+                .mapToLong(user -> home.read(state -> pastListsOf(user, nowMillis + lagMillis, state.users())))
                 .max()
                 .orElseThrow();
-        List<Erasure> erasures = Stream.concat(
-                        users.stream().map(user -> new Erasure(user, erasedMillis + Profile.OTHER_CASE_MILLIS)),
-                        ofOtherCases.stream().map(user -> new Erasure(user, erasedMillis)))
-                .toList();
+        List<Erasure> erasures =
+                users.stream().map(user -> new Erasure(user, erasedMillis)).toList();
 
         call.ticket().moveTo(Lane.EDIT, 0);
         home.commit(
-                call, fence, CampaignWrite.ANY_VERSION, key, conditions -> new UserCommand.Erase(erasures, conditions));
+                call,
+                fence,
+                CampaignWrite.ANY_VERSION,
+                key,
+                conditions -> new UserCommand.Erase(erasures, conditions, hidden));
         // No cut may queue behind the waits.
         call.ticket().moveTo(Lane.NONE, 0);
         if (home.hasFormat(Format.FENCED_USERS)) {

@@ -41,8 +41,7 @@ public final class User {
 
     /** The audiences that are in force. */
     public interface Audiences {
-        /** Whether it has a list that no erasure up to that time can have touched. */
-        boolean has(long audience, long afterMillis);
+        boolean has(long audience);
 
         /** Zero if the list is not in force. */
         long audienceOf(long list);
@@ -83,9 +82,6 @@ public final class User {
     private final LongArrayList otherHashes = new LongArrayList();
 
     private final LongArrayList tails = new LongArrayList();
-
-    /** Entries up to then may have gone with another user's erasure. Or -1. */
-    private long doubtedUntilMillis = -1;
 
     private boolean canBeCounted;
     private @Nullable Ids ids;
@@ -141,14 +137,6 @@ public final class User {
         }
     }
 
-    /** Takes the profile of the device with that id's text, after those of its spellings. */
-    public void addNamesake(int id, byte[] profile) {
-        long ownMillis = erasedMillisOf(id);
-        if (ownMillis < erasedMillis(profile)) {
-            doubtedUntilMillis = Math.max(doubtedUntilMillis, ownMillis);
-        }
-    }
-
     public Status status() {
         if (!resolved) {
             resolved = true;
@@ -175,7 +163,7 @@ public final class User {
 
     /** Whether an audience's absence from the {@link #memberships} can be relied on. */
     public boolean shows(long audience) {
-        return showsAudiences() && Objects.requireNonNull(audiences).has(audience, doubtedUntilMillis);
+        return showsAudiences() && Objects.requireNonNull(audiences).has(audience);
     }
 
     public boolean mayBeTargeted() {
@@ -200,7 +188,7 @@ public final class User {
 
     /** The wins under a cap's key after a time, and this response's bids. If some may be missing, it is more than any cap. */
     public int impressions(long key, long afterMillis) {
-        if (!canBeCounted || doubtedUntilMillis > Math.max(afterMillis, -1)) {
+        if (!canBeCounted) {
             return Profile.MOST_ENTRIES;
         }
         tails.clear();
@@ -252,7 +240,6 @@ public final class User {
         hiddenUntilMillis.clear();
         otherHashes.clear();
         canBeCounted = true;
-        doubtedUntilMillis = -1;
         entries = 0;
         memberships.clear();
         ofThisResponse.clear();
@@ -296,7 +283,7 @@ public final class User {
 
     private long hiddenMillis(int place) {
         long latest = erasedMillisOf(idOfFound.getInt(place));
-        return latest > erasedUntilMillis.getLong(place) + Profile.OTHER_CASE_MILLIS ? latest : -1;
+        return latest > erasedUntilMillis.getLong(place) ? latest : -1;
     }
 
     /** The latest of that id's spellings, or -1. */

@@ -34,7 +34,7 @@ public final class LookUps implements User.Profiles {
 
     private static final int USERS_PER_QUESTION = 256;
 
-    /** The spellings and namesakes of all its ids. A request with more gets no profile. */
+    /** The spellings of all its ids. A request with more gets no profile. */
     private static final int USERS_PER_REQUEST = 96;
 
     /** More are under way only if the store has stopped answering. */
@@ -60,7 +60,7 @@ public final class LookUps implements User.Profiles {
     /** The hashes of the last request, with each spelling once. */
     private final LongArrayList sought = new LongArrayList();
 
-    /** The place of each one's id, or its complement for a namesake. */
+    /** The place of each one's id. */
     private final IntArrayList idOfSought = new IntArrayList();
 
     /** For each of its ids, the hash that wins are filed under from format 8. */
@@ -183,11 +183,6 @@ public final class LookUps implements User.Profiles {
             if (count > 0) {
                 filed.add(spellings[keyed.placeOfWins()]);
             }
-            long namesake = keyed.namesake();
-            if (namesake != UserHasher.NO_USER) {
-                sought.add(namesake);
-                idOfSought.add(~i);
-            }
         }
     }
 
@@ -200,12 +195,7 @@ public final class LookUps implements User.Profiles {
                 return User.Status.UNAVAILABLE;
             }
             common = common.and(seal);
-            int id = idOfSought.getInt(place - question.starts[resumedPlace]);
-            if (id < 0) {
-                user.addNamesake(~id, question.profiles[place]);
-            } else {
-                user.addProfile(id, question.profiles[place]);
-            }
+            user.addProfile(idOfSought.getInt(place - question.starts[resumedPlace]), question.profiles[place]);
         }
         user.setSeal(
                 store.audiencesUnder(Objects.requireNonNull(common)), common.wallMillis(), common.mayLackErasures());

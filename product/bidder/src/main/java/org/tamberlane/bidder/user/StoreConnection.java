@@ -1,6 +1,7 @@
 package org.tamberlane.bidder.user;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -54,21 +55,20 @@ public final class StoreConnection {
     private record Place(
             String node, Address address, @Nullable StoreConfig store) {}
 
-    private record Lists(long digest, Long2LongOpenHashMap audienceByList, Long2LongOpenHashMap millisByAudience)
+    private record Lists(long digest, Long2LongOpenHashMap audienceByList, LongOpenHashSet audiences)
             implements User.Audiences {
         static Lists of(Catalog catalog) {
-            var lists = new Lists(catalog.digest(), new Long2LongOpenHashMap(), new Long2LongOpenHashMap());
+            var lists = new Lists(catalog.digest(), new Long2LongOpenHashMap(), new LongOpenHashSet());
             for (Catalog.Item item : catalog.items()) {
                 lists.audienceByList.put(item.list(), item.audience());
-                lists.millisByAudience.put(
-                        item.audience(), item.isExpired() ? Long.MAX_VALUE : item.uploadedWallMillis());
+                lists.audiences.add(item.audience());
             }
             return lists;
         }
 
         @Override
-        public boolean has(long audience, long afterMillis) {
-            return millisByAudience.getOrDefault(audience, -1) > afterMillis;
+        public boolean has(long audience) {
+            return audiences.contains(audience);
         }
 
         @Override

@@ -129,18 +129,13 @@ class LookUpsTest implements StoreReader, Postponed {
     }
 
     @Test
-    void aBuyerWhoseEntriesWentWithAnothersErasureIsNotTakenForNew() {
+    void aBuyersWinsOutlastTheErasureOfAnotherLetterCase() {
         context.user.setIds((kind, _) -> kind == User.IdKind.BUYER ? ids : List.of());
         long cap = Profile.keyOf("cap");
-        stored.put(HASHER.hash("ann"), entry(Profile.ERASED, 10));
+        stored.put(HASHER.hash("ann"), entry(Profile.head(cap, 24), 10));
         HASHER.erasedWith("Ann").forEach(user -> stored.put(user, entry(Profile.ERASED, 11)));
         askAndWait();
-        assertThat(context.user.impressions(cap, 9)).isEqualTo(Profile.MOST_ENTRIES);
-        assertThat(context.user.impressions(cap, 10)).isZero();
-
-        HASHER.erasedWith("ann").forEach(user -> stored.put(user, entry(Profile.ERASED, 21)));
-        askAndWait();
-        assertThat(context.user.impressions(cap, 9)).as("after its own erasure").isZero();
+        assertThat(context.user.impressions(cap, 9)).isEqualTo(1);
     }
 
     @Test

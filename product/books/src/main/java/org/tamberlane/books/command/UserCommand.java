@@ -64,7 +64,7 @@ public sealed interface UserCommand extends Command {
         }
     }
 
-    /** @param hidden in older entries, spellings of the id that stay in their lists but no longer count for a device */
+    /** @param hidden the id's other spellings, which stay in their lists but no longer count for a device */
     record Erase(List<Erasure> erasures, Conditions conditions, List<Long> hidden) implements UserCommand {
         public Erase(List<Erasure> erasures, Conditions conditions) {
             this(erasures, conditions, List.of());

@@ -33,7 +33,6 @@ public final class UserHasher {
     private final ByteBuffer view = ByteBuffer.wrap(digest);
     private final long fingerprint;
     private int placeOfWins;
-    private boolean mayBeDevice;
 
     public UserHasher(String key) {
         hmac = new Hmac(key.getBytes(UTF_8));
@@ -64,7 +63,6 @@ public final class UserHasher {
     public int spellings(byte[] bytes, int from, int length, boolean ofDevice, long[] into) {
         placeOfWins = 0;
         Kind kind = id.read(bytes, from, length);
-        mayBeDevice = kind == Kind.TEXT && !ofDevice;
         if (kind == Kind.NOBODY) {
             return 0;
         }
@@ -92,14 +90,6 @@ public final class UserHasher {
     /** Which of the last {@link #spellings} its wins are filed under from format 8. The erasure of that id names this one. */
     public int placeOfWins() {
         return placeOfWins;
-    }
-
-    /**
-     * The device with the same text as the id of the last {@link #spellings}, or {@link #NO_USER} if that id is a device's or has no
-     * letter case. The device's erasure may take this user's entries too.
-     */
-    public long namesake() {
-        return mayBeDevice ? hashOfDevice() : NO_USER;
     }
 
     public LongStream spellings(String text, boolean ofDevice) {

@@ -252,12 +252,7 @@ public final class UserFeed {
                 serial,
                 page);
         var catalog = new Catalog(audiences.stream()
-                .map(each -> new Catalog.Item(
-                        each.key(),
-                        each.listInForce(),
-                        each.serial(),
-                        each.endsWallMillis(),
-                        each.uploadedWallMillis()))
+                .map(each -> new Catalog.Item(each.key(), each.listInForce(), each.serial(), each.endsWallMillis()))
                 .toList());
         return new Batch(
                 ask.id(),

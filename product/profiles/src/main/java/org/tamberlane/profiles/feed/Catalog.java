@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.tamberlane.books.users.Audience;
 import org.tamberlane.escrow.wire.WireReader;
@@ -18,24 +17,15 @@ public record Catalog(List<Item> items) {
     /**
      * @param audience the key of its id
      * @param endsWallMillis zero if the list never ends, and before format 8
-     * @param uploadedWallMillis zero if an older node left it out
      */
-    public record Item(long audience, long list, long serial, long endsWallMillis, long uploadedWallMillis) {
-        public Item(long audience, long list, long serial, long endsWallMillis) {
-            this(audience, list, serial, endsWallMillis, 0);
-        }
-
+    public record Item(long audience, long list, long serial, long endsWallMillis) {
         public Item(long audience, long list, long serial) {
             this(audience, list, serial, 0);
         }
 
         /** An expired list has nothing to load. */
         private boolean isLoadedBefore(long nextSerial) {
-            return serial < nextSerial || isExpired();
-        }
-
-        public boolean isExpired() {
-            return list == Audience.EXPIRED;
+            return serial < nextSerial || list == Audience.EXPIRED;
         }
     }
 
@@ -58,7 +48,8 @@ public record Catalog(List<Item> items) {
      */
     public Catalog at(long wallMillis) {
         return new Catalog(items.stream()
-                .filter(item -> item.endsWallMillis == 0 || item.endsWallMillis > wallMillis || item.isExpired())
+                .filter(item ->
+                        item.endsWallMillis == 0 || item.endsWallMillis > wallMillis || item.list == Audience.EXPIRED)
                 .toList());
     }
 
@@ -67,7 +58,7 @@ public record Catalog(List<Item> items) {
                 items.stream().filter(Set.copyOf(other.items)::contains).toList());
     }
 
-    /** It starts with a digest. That leaves out the dates of the uploads, which older nodes pass over. */
+    /** It starts with the digest of the rest. */
     public byte[] encode() {
         WireWriter fields = new WireWriter()
                 .list(
@@ -75,20 +66,12 @@ public record Catalog(List<Item> items) {
                         (out, item) ->
                                 out.number(item.audience).number(item.list).number(item.serial));
         // Without them the digest is the one that a node of format 7 works out.
-        boolean hasEnds = items.stream().anyMatch(item -> item.endsWallMillis != 0);
-        if (hasEnds) {
+        if (items.stream().anyMatch(item -> item.endsWallMillis != 0)) {
             items.forEach(item -> fields.number(item.endsWallMillis));
-        }
-        long digest = UUID.nameUUIDFromBytes(fields.toBytes()).getLeastSignificantBits();
-        if (items.stream().anyMatch(item -> item.uploadedWallMillis != 0)) {
-            if (!hasEnds) {
-                items.forEach(_ -> fields.number(0));
-            }
-            items.forEach(item -> fields.number(item.uploadedWallMillis));
         }
         byte[] rest = fields.toBytes();
         return ByteBuffer.allocate(Long.BYTES + rest.length)
-                .putLong(digest)
+                .putLong(UUID.nameUUIDFromBytes(rest).getLeastSignificantBits())
                 .put(rest)
                 .array();
     }
@@ -96,12 +79,11 @@ public record Catalog(List<Item> items) {
     public static Catalog decode(byte[] bytes) {
         var fields = new WireReader(bytes, Long.BYTES, bytes.length);
         List<Item> items = fields.list(in -> new Item(in.number(), in.number(), in.amount()));
-        LongSupplier added = () -> fields.atEnd() ? 0 : fields.amount();
-        List<Item> ending = items.stream()
-                .map(item -> new Item(item.audience, item.list, item.serial, added.getAsLong()))
-                .toList();
-        return new Catalog(ending.stream()
-                .map(item -> new Item(item.audience, item.list, item.serial, item.endsWallMillis, added.getAsLong()))
-                .toList());
+        return new Catalog(
+                fields.atEnd()
+                        ? items
+                        : items.stream()
+                                .map(item -> new Item(item.audience, item.list, item.serial, fields.amount()))
+                                .toList());
     }
 }
