@@ -131,7 +131,7 @@ class LostKeysTest {
 
     @Test
     void aStoreThatTheLastReleaseFedIsGivenEveryErasureAgain() throws Exception {
-        delete("redis.call('SET', 'tl:fed', redis.call('GET', 'tl:fed'):sub(1, -2))");
+        delete("redis.call('SET', 'tl:fed', redis.call('GET', 'tl:fed'):sub(1, -3))");
         assertThat(progress()).isEqualTo(new Progress(1, FED.winRows(), 0, 0, 0));
     }
 
