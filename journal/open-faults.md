@@ -31,6 +31,7 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 
 - A list from a false date passes that date to erasures (`users_false_dated_list_lifts_cap`), and one that is uploaded in the first second after a long outage can end early (`UserBookTest`).
 - A large store takes hours to rebuild, and then misses wins that are past `win_retention`.
+- An erasure in another letter case hides the entries of an `ifa` that is no UUID or hex number, and does not delete them (`users_erased_device_stays_listed`).
 - A list's `ifa` in mixed case that is no UUID or hex number matches only requests in that case, and an erasure in another only hides it (`UserHasherTest`).
 - An unlisted profiles node that hands in an erasure while the ledger awaits `confirm-time` drops that user's later wins (`FeederFaultsTest`).
 - During an upgrade, old bidders miss what new nodes file for ids in braces, quotes or spaces (`UserHasherTest`). Until its profiles node is upgraded, a new bidder can find a user who was erased under another spelling.
