@@ -633,3 +633,26 @@ The project's README says which are still open.
 | [bug-time-stays-behind-after-boots](bug-time-stays-behind-after-boots.md) | The ledger's time can stay seconds behind after many boots |
 | [open-faults](open-faults.md) | More open faults |
 | [unreleased-features](unreleased-features.md) | Features and speed work that were never released |
+
+## Found in b3ad4fd6
+
+- [Fixes that were built, and taken out again](withheld-fixes.md)
+- [A YAML alias in the fleet file is read as its own name](bug-alias-read-as-its-name.md)
+- [After a restore of an older backup, `ledger backup` replaces the newer one](bug-backup-replaces-later-history.md)
+- [The date stands still while ledger nodes can't reach the leader's link port](bug-cut-link-ports-stop-the-date.md)
+- [A foreign win whose multiplier never comes does not reconcile](bug-foreign-screen-never-reconciles.md)
+- [One more win lets `ledger settle` charge the write-offs that were accepted](bug-late-win-reopens-accepted-write-off.md)
+- [A mistaken `ledger init` empties the bidders' spools](bug-mistaken-init-empties-spools.md)
+- [A former leader logs old reports, which undo a raised horizon](bug-old-reports-undo-settings.md)
+- [An erasure misses the lists of an earlier user key](bug-old-user-key-undoes-erasure.md)
+- [An order's edit that ends an outage across midnight changes yesterday's budget](bug-order-edit-after-outage-changes-yesterday.md)
+- [An order that leaves an eastern zone loses yesterday's budget](bug-order-leaving-zone-changes-yesterday.md)
+- [A removed member can't be added at its new address](bug-removed-member-keeps-old-address.md)
+- [The repeat of a file that changed an ad lifts its rejection](bug-repeated-file-lifts-rejection.md)
+- [A restore does not renew the horizon of bids that were open at the backup](bug-restore-shortens-open-bids-horizon.md)
+- [A bidder that missed a key's rotation refuses true wins as it starts](bug-returning-bidder-refuses-wins.md)
+- [Refused wins of a date that a restore skipped use up today's budget](bug-skipped-day-refusals-take-today.md)
+- [A price above the bid is charged in full if the multiplier is smaller than reserved](bug-small-multiplier-hides-price-above-bid.md)
+- [A store that restarts with its clock behind revives an old seal](bug-store-clock-revives-seal.md)
+- [`ledger backup` replaces another ledger's backup if it can't read it](bug-unreadable-backup-is-replaced.md)
+- [`NA` in a notice is read as a CPM of $4](bug-word-read-as-price.md)

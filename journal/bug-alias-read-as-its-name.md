@@ -13,8 +13,10 @@ No exchange fills that in, so a win of $0.002 was charged at its bid of $0.01.
 
 **Script.** `config_alias_read_as_its_name`.
 
-**Fix.** The mapper uses Jackson's `YAMLAnchorReplayingFactory`, which follows aliases and merge keys, and refuses an alias without an anchor. The tester's lead was true too: settings in a second document, after `---`, were passed over. Such a file is now refused.
+**Fix.** An alias is refused, with its line. So are settings after a line of `---`, which were passed over.
 
-**Tests.** Three in `FleetConfigTest`, which failed first.
+**What failed.** Jackson's `YAMLAnchorReplayingFactory` came first. A second tester, a model, showed that it silently drops an alias inside an anchor.
 
-**Cost.** A file that ran with an alias's name now runs with its value, so an aliased `data_dir` or key file changes. The changelog has that step.
+**Tests.** `FleetConfigTest.anAliasIsRefused`, whose inputs were seen to be misread first, and `aSecondDocumentIsRefusedUnlessItIsEmpty`, which failed first.
+
+**Cost.** A file with an alias must be edited before the upgrade.

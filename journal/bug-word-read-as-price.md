@@ -12,8 +12,10 @@ Found by an independent tester, a model. It came with [the reading of base64](bu
 
 **Wrong guesses.** `NULL`, `None`, `NaN` and `Nil` decode to no number, and are flagged.
 
-**Fix.** Base64 without its padding is decoded only if the exchange's macro asks for it. Padded text still is, whatever the macro, since tokens don't say which macro their bid had.
+**Fix.** Text of under four characters is decoded only if the exchange's macro asks for base64.
 
-**Test.** Three rows of `PriceFormatTest`, which fail without the fix.
+**What failed.** The first fix asked that of all unpadded text. A second tester, a model, showed that any new price setting then hid open bids' prices, as `under` dropped the macro. It now keeps it.
 
-**Cost.** If the macro is changed while bids are open, their unpadded prices are unreadable, and are charged at the bid with a flag.
+**Tests.** Three rows of `PriceFormatTest.unknownPrices`, which fail without the fix.
+
+**Cost.** If the macro is changed while bids are open, such a short price is charged at the bid, with a flag.

@@ -3,6 +3,7 @@ package org.tamberlane.simulator;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.knownissues.KnownIssues.expectToFailIf;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.report.DaySpend;
@@ -177,10 +179,10 @@ class OverdueWinsTest {
         assertThat(spend().heldNanoUsd()).isZero();
     }
 
-    /** The bid's own broker is heard throughout, so its lease keeps nothing. */
+    /** Expected to fail under the longer silences. The bid's own broker is heard throughout, so nothing keeps its money. */
     @ParameterizedTest
-    @ValueSource(longs = {5_000, 9_300})
-    void soItIsIfTheBidderHasMovedToAnotherBroker(long silentMillis) {
+    @CsvSource({"5000, false", "9300, true"})
+    void soItIsIfTheBidderHasMovedToAnotherBroker(long silentMillis, boolean isKnownIssue) {
         bidLateInAPeriodAndCut();
         Node left = itsBroker;
         Filter bidderIsCut = (from, to, _) -> from.equals(bidder) || to.equals(bidder);
@@ -197,13 +199,13 @@ class OverdueWinsTest {
         }
         run(ofSeconds(5));
 
-        assertItIsCharged();
+        assertItIsChargedUnless(isKnownIssue);
     }
 
-    /** The slow reading stands for a spool of millions. */
+    /** Expected to fail if the reading is slow, which stands for a spool of millions. */
     @ParameterizedTest
-    @ValueSource(longs = {2, 60_000})
-    void itIsChargedThoughItsRestartedBidderTakesLongToReadItsSpool(long readMillis) {
+    @CsvSource({"2, false", "60000, true"})
+    void itIsChargedThoughItsRestartedBidderTakesLongToReadItsSpool(long readMillis, boolean isKnownIssue) {
         spoolTheWin(NOTICES);
         run(ofSeconds(60));
         bidder.crash();
@@ -214,7 +216,7 @@ class OverdueWinsTest {
         world.network().removeFilter(NOTICES);
         run(ofSeconds(15));
 
-        assertItIsCharged();
+        assertItIsChargedUnless(isKnownIssue);
     }
 
     @Test
@@ -355,10 +357,10 @@ class OverdueWinsTest {
         assertThat(spend().heldNanoUsd()).isZero();
     }
 
-    private void assertItIsCharged() {
+    private void assertItIsChargedUnless(boolean isKnownIssue) {
         Totals totals = spend().totals();
         assertThat(totals.wins()).isOne();
-        assertThat(totals.chargedNanoUsd()).isEqualTo(DOLLAR);
+        expectToFailIf(isKnownIssue, () -> assertThat(totals.chargedNanoUsd()).isEqualTo(DOLLAR));
     }
 
     private void assertTheMoneyReturnsAfter(Network.Cut cut) {

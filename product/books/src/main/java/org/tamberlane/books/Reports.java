@@ -116,8 +116,7 @@ public final class Reports {
                             unsettled.roomNanoUsd(book, day),
                             book.groups().stream()
                                     .map(group -> group.group().id())
-                                    .toList(),
-                            unsettled.groupsStated()));
+                                    .toList()));
                 }
             }
         });

@@ -77,7 +77,6 @@ public final class Replica<R> implements Closeable {
     private final Roster roster;
     private final Thread watch;
     private volatile Set<String> listed;
-    private Map<String, String> listedAddresses = Map.of();
     private volatile boolean running;
 
     /**
@@ -178,8 +177,7 @@ public final class Replica<R> implements Closeable {
     }
 
     /** Takes up a later list of nodes, as in {@link ReplicaSettings#members}. That changes no vote. */
-    public synchronized void follow(Map<String, String> addressByName) {
-        listedAddresses = Map.copyOf(addressByName);
+    public void follow(Map<String, String> addressByName) {
         listed = Set.copyOf(addressByName.keySet());
         roster.follow(addressByName, this::isMember);
         lineage.relist(roster.probers().size() + 1);
@@ -336,19 +334,6 @@ public final class Replica<R> implements Closeable {
     }
 
     /** When its applying or its writing thread throws, Ratis has that thread wait for itself to end, and tells nobody. */
-    /** A member keeps its old address only until it is removed. */
-    private synchronized void followRemovals() {
-        if (running && listedAddresses.keySet().stream().anyMatch(name -> !isMember(name) && hasMoved(name))) {
-            follow(listedAddresses);
-        }
-    }
-
-    private boolean hasMoved(String name) {
-        return roster.address(name)
-                .filter(known -> !known.equals(listedAddresses.get(name)))
-                .isPresent();
-    }
-
     private void watchRaft() {
         try {
             while (logs.stream().allMatch(ReplicatedLog::isAlive)) {
@@ -362,7 +347,6 @@ public final class Replica<R> implements Closeable {
                         && guards.stream().allMatch(ShardGuard::hasDeparted)) {
                     throw new IOException("This node has been replaced, and is no longer a member");
                 }
-                followRemovals();
                 Thread.sleep(WATCH_INTERVAL);
             }
             fail(new IOException(ShardMachine.RAFT_STOPPED));

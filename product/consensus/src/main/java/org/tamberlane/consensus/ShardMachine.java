@@ -57,6 +57,9 @@ import org.tamberlane.consensus.storage.SnapshotFiles;
 final class ShardMachine<R> extends BaseStateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(ShardMachine.class);
 
+    /** An entry costs about as much to replay as this many bytes in it do. So an idle log is trimmed too. */
+    private static final int ENTRY_OVERHEAD_BYTES = 4096;
+
     /** Ratis closes a shard first and says why afterwards, if at all. */
     static final String RAFT_STOPPED = "Raft stopped, because of an error logged above";
 
@@ -65,17 +68,19 @@ final class ShardMachine<R> extends BaseStateMachine {
     private final ReplicatedState<R> state;
     private final ShardFolder folder;
     private final SnapshotFiles snapshots;
-    private final SnapshotSchedule schedule;
+    private final long snapshotEveryBytes;
     private final EpochCheck epochCheck;
     private final Consumer<Throwable> onFailure;
     private final Map<Long, CompletableFuture<R>> resultsByCallId = new ConcurrentHashMap<>();
     private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
     private final Object publishing = new Object();
+    private long bytesSinceSnapshot;
     private long markedNanos = System.nanoTime();
     private @Nullable Thread snapshotWriter;
     private volatile @Nullable Thread applying;
     private volatile boolean areMembersProtected;
     private volatile boolean installing;
+    private volatile long restedNanos = System.nanoTime();
 
     /** Ratis tells of no sync's end, so each counts until the next begins. */
     private final DiskWaits syncs = new DiskWaits();
@@ -99,7 +104,7 @@ final class ShardMachine<R> extends BaseStateMachine {
         this.state = state;
         this.folder = folder;
         this.snapshots = new SnapshotFiles(folder);
-        this.schedule = new SnapshotSchedule(snapshotEveryBytes, System.nanoTime());
+        this.snapshotEveryBytes = snapshotEveryBytes;
         this.onFailure = onFailure;
     }
 
@@ -205,7 +210,7 @@ final class ShardMachine<R> extends BaseStateMachine {
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         maybeMarkCommitted();
-        maybeSnapshot(bytes.size());
+        maybeSnapshot(bytes.size() + ENTRY_OVERHEAD_BYTES);
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
 
@@ -300,13 +305,12 @@ final class ShardMachine<R> extends BaseStateMachine {
 
     private void load() throws IOException {
         SingleFileSnapshotInfo latest = installing ? snapshots.loadLatestSnapshot() : snapshots.getLatestSnapshot();
-        schedule.restart();
+        bytesSinceSnapshot = 0;
         if (latest == null) {
             state.reset();
             return;
         }
         snapshots.verify(latest);
-        schedule.sized(Files.size(latest.getFile().getPath()));
         try (InputStream in = snapshots.open(latest)) {
             state.restore(in);
         } catch (IOException | RuntimeException e) {
@@ -339,10 +343,11 @@ final class ShardMachine<R> extends BaseStateMachine {
     }
 
     private void maybeSnapshot(int appliedBytes) {
-        schedule.applied(appliedBytes);
-        if ((snapshotWriter == null || !snapshotWriter.isAlive())
-                && schedule.isDue(snapshots.isRenewalWanted(), System.nanoTime())) {
-            schedule.restart();
+        bytesSinceSnapshot += appliedBytes;
+        if ((bytesSinceSnapshot >= snapshotEveryBytes || snapshots.isRenewalWanted())
+                && (snapshotWriter == null || !snapshotWriter.isAlive())
+                && System.nanoTime() - restedNanos >= 0) {
+            bytesSinceSnapshot = 0;
             TermIndex through = getLastAppliedTermIndex();
             ReplicatedState.Snapshot snapshot = state.beginSnapshot();
             snapshotWriter = Thread.ofPlatform().name("snapshot").daemon().start(() -> save(snapshot, through));
@@ -354,8 +359,8 @@ final class ShardMachine<R> extends BaseStateMachine {
             long startNanos = System.nanoTime();
             MD5Hash checksum = snapshots.write(snapshot);
             boolean readsBack = readsBack();
-            schedule.sized(Files.size(folder.unfinishedSnapshot()));
-            schedule.written(startNanos, System.nanoTime());
+            // However large the state, writing it takes at most a quarter of the time.
+            restedNanos = startNanos + 4 * (System.nanoTime() - startNanos);
             SingleFileSnapshotInfo previous = snapshots.getLatestSnapshot();
             synchronized (publishing) {
                 if (installing || !readsBack) {

@@ -13,7 +13,6 @@ import org.tamberlane.node.config.ProfilesConfig;
 import org.tamberlane.node.config.StoreConfig;
 import org.tamberlane.node.link.Links;
 import org.tamberlane.profiles.store.OwnStore;
-import org.tamberlane.profiles.store.Owner;
 import org.tamberlane.profiles.store.Store;
 import org.tamberlane.profiles.store.ValkeyStore;
 
@@ -102,29 +101,20 @@ final class ProfilesService implements Service {
         }
     }
 
-    /** Returns when the fleet file names another store, or other nodes. */
+    /** Returns when the fleet file names another store. */
     private void feed(@Nullable StoreConfig config) throws IOException, InterruptedException {
         String self = node.self().name() + " at " + node.self().linkAddress();
-        Owner fleet = Owner.of(node.fleet());
-        try (Store store = config == null
-                ? ownStore
-                : new ValkeyStore(config, self, fleet.with(node.self().dataDir()))) {
+        try (Store store = config == null ? ownStore : new ValkeyStore(config, self)) {
             var feeder = new Feeder(
                     node.self().region(),
                     ledger,
                     store,
                     erasures,
                     new LastCatalog(node.self().dataDir().resolve("lists")));
-            while (Objects.equals(config, storeConfig()) && fleet.equals(Owner.of(node.fleet()))) {
+            while (Objects.equals(config, storeConfig())) {
                 if (!feedBatch(feeder)) {
                     Thread.sleep(REST);
                 }
-            }
-        } catch (Store.ForeignException e) {
-            // To try again would take the store as it restarts empty.
-            noteTrouble(String.valueOf(e.getMessage()));
-            while (Objects.equals(config, storeConfig())) {
-                Thread.sleep(RETRY);
             }
         }
     }

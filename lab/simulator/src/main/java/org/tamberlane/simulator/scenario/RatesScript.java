@@ -154,17 +154,15 @@ final class RatesScript extends Script implements Observer {
         if (dice.chance(0.8)) {
             long bidCpm = 1000 * bidNanos;
             long cpm = dice.chance(0.4) ? bidCpm : dice.between(1, dice.chance(0.1) ? 2 * bidCpm : bidCpm);
-            // Some are billed for half an impression.
-            long parts = cpm % 7 == 0 ? 2 : 1;
-            billedByBid.put(bid.id(), exactly(cpm, 1, parts * 1000, RoundingMode.CEILING));
-            costByBid.put(bid.id(), exactly(cpm, rate, parts * 1000 * Rates.OF_DOLLAR, RoundingMode.CEILING));
+            billedByBid.put(bid.id(), exactly(cpm, 1, 1000, RoundingMode.CEILING));
+            costByBid.put(bid.id(), exactly(cpm, rate, 1000 * Rates.OF_DOLLAR, RoundingMode.CEILING));
             if (dice.chance(0.3)) {
-                send(Notice.Kind.UNPRICED_WIN, bid, bidCpm, rate, 0);
+                send(Notice.Kind.UNPRICED_WIN, bid, bidCpm, rate);
             } else if (cpm % 3 == 0) {
-                send(Notice.Kind.WIN_WITHOUT_MULTIPLIER, bid, cpm, rate, cpm % 9 == 0 ? 0 : Notice.NO_MULTIPLIER);
+                send(Notice.Kind.WIN_WITHOUT_MULTIPLIER, bid, cpm, rate);
             }
             do {
-                send(Notice.Kind.WIN, bid, cpm, rate, parts == 1 ? 0 : bid.quantityMillionths() / parts);
+                send(Notice.Kind.WIN, bid, cpm, rate);
             } while (dice.chance(0.2));
         }
     }
@@ -182,16 +180,14 @@ final class RatesScript extends Script implements Observer {
                         bid));
     }
 
-    private void send(Notice.Kind kind, Bid bid, long cpmNanos, long rate, long stated) {
-        long millionths = stated > 0 ? stated : bid.quantityMillionths();
+    private void send(Notice.Kind kind, Bid bid, long cpmNanos, long rate) {
         var notice = new Notice(
                 kind,
                 bid,
-                Conversion.costNanos(cpmNanos, millionths, rate),
+                Conversion.costNanos(cpmNanos, bid.quantityMillionths(), rate),
                 world.wallMillis(),
                 TakenBy.NONE,
-                bid.foreign().exists() ? Conversion.billNanos(cpmNanos, millionths) : 0,
-                stated);
+                bid.foreign().exists() ? Conversion.billNanos(cpmNanos, bid.quantityMillionths()) : 0);
         unanswered++;
         scheduler.after(dice.between(0, 7_000), () -> retry(notice, new AtomicBoolean()));
     }
@@ -213,11 +209,6 @@ final class RatesScript extends Script implements Observer {
             for (WinRow row : shard.store().winLog()) {
                 listed.merge(row.bid().id(), row.exchangeCostNanos(), Long::sum);
                 costs.merge(row.bid().id(), row.costNanoUsd(), Long::sum);
-                if (row.notice().statedMillionths() != 0
-                        && row.bid().foreign().exists()
-                        && row.exchangeCostNanos() != row.notice().billedNanos()) {
-                    throw new Violation("a win that awaits its multiplier is not listed at its bill: %s", row);
-                }
             }
         }
         if (!costs.equals(costByBid)) {

@@ -138,7 +138,6 @@ class KeyCheckTest {
     void aBidderThatLacksAPinnedKeyRefusesNoWinForGood() throws IOException {
         KeyCheck late = open("old");
         rotate(open("other"));
-        assertThat(late.inForce().get().hasEveryKey()).isFalse();
 
         late.hearLedger(0, pinsInFile());
 

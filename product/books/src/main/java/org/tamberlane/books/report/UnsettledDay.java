@@ -1,7 +1,6 @@
 package org.tamberlane.books.report;
 
 import java.util.List;
-import org.tamberlane.books.command.GroupCommand.Amounts;
 import org.tamberlane.campaign.GroupId;
 
 /**
@@ -13,7 +12,6 @@ import org.tamberlane.campaign.GroupId;
  * @param isClosed whether its budget has been stated since the last of them, so that it can become final
  * @param roomNanoUsd what its campaign's own budgets leave
  * @param groups those of its campaign's that have records
- * @param groupsStated the budgets that were last stated for those
  */
 public record UnsettledDay(
         DaySpend spend,
@@ -22,5 +20,4 @@ public record UnsettledDay(
         long fromRow,
         boolean isClosed,
         long roomNanoUsd,
-        List<GroupId> groups,
-        List<Amounts> groupsStated) {}
+        List<GroupId> groups) {}

@@ -70,16 +70,6 @@ final class Days {
         return null;
     }
 
-    /** The last one before this date. */
-    @Nullable
-    Day before(int epochDay) {
-        Day before = null;
-        for (Day day : byDate) {
-            before = day.epochDay() < epochDay ? day : before;
-        }
-        return before;
-    }
-
     void setBudgetFromToday(long nanoUsd) {
         for (Day day : byDate) {
             if (day.epochDay() >= today.epochDay()) {
@@ -105,7 +95,10 @@ final class Days {
      */
     @Nullable
     Day openMissed(int epochDay, Zone zone, Timeline timeline) {
-        Day before = before(epochDay);
+        Day before = null;
+        for (Day day : byDate) {
+            before = day.epochDay() < epochDay ? day : before;
+        }
         if (before == null || before.isPastHorizon(timeline.oldestStampMillis())) {
             return null;
         }

@@ -138,7 +138,8 @@ final class EpochHandler {
         }
         timeline.wallClock.restart(backupMillis, timeline.reachedWallMillis());
         if (timeline.format() >= Format.RESTORE_WAITS) {
-            timeline.restoreWait.begin(campaigns.all(), leases.nextId(), restore);
+            timeline.restoreWait.begin(
+                    campaigns.all(), leases.nextId(), restore.nonce() != EpochCommand.Restore.NO_NONCE);
             leases.releaseAll();
             claimants.silent.clear();
             kept.releaseAll();

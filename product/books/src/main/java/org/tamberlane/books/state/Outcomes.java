@@ -230,8 +230,7 @@ final class Outcomes {
     private @Nullable Day dayOf(NoticeFields notice, CampaignBook book) {
         if (book.day(notice.day()) == null
                 && timeline.format() >= Format.DAYS_SINCE_BACKUP
-                && (notice.stampMillis() >= timeline.oldestStampMillis()
-                        || timeline.revision >= Format.SKIPPED_BUDGETS_REVISION)
+                && notice.stampMillis() >= timeline.oldestStampMillis()
                 && timeline.epochs.mayHaveMissedDayOf(
                         notice, timeline.format() >= Format.RESTORE_WAITS ? timeline.wallMillis() : 0)) {
             book.beforeChange();

@@ -31,7 +31,6 @@ final class RefusedBills {
         }
         RecordedWin before = known.refused(notice);
         book.beforeChange();
-        book.noteIfSkipped(notice.day());
         if (before != null) {
             takeBack(before, book);
         }

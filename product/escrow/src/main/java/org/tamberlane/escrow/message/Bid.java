@@ -1,6 +1,5 @@
 package org.tamberlane.escrow.message;
 
-import java.util.List;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
@@ -17,7 +16,6 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param epoch the tag of the books in which its campaign number and lease mean something
  * @param source stands for the exchange and the bidder's region, or is {@link #NO_SOURCE}
  * @param user the keyed hash of the user whose frequency caps its win counts against, or zero
- * @param otherUsers those of the user's further ids
  */
 public record Bid(
         int shard,
@@ -38,8 +36,7 @@ public record Bid(
         long epoch,
         int source,
         long user,
-        ForeignBid foreign,
-        List<Long> otherUsers) {
+        ForeignBid foreign) {
 
     /** The epoch of books that began before epochs had tags. */
     public static final long UNTAGGED = 0;
@@ -88,8 +85,7 @@ public record Bid(
                 epoch,
                 source,
                 0,
-                ForeignBid.NONE,
-                List.of());
+                ForeignBid.NONE);
     }
 
     /** A bid in the {@link #UNTAGGED} epoch. */
@@ -188,11 +184,10 @@ public record Bid(
         if (out.has(Format.SOURCES)) {
             out.number(bid.source());
         }
-        if (bid.user() != 0 || bid.foreign().exists() || !bid.otherUsers().isEmpty()) {
+        if (bid.user() != 0 || bid.foreign().exists()) {
             out.number(bid.user())
                     .number(bid.foreign().currency())
                     .number(bid.foreign().costNanos());
-            bid.otherUsers().forEach(out::number);
         }
     }
 
@@ -216,14 +211,6 @@ public record Bid(
                 in.more() ? in.number() : Bid.UNTAGGED,
                 in.more() ? in.index() : Bid.NO_SOURCE,
                 in.more() ? in.number() : 0,
-                in.more() ? ForeignBid.of(in.index(), in.amount()) : ForeignBid.NONE,
-                in.more() ? readOtherUsers(in) : List.of());
-    }
-
-    private static List<Long> readOtherUsers(WireReader in) {
-        return BidField.OTHER_USERS.stream()
-                .map(_ -> in.more() ? in.number() : 0)
-                .filter(user -> user != 0)
-                .toList();
+                in.more() ? ForeignBid.of(in.index(), in.amount()) : ForeignBid.NONE);
     }
 }

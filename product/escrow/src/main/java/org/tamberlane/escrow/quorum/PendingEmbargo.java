@@ -90,12 +90,8 @@ public final class PendingEmbargo {
         if (!noted && awaitsFirstNotes(nowNanos)) {
             return false;
         }
-        boolean isKept = mayBeLate || isPrompt(nowNanos);
+        boolean isKept = mayBeLate || (noted && isNotedShortlyBefore(keptNanosByReplica, nowNanos));
         return !isKept || !Majorities.agree(memberLists, replica -> mayCommit(replica, nowNanos));
-    }
-
-    boolean isPrompt(long nowNanos) {
-        return noted && isNotedShortlyBefore(keptNanosByReplica, nowNanos);
     }
 
     /**

@@ -91,7 +91,7 @@ public final class PermitPoll {
         if (askedNanosById.size() > REMEMBERED_QUERIES) {
             askedNanosById.removeFirstLong();
         }
-        return new PermitQuery(shard, nextId++, applied, members.newest());
+        return new PermitQuery(shard, nextId++, applied);
     }
 
     public void hear(String replica, PermitVote vote, long nowNanos) {

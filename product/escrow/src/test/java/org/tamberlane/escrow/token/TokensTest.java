@@ -88,7 +88,6 @@ class TokensTest {
             byte[] secret = new byte[1 + random.nextInt(100)];
             random.nextBytes(secret);
             LongSupplier any = () -> random.nextLong() >>> (1 + random.nextInt(63));
-            long user = random.nextInt(2) * random.nextLong();
             var bid = new Bid(
                     1,
                     (int) (any.getAsLong() >>> 32),
@@ -107,11 +106,10 @@ class TokensTest {
                     "i".repeat(random.nextInt(2) * 256),
                     random.nextLong(),
                     random.nextInt(1 << 30),
-                    user,
+                    random.nextInt(2) * random.nextLong(),
                     random.nextBoolean()
                             ? ForeignBid.NONE
-                            : new ForeignBid(random.nextInt(1, 1 << 15), random.nextLong(1, Long.MAX_VALUE)),
-                    random.longs(user == 0 ? 0 : i % 4).boxed().toList());
+                            : new ForeignBid(random.nextInt(1, 1 << 15), random.nextLong(1, Long.MAX_VALUE)));
             long least = any.getAsLong();
             var out = new WireWriter()
                     .number(bid.user() == 0 && !bid.foreign().exists() ? Format.RECORDS : Format.ADDED_NUMBERS)

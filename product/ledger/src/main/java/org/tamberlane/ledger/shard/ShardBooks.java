@@ -73,7 +73,6 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     private volatile long upgradeMark;
     private volatile long wallMillis;
     private volatile boolean awaitsTime;
-    private volatile boolean lacksClocks;
     private volatile boolean isClockSet;
     private volatile boolean isMigrated;
     private volatile FeedPosition feedPosition = FeedPosition.START;
@@ -322,10 +321,6 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         return awaitsTime;
     }
 
-    boolean lacksClocks() {
-        return lacksClocks;
-    }
-
     CampaignNumbers campaignNumbers() {
         return campaignNumbers;
     }
@@ -379,7 +374,6 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         wallMillis = books.reports().wallMillis();
         isClockSet = books.state().timeline().wallClock().isSet();
         awaitsTime = books.state().timeline().wallClock().awaitsTime();
-        lacksClocks = books.state().timeline().wallClock().hasFallenBehind();
     }
 
     private void awaitWhole() {

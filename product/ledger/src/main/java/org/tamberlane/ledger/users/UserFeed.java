@@ -267,9 +267,8 @@ public final class UserFeed {
                 erasures,
                 reads.stream()
                         .flatMap(read -> read.wins().stream())
-                        .filter(win -> win.users().stream()
-                                .noneMatch(
-                                        user -> users.erasures().coversWin(user, win.bidMillis(), win.isBeforeTurn())))
+                        .filter(win -> !users.erasures()
+                                .coversWin(win.impression().user(), win.bidMillis(), win.isBeforeTurn()))
                         .map(CappedWins.Win::impression)
                         .toList(),
                 members,
