@@ -77,7 +77,8 @@ class PriceFormatTest {
     void aShortPriceInBase64IsReadWhereTheMacroAsksForIt() {
         var before = new PriceFormat("${AUCTION_PRICE:B64}", PriceUnit.CPM, null);
         var after = new PriceFormat(before.macro(), PriceUnit.CPM, null, "${SCAN}");
-        assertThat(List.of(read(before, "NA"), read(after.under(before.terms()), "NA"))).containsOnly(4_000_000_000L);
+        assertThat(List.of(read(before, "NA"), read(after.under(before.terms()), "NA")))
+                .containsOnly(4_000_000_000L);
     }
 
     @Test
