@@ -5,11 +5,11 @@ Readers, which were models, went through 996f03a2. They numbered the faults that
 | Rows | State | Evidence, or what is left |
 |---|---|---|
 | J1 | Partly fixed | A lower price or changed offer is prompt or refused. `OrderedEditsTest` shows a lagging replica's case |
-| J2, D6 | Open | `GivenUpEditsTest`. Dropping the grace kept stops out, and was undone |
+| J2, D6 | In part | [Fixed](bug-twice-refused-write-undoes-cut.md) for a write that only loosens. One that also cuts keeps its grace (`GivenUpEditsTest`) |
 | J3, D29 | Fixed | Erasures survive a restore, in two checksummed files at each profiles node |
-| J4 | Open | `SpoolTest`. A file that is set aside has no test |
-| J5, D12 | Open | `OverdueWinsTest`, where the win goes through another broker than its bid did |
-| J6 | Open | `OverdueWinsTest`. [It needs each file's sums](money-faults-left-open.md) |
+| J4 | Fixed | [bug-32](bug-32-bad-sector-in-spool.md#a-sector-that-never-returns) |
+| J5 | Fixed | [bug-silent-links-write-off-timely-win](bug-silent-links-write-off-timely-win.md) |
+| J6 | Fixed | [bug-unread-wins-claim-nothing](bug-unread-wins-claim-nothing.md) |
 | J7 | Partly fixed | No session resumes. An open connection outlives its certificate |
 | J8, J29, D10 | Open | `ConnectionLimitTest` describes the crowd. Floods of handshakes have no test |
 | J9 | Partly fixed | Tokens protect at most three quarters of the connections |
@@ -18,7 +18,7 @@ Readers, which were models, went through 996f03a2. They numbered the faults that
 | J12 | Open, no test | Not attempted |
 | J13 | Fixed | From format 8, but for two restores of one backup |
 | J14 | Partly fixed | A flood holds back its own connections. The README has the rest |
-| J15 | Open | `MovedDayTest`. [It needs notes at the bidders](money-faults-left-open.md) |
+| J15 | Fixed | [bug-restore-loses-zone-move](bug-restore-loses-zone-move.md) |
 | J16 | Partly fixed | Edits wait for the date. Bids can be dated yesterday for a round trip |
 | J17 | Fixed | [A race with the indexer](bug-resumed-campaign-bids-old-price.md) |
 | J18 | Open | Only at format 6. `OrderedEditsTest` shows the refused write. The late resume has no test |
@@ -44,10 +44,11 @@ Readers, which were models, went through 996f03a2. They numbered the faults that
 | D7, T3 | Open | `record_stalls_delay_money` and `LedgerClockTest`. [The fixes that we found risk write-offs](bug-stalls-delay-money.md) |
 | D11 | Open | `lab/measure/overload` measures it |
 | D13, D14, D17 | Fixed | A group's late win waits for its other shards, and a single joining holds from its arrival |
+| D12 | Open | A win is lost with its bidder's whole disk, which has no test |
 | D15 | Open | `LastingWinsTest` |
 | D16 | Fixed | A deep discount is charged as stated, and a foreign win is rounded once |
 | D18 | Open | `WrongClockTest` |
-| D19 | Open | `users_widened_cap_misses_wins` |
+| D19 | Partly fixed | More `impressions` miss no win. [A longer `per` or a joining](bug-widened-cap-misses-wins.md) still does |
 | D20 | Impossible | [No copy is left](bug-erasure-file-has-no-checksum.md) once the ledger's and every profiles node's disks are lost |
 | D21 | Partly fixed | Shed feedback counts. A loss that the ledger can't take has no test |
 | D22 | Open, no test | A script's requests can't be read from its markup |

@@ -23,3 +23,13 @@ Keeping it in `PendingWins` was rejected: one dead sector would have counted as 
 **Tests.** The `SpoolTest` case, which is now `aSectorThatKeepsFailingHoldsBackOnlyItsOwnRecordsAndOnlyUntilItCanBeRead`, `NoticeCommitterTest.aFileThatWasSetAsideIsForwardedOnceItCanBeRead`, and the script `spool_passing_read_errors_drop_file`.
 
 **Cost.** A dead sector keeps `spool_bytes` above 0 until the operator deletes the file. An older build passes over such a file.
+
+## A sector that never returns
+
+Its wins were still lost, which readers of this entry, who were models, listed as J4.
+
+**Fix.** Each append also goes to a second file, at the same places, and is synced there before its senders are answered. A record is taken from whichever file has it sound. Two copies in one file were rejected: a small append's would share a sector unless it were padded, and an older build would forward both. A page or an older build's file gets its copy when it is first read. A copy that can't be written refuses no win, and a full disk gives copies up, which has no test. A file that is set aside [now claims its money](bug-unread-wins-claim-nothing.md).
+
+**Tests.** `SpoolTest.aSectorThatIsLostForGoodLosesNoWin`, which was expected to fail, and two cases beside it. Two older cases and the script now damage or delete the copy too, or they would meet no fault.
+
+**Cost.** Twice the disk, and a second sync before each 503 of a spooled win. Both files are on one disk, so its loss still loses them.

@@ -1,6 +1,6 @@
 # After a restore of an older backup, `ledger backup` replaces the newer one
 
-**Found by** an independent tester, a model. It is open.
+**Found by** an independent tester, a model.
 
 **Promise.** A backup of a ledger with another founding is never replaced, and the manual calls a restore a founding too.
 
@@ -9,5 +9,7 @@
 **Cause.** `Backup.areOfOtherLedgers` asks only whether the two lists of epochs have a tag in common. It does not ask whether the running ledger descends from the file: its last epoch may be unknown there, or may have ended at an earlier row of the win log.
 
 **Relatives, from reading.** A fleet that was restored for a drill replaces the real fleet's backup in the same way.
+
+**Fix.** In each shard the running ledger must descend from the file's last epoch, and have all of its win log. That costs one more read of the old file. A file that is ahead only by edits is still replaced.
 
 **Script.** `ops_backup_replaces_later_history`.

@@ -1,6 +1,6 @@
-# A short boot between `ledger init` and the first start can leave a shard without the time
+# A short boot between `ledger init` and the first start could leave a shard without the time
 
-**Found by** an independent tester, a model. **State:** Open.
+**Found by** an independent tester, a model.
 
 **Promise.** A boot between `init` and the first start counts as an outage (L26), and the ledger believes the wall clocks for one of up to 15 minutes (L29).
 
@@ -12,4 +12,10 @@ Those stale reports passed for two witnesses, and the third began to count from 
 
 **Relatives.** `ledger restore` prepares a node in the same way. From reading, if two replicas take the stale time, the shard goes on with it and does not wait.
 
-**Suggested fix.** Once the time is set, ignore a report whose sender had seen none (`seenMillis` is zero) from a replica that is already known.
+**Fix.** A report says whether its clocks were read before a boot, and such a one is ignored once the time is set. We first meant to tell them by a `seenMillis` of zero, but a restored node has seen its backup's time.
+
+**Test.** `WrongClockTest.clocksFromBeforeABootThatAreReportedAgainAreNoWitnesses`, which was ten minutes behind without the fix.
+
+**Cost.** A byte in each report, `FRESH_COUNTS`.
+
+**Still open.** A follower that restores a backup of format 7 sends its first reports in that format, which lacks the byte. So the race remains if its machine boots between that `ledger restore` and its start.

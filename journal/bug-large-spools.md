@@ -18,7 +18,7 @@ Its first version failed for another reason, since some of its wins came late, a
 
 This takes a sick disk, so it may not be what the tester saw. Two kills alone lose nothing in `LargeSpoolTest`, which passed before too, nor did 1,500 simulated runs with room for only 10 wins in memory.
 On real processes with the fixes, a bidder with 325,000 spooled wins and a 30 s window was killed twice as they drained, for 22 and 15 s, and no win counted as late.
-A bidder claims nothing of an earlier process until it has read the whole spool. So two quick kills count as one long absence, for which the README has the limits.
+A bidder then claimed nothing of an earlier process until it had read the whole spool, which [has since been mended](bug-unread-wins-claim-nothing.md).
 
 ## The count
 

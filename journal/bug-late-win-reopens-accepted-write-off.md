@@ -1,6 +1,6 @@
 # One more win lets `ledger settle` charge the write-offs that were accepted
 
-**Found by** an independent tester, a model. It is open.
+**Found by** an independent tester, a model.
 
 **Promise.** A settled day is charged again only by a file that states more for it, and a charge can't be taken back.
 
@@ -11,4 +11,9 @@
 
 **Relatives, from reading.** A file that states the order's total budget for another day also offers this day's wins again, without its stated daily budget. A day that stays open for a second group's budget is charged past the first group's statement by the next listing.
 
-**Script.** `ops_late_win_reopens_accepted_write_off`.
+**Fix.** `StateBudgets` carries the groups' lines, and each unsettled day under such a budget keeps the figure. `GroupSettlement.recall` gathers them from all shards, so they bind other members too. A command that does not state a budget goes by the lesser of the kept figure and the one in force, so a kept figure never adds a charge.
+Merely leaving stated days out of a listing would not do: the listing, given back as a file, would charge them.
+
+**Tests.** `GroupSettlementTest.aGroupsStatementLimitsLaterCommands` and `statingTheTotalKeepsTheDailyStatement` failed first, which confirms the first relative. The script is `ops_late_win_reopens_accepted_write_off`.
+
+**Cost.** `Format.KEPT_STATEMENTS`. Statements from before it are not kept. Until those days are final, a raise of a stated budget must be stated too.

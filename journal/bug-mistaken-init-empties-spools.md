@@ -1,6 +1,6 @@
 # A mistaken `ledger init` empties the bidders' spools
 
-**Found by** an independent tester, a model. It is open.
+**Found by** an independent tester, a model.
 
 **Promise.** A spooled win is kept and forwarded until it is on record, and only a restore that lacks its campaign refuses it.
 
@@ -10,5 +10,7 @@ The spool was empty, and none of the wins was on record. Without the `init` all 
 **Cause.** `Outcomes.record` gives the receipt `GONE` to a bid of an epoch that the books have never heard of, as it does to one past the horizon. The bidder takes that as final, and deletes the file.
 
 **Relatives, from reading.** A bidder that is started once with another fleet's files loses its spool too. So does one that meets the restore of too old a backup, before the right one is restored.
+
+**Fix.** A bidder writes forwarded wins that get `GONE` to a `.refused` file named after the refusing epoch, and offers them again to any other epoch. Those that no ledger takes stay on disk, and count as refused again after each restore.
 
 **Script.** `ops_mistaken_init_empties_spools`.

@@ -18,4 +18,4 @@
 
 **Cost.** A sole member's votes carry a few names. A broker that starts with a newer fleet file than its sole ledger node gets no permit until that node has the file too.
 
-**What is left.** If the broker's fleet file is as old, that whole part of the fleet is a copy from the past, and nothing in it can tell. An image that runs 0.3.0-beta.2 names no list, and is still believed. From reading, the old machine still confirms edits at its own admin port until the real leader reaches it, and those are lost.
+**What is left.** If the broker's fleet file is as old, that whole part of the fleet is a copy from the past, and nothing in it can tell. An image that runs 0.3.0-beta.2 names no list, and is still believed. Edits at the old machine's own admin port have [their own entry](bug-old-machine-confirms-edits.md).

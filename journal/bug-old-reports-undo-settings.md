@@ -1,6 +1,6 @@
 # A former leader logs old reports, which undo a raised horizon
 
-Found by an independent tester, a model. State: Open.
+Found by an independent tester, a model. State: Fixed.
 
 **Promise.** M28: `win_window`, `horizon` and `win_retention` are those that a majority of the ledger nodes has. M4, R14: a win within the horizon is saved, and gets 204.
 
@@ -13,4 +13,6 @@ Found by an independent tester, a model. State: Open.
 
 **Relatives,** by reading. The shorter horizon can make yesterday final early. An old `win_window` is in force for that moment too, and so is an old `win_retention`, under which a snapshot would delete wins. `KeyVotes` and `UserKeyVotes` count the same reports. `ReplicaClock.hear` takes an old reading for a boot, so the shard may await the time and stop bidding for a moment. A hand-over can catch reports in the same way, with no fault.
 
-**Suggested fix.** Have each report name its sender's term, or drop one that has waited for over a second or two.
+**Fix.** `ClockReports` takes a report only while the node is the elected leader, and hands it out only in that term. The time of a restore is read from the same reports. Replicas report again as soon as they learn of a leader, so nothing waits longer, and no format changes.
+
+**Tests.** The script, which failed first, and `ClockReportsTest`, which came with the class.

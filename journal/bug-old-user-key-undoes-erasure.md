@@ -1,6 +1,6 @@
 # An erasure misses the lists of an earlier user key
 
-**Found by** an independent tester, a model, from an earlier tester's lead. It is open.
+**Found by** an independent tester, a model, from an earlier tester's lead.
 
 **Promise.** An erasure takes its user out of every list, and no rebuild brings the user back.
 
@@ -11,5 +11,7 @@ The operator put the old key back, and the user was targeted in 38 of 40 request
 
 **Relatives.** `Credentials.createSecrets` makes a missing user key anew for a fleet that exists, which it refuses to do for a signing key. In another run that lifted a full cap at once.
 By reading, a backup from before a deliberate change, restored with its own key, also brings back everyone who was erased under the new one.
+
+**Fix.** While a list of another key exists, an erasure is carried out under the present key but answered 409, with those lists' names. The relatives, and wins counted under the old key, are not covered.
 
 **Script.** `keys_old_user_key_undoes_erasure`.

@@ -14,4 +14,18 @@ We thought of also trying the present cipher on a price that the bid's terms can
 
 **Cost.** One byte in each token. Correcting a *wrong* `price_unit` now takes hold with the next bid, and no longer with the next notice.
 
-**Still open.** When the price keys themselves are replaced or removed, the wins that come under the old keys are charged at their bid and flagged `unpriced`. Only a setting that lists the earlier keys could read them. `NoticeUrlsTest` has the case, as an expected failure.
+## Keys that have been replaced
+
+That fix left the keys themselves. Once they were replaced or removed, the wins of open bids were charged at their bids.
+
+| Way | Verdict |
+|---|---|
+| A setting that lists the earlier keys | Not built. An operator who forgets it has the same bug. |
+| Each bidder remembers them in its folder | Not built. Any bidder takes any notice, and a new one never had them. |
+| **The win URL carries them** | Chosen. They are hidden under HMAC-SHA512 of the token, by its signing key. So keys that were replaced because they leaked can't set another bid's price. |
+
+The present keys are tried first, so a URL without a seal is read as before.
+
+**Tests.** `NoticeUrlsTest.aPriceIsReadWithTheKeysOfItsBidThoughTheyHaveBeenReplaced`, which was expected to fail, and `theKeysOfOneBidSetNoOthersPrice`.
+
+**Cost.** Only at an exchange that encrypts: 92 characters, one HMAC and a little garbage for each win URL, which we did not time. Whoever has a signing key and one of its URLs has the price keys too. Bids of an older build have no seal. Keys that are installed before the exchange uses them still read nothing until it does.

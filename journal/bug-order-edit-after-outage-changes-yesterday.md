@@ -1,6 +1,6 @@
 # An order's edit that ends an outage across midnight changes yesterday's budget
 
-Found by an independent tester, a model. State: Open.
+Found by an independent tester, a model. State: Fixed.
 
 **Promise.** L33: after an outage that may have crossed a midnight, no edit changes yesterday's budget. G11: a group's daily budget applies from today on. G4: its members' charges never pass it.
 
@@ -12,4 +12,8 @@ Found by an independent tester, a model. State: Open.
 
 **Relatives,** by reading. Advertisers take the same path. So does a `GroupCommand.Copy`, so shards can differ on yesterday's budget. A cut lowers yesterday's, and a removal lifts it.
 
-**Suggested fix.** Hold both commands too.
+**Fix.** `AdminEntries` holds every command but five: a turn of a stop switch, its copy, `ConfirmTime`, `Reaffirm` and `Piece`. So rates, audiences, deletions and any new command wait too. Those five pass the held ones in their queue, or a stop would wait behind an order's edit.
+
+**Tests.** `AdminEntriesTest`, which failed first, and the script.
+
+**Cost.** The other commands now share the edits' wait of up to 2 s. A stop in that time may be listed at the time before the outage.

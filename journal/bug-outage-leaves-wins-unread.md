@@ -12,10 +12,10 @@
 
 **Options.** The tester suggested spooling a full connection's wins at once. That would answer 503 to a quick sender on a healthy fleet too, and each 503 brings a retry. A higher limit for every connection would multiply the memory that thousands of them can take.
 
-**Fix.** A connection of notices may pass 1,024 while its thread has under 16,384 requests unanswered in all. A flood of repeats may not.
+**Fix.** A connection of notices may pass 1,024 while its thread has under 262,144 requests unanswered in all. A flood of repeats may not. The first fix allowed 16,384, which is about 6,500 wins a second in an outage. The limit is now above the 180,000 notices that a shard keeps in memory.
 
-**Test.** `HttpListenerTest.oneConnectionsWinsAreReadThoughThousandsAwaitTheirAnswers` failed first. The script passes.
+**Tests.** The two `oneConnectionsWinsAreRead` cases of `HttpListenerTest` failed first. The second stopped at about 16,400 wins.
 
-**Cost.** Up to 16,384 more notices for each thread wait in memory, and not in sockets.
+**Cost.** One connection can now fill a bidder's memory for notices, as many always could. A thread keeps up to 15 MB of places for answers afterwards.
 
-**Left open.** The limit has only moved. In an outage one connection now carries about 6,500 wins a second, by calculation, and any more wait unread.
+**Left open.** Wins still wait unread when memory is full, past about 100,000 a second on one thread in an outage, by calculation, and on a connection that floods with repeats. The listener's `KnownIssuesTest` shows the last. No fix for it was tried: the win can be reached only by reading the repeats ahead of it, and each of those needs a place until the ledger has answered it.

@@ -11,4 +11,6 @@ The supply chain in 203 swaps two numbers, so it has its own entry. That schema 
 
 **Test.** `ProtobufPrivacyTest`, whose row for 201 and 202 failed before.
 
-**Cost.** An exchange that has put something of its own under one of those numbers now gets 400 if the types differ.
+**A regression.** An exchange that had put something of its own under one of those numbers then got 400. `Tree` now tries such a value first, and shows one that it can't read as a misshapen `ext`. In `Regs` or `User` that leaves the user's data unused. `foreignDataInAnEarlierExtensionIsOnlyUnreadable` failed first.
+
+**Cost.** Those extensions are parsed twice.

@@ -8,6 +8,9 @@
 
 **Cause.** `PermitPoll.isCredible` passes over a sole member whose fleet file lacks any node of the broker's. [That fix](bug-new-broker-trusts-old-machine.md) weighed a broker's file that is newer, but one that is older fails the same test.
 
-**Suggested fix.** Let a sole member also answer for the nodes that its own log has removed. At the least, log why its votes are passed over, and tell the operator to take a node out of the brokers' files first.
+**Fix.** A member also answers for the nodes that left its fleet file while its gates were open. It has run ever since, so its disk is no old copy. A node that is unlisted to open a gate does not count.
+Answering for every node that its log has removed would be unsafe, since a removed name can join again after a disk was copied.
 
-**State.** The broker's `/readyz` now gives the reason, and the manual gives the right order. The wait itself stays. A removed name can join again after a disk was copied, so an old image that answered for its removed nodes could lose wins as before. The script is expected to fail.
+**Test.** The script, which had been expected to fail.
+
+**Left open.** If the sole member restarts too before the broker has the new file, the broker still waits, and its `/readyz` says why. It then sees just what it would if the member were an old image and the other node had rejoined behind a cut.

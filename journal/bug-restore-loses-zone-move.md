@@ -11,4 +11,17 @@ Granting the earlier date what the open bids leave was rejected, as the later da
 
 **Test.** `MovedDayTest.aMoveThatARestoreLostOpensNoEarlierBudgetBesideTheOpenBids`, which failed first. The script passes.
 
-**Cost.** That campaign does not bid for up to the distance of the move. Until a win of the later date comes, nothing tells the books of it, and they spend the earlier date's budget as they do any that a backup shows as unspent.
+**Cost.** That campaign does not bid for up to the distance of the move.
+
+## Two more forms
+
+| Form | Charged of $10 | Fix |
+|---|---|---|
+| The wins come in time, and nobody makes the move again. The later date had not begun in the campaign's zone, so the rule missed it. | $7, and $10 more was granted | A date counts as begun if it had in any zone by the restore. |
+| The wins come after the restore's wait, when the earlier date's budget has been bid. They found the later date's budget free. | $17 | Such a win is charged only if one budget covers both dates. The rest is written off as `restore`, as it is without a move. |
+
+We had thought that the second needs notes at the bidders. It does not, since those wins are late, and no money is held for a late win with or without a move. `ledger settle` can still charge them to their own date.
+
+**Tests.** Three cases in `MovedDayTest`, which failed first.
+
+**Cost.** A flag in `Restore` and in snapshots, `LOST_MOVES`. Lost bids of a false date that is one day ahead look the same, and stop their campaign until midnight too.

@@ -1,6 +1,6 @@
 # A bidder that missed a key's rotation refuses true wins as it starts
 
-**Found by** an independent tester, a model. It is open.
+**Found by** an independent tester, a model.
 
 **Promise.** A bidder whose keys are not exactly those that are pinned answers 503, in place of 403, to a notice that it can't verify.
 
@@ -10,5 +10,7 @@ That took 0.2 s with a broker up. With none it lasted as long as the outage, whi
 **Cause.** Before any pins are heard, `KeyCheck.isAgreed` goes by the data folder's notes, and `choose` compares their number with that of an empty set of pins. So `hasEveryKey` is true. The notes prove the values of the keys that the bidder has, but not that the fleet has no others.
 
 **Relatives, from reading.** A running bidder that is cut off throughout a rotation goes by its old pins in the same way.
+
+**Fix.** A bidder answers 503 to every token that it can't verify until it has heard pins. The bidder that is cut off throughout a rotation is not covered.
 
 **Script.** `keys_returning_bidder_refuses_wins`.

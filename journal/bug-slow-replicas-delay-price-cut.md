@@ -12,4 +12,4 @@
 
 **Cost.** Such edits are refused while a majority takes over 0.34 s to answer. An edit of the price copies its offer once more.
 
-**Left open.** A replica that lags behind a raise takes a later cut for a raise, if it is above its own copy's figure. That cut can be late if the replicas are slow at the same time.
+**Relative.** A replica that lagged behind a raise [took a later cut for a raise](bug-lagging-replica-takes-cut-for-raise.md).

@@ -1,6 +1,6 @@
 # A store that restarts with its clock behind revives an old seal
 
-Found by an independent tester, a model. State: Open.
+Found by an independent tester, a model.
 
 **Promise.** R37 and U23: a store that is stale or set back lifts no cap. U37: a store has every erasure before it is used again.
 
@@ -10,4 +10,8 @@ Found by an independent tester, a model. State: Open.
 
 **Relatives.** These are from reading. No dump is needed if the clock steps back within 2 s of the feed's stopping. `ClockCorrection` takes the old seal's time for the ledger's, and so dates capped bids and wins too early.
 
-**Suggested fix.** Let a bidder believe a seal only within 2 s, on its monotonic clock, of having seen it advance.
+**Fix.** A seal ends in its maker's monotonic time. `Renewals` believes one only within 2 s of seeing that advance, and starts afresh when it goes back or after a silence. A seal that is not believed corrects no clock. The books' time in the seal was the first idea, but that may stand still while seals are renewed.
+
+**Test.** `LookUpsTest.aSealCountsOnlyOnceItsMakerIsSeenToRenewIt`, which failed first.
+
+**Cost.** Eight bytes for each seal, and one more renewal's wait when a store comes back. Seals of an older profiles node are believed as before.

@@ -8,7 +8,7 @@
 A new feeder also took the lists in force from the store's own catalog.
 
 **Fix.** Before each seal, `LossCheck` compares the server's count of evictions with the one that the store has noted, and counts 512 canary keys, or 64 in each bucket of a cluster. A loss deletes the seal and the progress, which starts a rebuild.
-If only some canaries are gone, the rebuild waits until none has gone for 3 s. At first an `allkeys-*` policy was refused even with no `maxmemory`. A reader, a model, saw that this stops a working fleet at its upgrade. Such a store evicts nothing, and the count of evictions catches a limit that comes and goes, so it is fed again.
+If only some canaries are gone, the rebuild waits until none has gone for 3 s. An `allkeys-*` policy is refused even with no `maxmemory`, as the manual of 996f03a2 promised, though its code fed such a store. For a while we fed it too, so that no fleet would stop at its upgrade, and eased `LostKeysTest` to match. That weakened U4, and is undone. The changelog has the step instead.
 
 A feeder falls back only to lists that this node last had in force, which it keeps in a file. The first version kept them in memory, and a tester showed with `users_restart_drops_old_list` that a restart then dropped the old list during a replacement. Its first batch sweeps no list, as an earlier feeder's seal may still vouch for it.
 
@@ -18,4 +18,11 @@ Keeping users in a fixed set of hashes, each with a generation, would be exact. 
 
 **Cost.** One script over 516 keys for each seal. A profiles node that starts on an empty disk while a replacement is loading leaves that audience out until it is loaded.
 
-**Left open.** Canaries are a sample. By arithmetic, a deletion in random order takes about 0.2% of the profiles before it meets one, and the deletion of a few chosen profiles is never seen.
+## Single profiles
+
+Canaries are a sample, so the deletion of a few chosen profiles was never seen. Now each write keeps a count of its bucket's profiles, in the same script. Before each seal that is compared with `DBSIZE`, or with the keys in the bucket's slot. A shortfall starts a rebuild, even if the lost profile has been written again.
+A surplus is passed over, or another program's keys would start one rebuild after another. `theDeletionOfOneProfileStartsARebuild` was expected to fail, and passes.
+
+**Cost.** One small script for each bucket and seal, and an `EXISTS` for each written profile. A store with no count is scanned once, at its upgrade or before a rebuild, and is unsealed meanwhile. We did not time that.
+
+**Left open.** Each foreign key in a single server's database hides one loss. The seal stands from the deletion until the next batch, which is about 0.2 s.

@@ -12,4 +12,4 @@
 
 **Cost.** One more command for each batch. A node that replaces another under a new name or address waits up to 10 s.
 
-**Left open.** A second fleet takes the store over if the first one's node is down for 10 s. If both fleets have the same user key, the second one's bidders believe the first one's seals.
+That claim alone [let a second fleet in](bug-store-restart-admits-second-fleet.md).

@@ -1,6 +1,6 @@
 # `ledger backup` replaces another ledger's backup if it can't read it
 
-**Found by** an independent tester, a model. It is open.
+**Found by** an independent tester, a model.
 
 **Promise.** A backup of a ledger with another founding is never replaced.
 
@@ -9,5 +9,7 @@
 **Cause.** A backup is for its owner alone. `Backup.areOfOtherLedgers` takes any `IOException`, such as a denied access, to mean that the old file is no backup. A rename needs only the folder's permission.
 
 **Relatives, from reading.** A passing read error on the old file has the same effect.
+
+**Fix.** A file that can't be read is not replaced. A damaged one is judged by what comes before the damage.
 
 **Script.** `ops_unreadable_backup_is_replaced`.

@@ -101,8 +101,7 @@ most 100 characters, and a day's figures have at most 100 names, with the rest u
 
 ## Left open
 
-- Claims have 14 s to cross two links. If a bidder's link is silent for nearly 10 s, and its broker's for nearly 10 s straight afterwards, a win from the
-  last seconds of its window can still be late. Only a longer grace would close that, and it would hold every lost bid's money for longer.
+- Claims had 14 s to cross two links, which [has since been mended](bug-silent-links-write-off-timely-win.md).
 - With over 1,000 wins nearly due at one bidder, or past the horizon, a win on record is still claimed until its turn comes.
 - Past 200,000 waiting wins a bidder sums the rest by account only, and claims that sum until the last of them has committed.
 - A bidder that is cut off or down for over 30 s loses its claims, and its wins are then late.

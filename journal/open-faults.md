@@ -4,14 +4,12 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 
 ## Wins and money
 
-- A spool's file that is set aside claims no money meanwhile.
-- Timely wins can be written off if two links in turn are silent for nearly 10 s each, or while a restarted bidder is still reading a very large spool. `OverdueWinsTest` shows both. In the first, the win goes through another broker than its bid did.
+- A `*.recent` page has no copy until the next start has read it, so a kill and a bad sector together lose wins that had no answer yet. Nor has it sums, nor has an older build's file, so those claim nothing while they can't be read.
+- A long bid whose win window was shortened since gets no further grace while another broker is silent.
 - A win is lost with its bidder's disk, or when a drain gives up after 25 s with neither disk nor ledger taking it.
 - A bidder that has not heard the ledger since its start charges a doubted price at its bid.
-- Under a `price_step` of a cent, an agreed price with a float's error, such as 1.100000023841858, is bid as 1.11.
 - A loss that the ledger can't take is not kept, so its money stays held.
 - A foreign block of a win log would be believed if it is from before format 8, or from another restore of the same backup.
-- A restore that loses a move east can bill two budgets on one real day (`MovedDayTest`).
 - After an outage over midnight, bids can be dated yesterday for one round trip.
 - A refused win of a group's final day counts against today, unless its own shard's share of that day covers it.
 - A leader that has read a snapshot since a bidder's death keeps small paced campaigns from bidding for minutes (`PacingTest`). One that has read it just after midnight can let a rush take 1.7% of a budget, and not 1.5%, which has no test.
@@ -19,12 +17,10 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 
 ## Cuts and writes
 
-- A lagging replica can take a cut for a raise, which slow replicas then delay past 2 s (`OrderedEditsTest` shows the mistake, but not the delay).
-- A former sole member that returns with its old disk and fleet file confirms edits until the real leader reaches it.
+- A former sole member that returns with its old disk and fleet file confirms edits until the real leader or a broker reaches it.
 - At format 6, a refused write can still be made (`OrderedEditsTest`), and a late resume can undo a pause that changed nothing. A win that is too old to judge then blocks its spool, which `LastingWinsTest` shows.
-- `ledger vouch` and `settle` take an idempotency key and do not remember it.
+- `ledger vouch` takes an idempotency key and [can't remember it](bug-settle-forgets-its-key.md).
 - An ad that a file changed before `ledger upgrade` is approved again by an edited copy of that file.
-- After a 412, the console's next save replaces a colleague's creatives, and with them a rejection. Removing a reset approval's row is called saved, and the row stays.
 - `spend reconcile` refuses a sound bill with unnamed totals or subtotals.
 - An import of over 64 KiB goes to one node, and waits 5 s if that freezes.
 - An endless stream of cuts keeps a group's money from being divided again.
@@ -33,15 +29,15 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 
 ## Users
 
-- A list from a false date passes that date to erasures, and one that is uploaded in the first second after a long outage can end early.
+- A list from a false date passes that date to erasures (`users_false_dated_list_lifts_cap`), and one that is uploaded in the first second after a long outage can end early (`UserBookTest`).
 - A large store takes hours to rebuild, and then misses wins that are past `win_retention`.
-- A list's `ifa` in mixed case that is no UUID matches only requests in that case. If it is erased in another case than its requests have, or was bid on before the upgrade, an earlier bid that is billed later still counts.
-- An unlisted profiles node that hands in an erasure while the ledger awaits `confirm-time` drops that user's later wins.
-- During an upgrade, old bidders miss what new nodes file for ids in braces, quotes or spaces. Until its profiles node is upgraded, a new bidder can find a user who was erased under another spelling.
-- A second fleet takes over a store whose node is down for 10 s. With the same user key, its bidders believe the first fleet's seals.
-- A win is filed only under a user's first id of an `eids` source, so the second alone escapes a cap, and its erasure leaves the win. A hex `buyeruid` in mixed case escapes its cap in another case.
-- Protobuf with foreign data in fields 201 to 203 gets 400.
-- After a restore, one of two profiles nodes in a region reports for both.
+- An erasure in another letter case hides the entries of an `ifa` that is no UUID or hex number, and does not delete them (`users_erased_device_stays_listed`).
+- A list's `ifa` in mixed case that is no UUID or hex number matches only requests in that case, and an erasure in another only hides it (`UserHasherTest`).
+- An unlisted profiles node that hands in an erasure while the ledger awaits `confirm-time` drops that user's later wins (`FeederFaultsTest`).
+- During an upgrade, old bidders miss what new nodes file for ids in braces, quotes or spaces (`UserHasherTest`). Until its profiles node is upgraded, a new bidder can find a user who was erased under another spelling.
+- A second fleet's node can take a store that is empty at that node's start.
+- Each key of another program in a store hides the deletion of one profile.
+- A fleet file can't list two profiles nodes in a region. But after a restore, one that has replaced another reports for both.
 
 ## Crashes, stalls and access
 

@@ -16,7 +16,7 @@ Promise 4 says that the money must return in the second run, so it returns in th
 | Charge it above a later cut, as its bid came before that | Not built. The limit has by then followed the money down, and an advertiser who was shown that limit would see it rise again. |
 | Charge it later, when held money lapses unspent | Not built. It would change write-offs long after their lines, for a sum that the budget bounds anyway. `ledger settle` shows that it is possible, should the sums ever matter. |
 
-`record_timely_win_written_off` shows the case, with a budget that is cut to zero.
+`record_timely_win_written_off` shows the case, with a budget that is cut to zero. The argument above does not cover that script: nothing has spent its money again, so charging the win above the cut would break no promise. Only money that was spent again is beyond any system.
 
 ## An exchange that bills for wins it never told of
 

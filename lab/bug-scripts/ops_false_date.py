@@ -2,10 +2,25 @@
 
 import time
 
+from lib.check import eventually, require
 from ops_clocks import shifted_clock
 from ops_fleet import Fleet
 
 DAY = 86_400
+
+
+def starts_in_doubt(fleet: Fleet) -> bool:
+    """Starts the only ledger node, and says whether it asks for `confirm-time` in place of getting ready."""
+    (ledger,) = fleet.ledgers
+    fleet.launch(ledger)
+
+    def asks() -> bool:
+        answers = fleet.client.call("GET", ledger.url + "/healthz").status == 200
+        return answers and fleet.metric(ledger, "tamberlane_ledger_awaits_time") > 0
+
+    require(eventually(lambda: fleet.is_ready(ledger) or asks(), 90), "set-up: the ledger did not start")
+    time.sleep(3)  # It may be ready just before it hears its clock.
+    return asks()
 
 
 def confirm_clocks(fleet: Fleet, seconds_ahead: int) -> None:

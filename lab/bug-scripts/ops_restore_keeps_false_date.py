@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A restored ledger must count on from the time that `ledger restore` prints.
+"""A restored ledger must count on from the time that `ledger restore` prints, or ask for its confirmation.
 
 The backup was taken on a false date, ten days ahead, which `ledger confirm-time --back` then undid. Every clock is
 right at the restore. In the control the backup follows the going back. Needs libfaketime.
@@ -10,7 +10,7 @@ from datetime import UTC, datetime, timedelta
 
 from lib.check import eventually, require, run
 from lib.fixtures import campaign
-from ops_false_date import DAY, confirm_clocks
+from ops_false_date import DAY, confirm_clocks, starts_in_doubt
 from ops_fleet import CONTROL, fleet_folder
 
 
@@ -26,7 +26,10 @@ def check() -> str:
         fleet.stop_all()
         fleet.wipe(fleet.ledgers[0])
         print(fleet.prepare(fleet.ledgers[0], "restore", backup).stdout)
-        fleet.start(*fleet.nodes)
+        if starts_in_doubt(fleet):
+            require(not CONTROL, "the ledger doubts right clocks after a sound backup")
+            fleet.operate("ledger", "confirm-time", "--back")
+        fleet.start(*(node for node in fleet.nodes if not node.is_running()))
         fleet.operate("bidding", "start")
         fleet.create(campaign("now"), campaign("sale", end_time=next_week))
         fleet.bids("now", 5)

@@ -2,17 +2,18 @@
 """A restore under a clock that is behind its backup must not give a spent campaign a second budget.
 
 A new campaign spends its $5 for the day, and a backup is taken. That is restored on a ledger node whose clock is a day
-slow. In the control its clock is right. Needs libfaketime.
+slow. If it waits, it must go on by itself once the clock is corrected. In the control its clock is right.
+Needs libfaketime.
 """
 
 import os
 import time
 from unittest.mock import patch
 
-from lib.check import require, run
+from lib.check import eventually, require, run
 from lib.fixtures import campaign
 from ops_clocks import shifted_clock
-from ops_false_date import DAY
+from ops_false_date import DAY, starts_in_doubt
 from ops_fleet import CONTROL, fleet_folder
 
 
@@ -28,8 +29,17 @@ def check() -> str:
         with patch.dict(os.environ, fleet.ledgers[0].env):
             restored = fleet.prepare(fleet.ledgers[0], "restore", backup)
         print(restored.stdout, restored.stderr)
-        fleet.start(*fleet.nodes)
+        waits = starts_in_doubt(fleet)
+        for node in fleet.nodes:
+            if not node.is_running():
+                fleet.launch(node)
         fleet.operate("bidding", "start")
+        if waits:
+            require(not CONTROL, "the ledger doubts a right clock")
+            require(not eventually(lambda: fleet.ask("shoes"), 40), "a second budget opened under the slow clock")
+            fleet.stop(fleet.ledgers[0])
+            fleet.ledgers[0].env = {}
+            fleet.start(fleet.ledgers[0])
         fleet.bids("probe", 1, seconds=60)
         billed, end = 5, time.monotonic() + 10
         while time.monotonic() < end:

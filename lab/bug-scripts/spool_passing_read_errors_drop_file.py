@@ -29,6 +29,7 @@ def check() -> str:
         require(answers == {503: WINS}, f"the wins got {dict(answers)}")
         fleet.stop(bidder)
         (file,) = fleet.data(bidder).glob("notices-*/*.spool")
+        file.with_suffix(".copy").unlink(missing_ok=True)  # It would give the wins at once.
 
         fleet.start(broker)
         flag.touch()

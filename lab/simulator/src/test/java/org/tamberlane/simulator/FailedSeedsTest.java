@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.knownissues.KnownIssues;
 import org.tamberlane.simulator.scenario.Scenario;
 import org.tamberlane.simulator.scenario.Simulation;
 
@@ -80,12 +79,16 @@ class FailedSeedsTest {
         assertThat(Simulation.run(plan, seed, _ -> {}).failure()).isNull();
     }
 
-    @Test
-    void theLedgersTimeCatchesUpAfterBootsBesideASlowClock() {
-        var failure = Simulation.run(new Simulation.Plan(Scenario.FAULTS, List.of(), 0), 214175638931084L, _ -> {})
-                .failure();
-        KnownIssues.expectToFail(() -> assertThat(failure).isNull());
-        assertThat(String.valueOf(failure)).contains("wall time is still");
+    @ParameterizedTest
+    @CsvSource({
+        "FAULTS, 214175638931084",
+        "FAULTS, 137575015552478",
+        "FAULTS, 198957404891978",
+        "BILLING_WINDOWS, 198957404939783"
+    })
+    void theLedgersTimeCatchesUpAfterBoots(Scenario scenario, long seed) {
+        var plan = new Simulation.Plan(scenario, List.of(), 0);
+        assertThat(Simulation.run(plan, seed, _ -> {}).failure()).isNull();
     }
 
     @Test

@@ -3,7 +3,6 @@ package org.tamberlane.simulator;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tamberlane.knownissues.KnownIssues.expectToFailIf;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -15,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.report.DaySpend;
@@ -179,10 +177,10 @@ class OverdueWinsTest {
         assertThat(spend().heldNanoUsd()).isZero();
     }
 
-    /** Expected to fail under the longer silences. The bid's own broker is heard throughout, so nothing keeps its money. */
+    /** The bid's own broker is heard throughout, so its lease keeps nothing. */
     @ParameterizedTest
-    @CsvSource({"5000, false", "9300, true"})
-    void soItIsIfTheBidderHasMovedToAnotherBroker(long silentMillis, boolean isKnownIssue) {
+    @ValueSource(longs = {5_000, 9_300})
+    void soItIsIfTheBidderHasMovedToAnotherBroker(long silentMillis) {
         bidLateInAPeriodAndCut();
         Node left = itsBroker;
         Filter bidderIsCut = (from, to, _) -> from.equals(bidder) || to.equals(bidder);
@@ -199,13 +197,13 @@ class OverdueWinsTest {
         }
         run(ofSeconds(5));
 
-        assertItIsChargedUnless(isKnownIssue);
+        assertItIsCharged();
     }
 
-    /** Expected to fail if the reading is slow, which stands for a spool of millions. */
+    /** The slow reading stands for a spool of millions. */
     @ParameterizedTest
-    @CsvSource({"2, false", "60000, true"})
-    void itIsChargedThoughItsRestartedBidderTakesLongToReadItsSpool(long readMillis, boolean isKnownIssue) {
+    @ValueSource(longs = {2, 60_000})
+    void itIsChargedThoughItsRestartedBidderTakesLongToReadItsSpool(long readMillis) {
         spoolTheWin(NOTICES);
         run(ofSeconds(60));
         bidder.crash();
@@ -216,7 +214,7 @@ class OverdueWinsTest {
         world.network().removeFilter(NOTICES);
         run(ofSeconds(15));
 
-        assertItIsChargedUnless(isKnownIssue);
+        assertItIsCharged();
     }
 
     @Test
@@ -357,10 +355,10 @@ class OverdueWinsTest {
         assertThat(spend().heldNanoUsd()).isZero();
     }
 
-    private void assertItIsChargedUnless(boolean isKnownIssue) {
+    private void assertItIsCharged() {
         Totals totals = spend().totals();
         assertThat(totals.wins()).isOne();
-        expectToFailIf(isKnownIssue, () -> assertThat(totals.chargedNanoUsd()).isEqualTo(DOLLAR));
+        assertThat(totals.chargedNanoUsd()).isEqualTo(DOLLAR);
     }
 
     private void assertTheMoneyReturnsAfter(Network.Cut cut) {

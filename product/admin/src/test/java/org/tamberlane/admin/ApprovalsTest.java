@@ -43,8 +43,9 @@ class ApprovalsTest extends ApiTest {
         var read = (ObjectNode) api.get("/v1/campaigns/a").json();
         read.remove("version");
         read.withObject("/creatives/0/exchanges/one").put("status", "approved");
-        assertThat(api.put(read).json().at("/creatives/0/exchanges"))
-                .isEqualTo(approved("").at("/creatives/0/exchanges"));
+        ObjectNode expected = approved("").withObject("/creatives/0/exchanges");
+        expected.withObject("/one").set("reset_by", read.findValue("reset_by"));
+        assertThat(api.put(read).json().at("/creatives/0/exchanges")).isEqualTo(expected);
     }
 
     @Test
@@ -204,6 +205,36 @@ class ApprovalsTest extends ApiTest {
         JsonNode changed = api.put(approved("new")).json();
         assertThat(changed.findValue("reset_by").asText()).matches("[0-9a-f]{16}");
         assertThat(api.put(approved("new")).json()).isEqualTo(changed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pending", "approved", "rejected", "left out"})
+    void theChangingFileUndoesNoLaterVerdict(String carried) {
+        ObjectNode file = judged("new", carried);
+        if (carried.equals("left out")) {
+            file.withObject("/creatives/0").remove("exchanges");
+        }
+        api.put(approved("old"));
+        api.put(file);
+        for (String verdict : List.of("rejected", "approved", "rejected")) {
+            var read = (ObjectNode) api.get("/v1/campaigns/a").json();
+            read.withObject("/creatives/0/exchanges/one").put("status", verdict);
+            api.put(read).expect(200);
+
+            // A rejection of an approved ad may be news, though it looks like the repeat.
+            assertThat(api.put(file).text(STATUS)).isEqualTo(carried.equals("rejected") ? carried : verdict);
+        }
+    }
+
+    @Test
+    void aRejectionIsDroppedOnlyByOneWhoHasReadIt() {
+        ObjectNode unlisted = approved("ad");
+        unlisted.withObject("/creatives/0").remove("exchanges");
+        api.put(judged("ad", "rejected")).expect(201);
+
+        assertThat(api.put(unlisted).text(STATUS)).isEqualTo("rejected");
+        assertThat(api.put(judged("ad", "pending")).text(STATUS)).isEqualTo("rejected");
+        assertThat(api.put(unlisted.put("version", 1)).expect(200).body()).doesNotContain("rejected");
     }
 
     @Test

@@ -131,6 +131,62 @@ class ConsoleFormsTest extends BrowserTest {
     }
 
     @Test
+    void aSaveAfterARefusalKeepsAColleaguesRejectionAndNewAd() {
+        ObjectNode shared = campaign("shared");
+        ObjectNode other = shared.withObject("/creatives/0").deepCopy().put("id", "other");
+        shared.withArray("creatives").add(other);
+        api.put(shared).expect(201);
+        open("write", "campaigns/shared/settings");
+        type("markup", "<i>New</i>");
+        shared.withArray("creatives").add(other.deepCopy().put("id", "third"));
+        other.withObject("/exchanges/one").put("status", "rejected");
+        api.put(shared).expect(200);
+
+        assertThat(save()).contains("save again");
+        click("#save");
+        awaitText("#outcome", "Saved.");
+
+        var ads = api.get("/v1/campaigns/shared").json().path("creatives");
+        assertThat(ads.findValuesAsText("id")).containsExactly("c", "other", "third");
+        assertThat(ads.at("/0/markup").asText()).isEqualTo("<i>New</i>");
+        assertThat(ads.at("/1/exchanges/one/status").asText()).isEqualTo("rejected");
+    }
+
+    @Test
+    void anApprovalIsNotCarriedOverToAColleaguesNewAd() {
+        ObjectNode judged = campaign("judged");
+        judged.withObject("/creatives/0/exchanges/one").put("status", "pending");
+        api.put(judged).expect(201);
+        open("write", "campaigns/judged/settings");
+        type("name", "Judged");
+        browser.findElement(By.xpath("//option[.='approved']")).click();
+        judged.withObject("/creatives/0").put("markup", "<i>New</i>");
+        api.put(judged).expect(200);
+
+        assertThat(save()).contains("save again");
+        click("#save");
+        awaitText("#outcome", "Saved.");
+
+        assertThat(api.get("/v1/campaigns/judged").json().at("/creatives/0/exchanges/one/status").asText()).isEqualTo("pending");
+    }
+
+    @Test
+    void aRejectedAdCanBeMadePending() {
+        ObjectNode rejected = campaign("rejected");
+        rejected.withObject("/creatives/0/exchanges/one").put("status", "rejected");
+        api.put(rejected).expect(201);
+        open("write", "campaigns/rejected/settings");
+        wait.until(page -> page.findElement(By.xpath("//option[.='pending']"))).click();
+
+        assertThat(save()).contains("Saved.");
+        assertThat(api.get("/v1/campaigns/rejected")
+                        .json()
+                        .at("/creatives/0/exchanges/one/status")
+                        .asText())
+                .isEqualTo("pending");
+    }
+
+    @Test
     void aSaveSaysWhichApprovalsItReset() {
         ObjectNode approved = campaign("approved");
         approved.withObject("/creatives/0/exchanges/one").put("status", "approved");

@@ -13,7 +13,9 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -290,14 +292,25 @@ class GivenUpEditsTest extends ApiTest {
         assertThat(stored()).isEqualTo("5.00 paused");
     }
 
-    /** Expected to fail. */
     @Test
-    void norDoesOneThatCommitsWithinItsGrace() {
-        assertThat(leaveAtTheThirdTry(0)).isIn(200, 503);
+    void norDoesOneThatCommitsAtOnce() {
+        assertThat(leaveAtTheThirdTry(0)).isEqualTo(503);
+        assertThat(stored()).isEqualTo("5.00 paused");
+    }
+
+    /** Expected to fail. It has a grace, without which a stream of edits would keep its own cut out. */
+    @Test
+    void norDoesOneThatAlsoCuts() {
+        assertThat(leaveAtTheThirdTry(0, "{\"daily_budget\": 900, \"bid_cpm\": 0.5}"))
+                .isIn(200, 503);
         expectToFail(() -> assertThat(stored()).isEqualTo("5.00 paused"));
     }
 
     private int leaveAtTheThirdTry(int heldUpSeconds) {
+        return leaveAtTheThirdTry(heldUpSeconds, "{\"daily_budget\": 900}");
+    }
+
+    private int leaveAtTheThirdTry(int heldUpSeconds, String body) {
         var tries = new AtomicInteger();
         var sent = new CompletableFuture<Socket>();
         shard.beforeSubmit = _ -> {
@@ -307,7 +320,7 @@ class GivenUpEditsTest extends ApiTest {
             }
             elsewhere(CUT);
         };
-        try (Socket socket = send(patch("{\"daily_budget\": 900}"))) {
+        try (Socket socket = send(patch(body))) {
             sent.complete(socket);
             return status(socket);
         } catch (IOException e) {
@@ -316,7 +329,99 @@ class GivenUpEditsTest extends ApiTest {
     }
 
     @Test
-    void noStreamOfCutsKeepsOutOneWhoseSenderWaits() {
+    void aRaiseWhoseSenderWaitsIsMadeInTheFirstGapBetweenCuts() {
+        var cuts = new AtomicInteger();
+        shard.beforeSubmit = _ -> {
+            if (cuts.incrementAndGet() <= 100) {
+                elsewhere(CUT);
+            }
+        };
+
+        api.patch("a", "{\"daily_budget\": 900}").expect(200);
+        assertThat(cuts).hasValue(101);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            campaigns | {"name": "Spring"}                     | {"end_time": "2020-01-01T00:00:00Z"}
+            campaigns | {"end_time": "2090-01-01T00:00:00Z"}   | {"end_time": "2020-01-01T00:00:00Z"}
+            campaigns | {"name": "Spring", "status": "active"} | {"name": "Over", "status": "paused"}
+            campaigns | {"labels": ["red"]}                    | {"targeting": {"countries": ["FRA"]}}
+            campaigns | {"targeting": {"segments": ["cars"]}}  | {"targeting": {"countries": ["FRA"]}}
+            campaigns | {"pacing": "asap", "bid_cpm": 3}       | {"time_zone": "Europe/Paris", "bid_cpm": 1}
+            campaigns | {"bid_cpm": 1}                         | {"bid_cpm": 2, "status": "paused"}
+            orders    | {"total_budget": 5}                    | {"total_budget": 9, "status": "paused"}
+            orders    | {"name": "Spring"}                     | {"name": "Over", "status": "paused"}
+            orders    | {"end_time": "2090-01-01T00:00:00Z"}   | {"end_time": "2020-01-01T00:00:00Z"}
+            orders    | {"end_time": "2090-01-01T00:00:00Z"}   | {"time_zone": "Europe/Paris"}
+            """)
+    void noStreamKeepsOutAWriteThatLoosensNoneOfItsFields(String kind, String stream, String write) {
+        String path = pathOf(kind);
+        beforeEachTry(_ -> patchAt(path, stream));
+
+        patchAt(path, write);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            campaigns | {"end_time": "2020-01-01T00:00:00Z"}  | {"end_time": "2090-01-01T00:00:00Z"}
+            campaigns | {"end_time": "2020-01-01T00:00:00Z"}  | {"end_time": null}
+            campaigns | {"targeting": {"countries": ["FRA"]}} | {"targeting": null}
+            orders    | {"status": "paused"}                  | {"status": "active"}
+            orders    | {"end_time": "2020-01-01T00:00:00Z"}  | {"end_time": null}
+            """)
+    void noWriteWhoseSenderLeftAtItsThirdTryUndoesAStop(String kind, String stop, String write) throws IOException {
+        String path = pathOf(kind);
+        patchAt(path, stop);
+        api.shards.forEach(Shard::catchUp);
+        var sent = new CompletableFuture<Socket>();
+        beforeEachTry(number -> {
+            if (number == 3) {
+                shutOutput(sent.join());
+            }
+            patchAt(path, stop);
+        });
+
+        try (Socket socket = send(new Request("PATCH " + path, "application/json", write))) {
+            sent.complete(socket);
+            assertThat(status(socket)).isEqualTo(503);
+        }
+    }
+
+    private String pathOf(String kind) {
+        assertThat(statusOf(new Request("PUT /v1/orders/a", "application/json", "{\"advertiser\": \"acme\"}")))
+                .isEqualTo(201);
+        shard = kind.equals("orders") ? api.shards.getFirst() : shard;
+        return "/v1/" + kind + "/a";
+    }
+
+    private void beforeEachTry(IntConsumer write) {
+        var tries = new AtomicInteger();
+        var isWriting = new AtomicBoolean();
+        shard.beforeSubmit = _ -> {
+            if (isWriting.compareAndSet(false, true)) {
+                write.accept(tries.incrementAndGet());
+                isWriting.set(false);
+            }
+        };
+    }
+
+    private void patchAt(String path, String body) {
+        assertThat(statusOf(new Request("PATCH " + path, "application/json", body)))
+                .isEqualTo(200);
+    }
+
+    private int statusOf(Request request) {
+        try (Socket socket = send(request)) {
+            return status(socket);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Test
+    void beforeFieldMarksNoStreamOfCutsKeepsOutOneWhoseSenderWaits() throws IOException {
+        goBackBefore(Format.FIELD_MARKS);
         shard.beforeSubmit = _ -> {
             passLedgerSeconds(1);
             elsewhere(CUT);
@@ -344,8 +449,12 @@ class GivenUpEditsTest extends ApiTest {
     }
 
     private void goBackBeforeFences() throws IOException {
+        goBackBefore(Format.FENCED_EDITS);
+    }
+
+    private void goBackBefore(int format) throws IOException {
         api.close();
-        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.FENCED_EDITS - 1);
+        api = new TestApi(dir, new Admission(), TestApi.FLEET, format - 1);
         create();
     }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -339,13 +340,22 @@ class GroupsTest {
                     .containsExactly("orders/spring on-call null 50.00", "orders/spring on-call 50.00 10.00");
         }
         api.get("/v1/changes?campaign=orders/none").expect(404);
+        assertThat(api.get("/v1/budget-changes?campaign=orders/none")
+                        .expect(400)
+                        .body())
+                .contains("/v1/changes");
     }
 
     @Test
-    void noStreamOfCutsKeepsAWaitingCallersRaiseOut() {
+    void aWaitingCallersRaiseIsMadeInTheFirstGapBetweenCuts() {
         MemoryShard first = api.shards.getFirst();
         var same = new GroupCommand.Write(stored(first), Merge.Part.ALL, CampaignWrite.ANY_VERSION, true);
-        first.beforeSubmit = _ -> first.commit(same);
+        var cuts = new AtomicInteger();
+        first.beforeSubmit = _ -> {
+            if (cuts.incrementAndGet() <= 40) {
+                first.commit(same);
+            }
+        };
 
         assertThat(patch("{'daily_budget': 60}").expect(200).text("daily_budget"))
                 .isEqualTo("60.00");

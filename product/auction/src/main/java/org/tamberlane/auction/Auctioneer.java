@@ -243,7 +243,7 @@ public final class Auctioneer {
                 reason = refusal.compareTo(reason) > 0 ? refusal : reason;
                 continue;
             }
-            bid.setUser(verdict == ProfileRules.Verdict.COUNTS ? user.hash() : 0);
+            bid.setUser(verdict == ProfileRules.Verdict.COUNTS ? user : null);
             bid.workOutCost(imp);
             bid.workOutWindow(windows);
             if (!windows.allows(bid.windowSeconds())) {

@@ -10,6 +10,7 @@ import org.tamberlane.auction.request.Context;
 import org.tamberlane.auction.request.Deal;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Limits;
+import org.tamberlane.auction.request.User;
 import org.tamberlane.auction.response.AdView;
 import org.tamberlane.auction.rules.Ad;
 import org.tamberlane.auction.rules.Fit;
@@ -40,7 +41,7 @@ public final class Bid {
     private final Output.Plain creativeId = new Output.Plain();
     private @Nullable Reservation reservation;
     private int imp;
-    private long user;
+    private @Nullable User user;
     private long multiplierMillionths;
     private long costNanoUsd;
     private int winWindowSeconds;
@@ -79,13 +80,21 @@ public final class Bid {
         reservation = made;
     }
 
-    void setUser(long hash) {
-        user = hash;
+    @SuppressWarnings("ReferenceEquality")
+    void setUser(@Nullable User counted) {
+        if (user != counted) { // Storing a reference costs a collector's barrier.
+            user = counted;
+        }
     }
 
     /** The hash of the user whose frequency caps its win counts against, or zero. */
     public long user() {
-        return user;
+        return user == null ? 0 : user.hash();
+    }
+
+    /** The hash of a further id of that user, or zero past the last. */
+    public long otherUser(int place) {
+        return user == null ? 0 : user.otherHash(place);
     }
 
     public Reservation reservation() {

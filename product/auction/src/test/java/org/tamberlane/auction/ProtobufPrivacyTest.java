@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,7 +27,36 @@ class ProtobufPrivacyTest {
                 .isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"14, 201", "6, 202", "19, 203"})
+    void foreignDataInAnEarlierExtensionIsOnlyUnreadable(int message, int ext) {
+        for (ByteString data : List.of(field(ext, 7), field(ext, "own text"))) {
+            assertThat(bids(Market.withTargeting(""), field(message, data))).isTrue();
+            assertThat(usesSegments(field(message, data))).isEqualTo(ext == 203);
+        }
+    }
+
+    @Test
+    void aFaultInAnEarlierExtensionHidesNoRequiredDisclosure() {
+        Market plain = Market.withTargeting("");
+        ByteString required = field(4, field(1, 3));
+        assertThat(List.of(
+                        field(201, field(3, 1).concat(required)),
+                        field(201, required.concat(field(3, 1))),
+                        field(201, required.concat(field(2, "1YNN").substring(0, 3))),
+                        field(201, field(4, field(1, "3"))),
+                        field(201, 7).concat(field(201, required)),
+                        field(201, required).concat(field(201, 7))))
+                .noneMatch(regs -> bids(plain, field(14, regs)));
+        assertThat(bids(plain, field(14, field(201, field(3, 1).concat(field(4, 1))))))
+                .isTrue();
+    }
+
     private boolean usesSegments(ByteString signal) {
+        return bids(market, signal);
+    }
+
+    private static boolean bids(Market market, ByteString signal) {
         ByteString imp = field(1, "1").concat(field(2, field(1, 300).concat(field(2, 250))));
         ByteString user = field(8, field(3, field(1, "a")));
         ByteString request =

@@ -116,7 +116,8 @@ public final class Reports {
                             unsettled.roomNanoUsd(book, day),
                             book.groups().stream()
                                     .map(group -> group.group().id())
-                                    .toList()));
+                                    .toList(),
+                            unsettled.groupsStated()));
                 }
             }
         });

@@ -3,7 +3,6 @@ package org.tamberlane.books;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.books.Story.DOLLAR;
 import static org.tamberlane.books.Story.campaign;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.time.Instant;
 import java.util.List;
@@ -134,19 +133,22 @@ class FalseDateTest {
                 .isEqualTo("2027-01-04T12:00:06Z");
     }
 
-    /** Expected to fail. */
     @Test
-    void aRestoreLeavesItsBackupsFalseDate() {
+    void aRestoreGrantsNothingOnItsBackupsFalseDateAndLeavesItOnceTheClocksAreConfirmed() {
         story.win(story.holder().want(1).bid(), 1);
         story.confirm(NEXT_YEAR);
         story.apply(new EpochCommand.Restore(Instant.parse(AGAIN).toEpochMilli(), 0, 7));
         story.wall(AGAIN);
 
-        expectToFail(() -> {
-            assertThat(Instant.ofEpochMilli(story.books.reports().wallMillis())).isEqualTo(AGAIN);
-            assertThat(story.spend().day()).isEqualTo("2027-01-04");
-            assertThat(story.charged()).isEqualTo(1);
-        });
+        story.pass(10_000);
+        story.wall(AGAIN);
+        assertThat(story.books.state().timeline().wallClock().awaitsTime()).isTrue();
+
+        story.confirm(AGAIN);
+        assertThat(story.books.state().timeline().wallClock().awaitsTime()).isFalse();
+        assertThat(Instant.ofEpochMilli(story.books.reports().wallMillis())).isEqualTo(AGAIN);
+        assertThat(story.spend().day()).isEqualTo("2027-01-04");
+        assertThat(story.charged()).isEqualTo(1);
     }
 
     @Test

@@ -311,6 +311,43 @@ class GroupTest {
         assertThat(isOpen("a")).isTrue();
     }
 
+    @Test
+    void aDateThatEndedInAZoneThatTheGroupHasLeftGetsNoMore() {
+        write(story, group(ORDER, 5L, null).withTimes("Asia/Tokyo", null, null), false);
+        int monday = balance(story).today();
+        story.confirm("2027-01-04T15:00:01Z");
+
+        write(story, group(ORDER, null, 50L), false);
+        assertThat(budgetOn(monday)).isEqualTo(5 * DOLLAR);
+        story.restart();
+        write(story, group(ORDER, 2L, null), false);
+        assertThat(budgetOn(monday)).as("new members may bid on it").isEqualTo(2 * DOLLAR);
+        write(story, group(ORDER, 99L, null), false);
+        assertThat(budgetOn(monday)).isEqualTo(5 * DOLLAR);
+        assertThat(budgetOn(monday + 1)).isEqualTo(99 * DOLLAR);
+
+        story.confirm("2027-01-04T13:00:00Z");
+        assertThat(budgetOn(monday)).as("the midnight was false").isEqualTo(99 * DOLLAR);
+    }
+
+    @Test
+    void aDateThatAGroupOnlySkippedByMovingEastHasNotEnded() {
+        write(story, group(ORDER, 5L, null), false);
+        int monday = balance(story).today();
+
+        write(story, group(ORDER, null, 50L).withTimes(AUCKLAND, null, null), false);
+        assertThat(balance(story).line(monday)).isEmpty();
+        write(story, group(ORDER, 7L, null), false);
+        assertThat(budgetOn(monday)).isEqualTo(7 * DOLLAR);
+        write(story, group(ORDER, 7L, null).withTimes(AUCKLAND, null, null), false);
+        write(story, group(ORDER, 9L, null), false);
+        assertThat(budgetOn(monday)).isEqualTo(9 * DOLLAR);
+    }
+
+    private long budgetOn(int epochDay) {
+        return story.books.state().groups().get(ORDER).budgetNanoUsd(epochDay);
+    }
+
     /** Tokyo's Monday ends at three in the afternoon in UTC. */
     @Test
     void aMovedMemberWaitsFromItsGroupsMidnightToItsOwn() {

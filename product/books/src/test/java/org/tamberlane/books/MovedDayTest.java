@@ -1,7 +1,6 @@
 package org.tamberlane.books;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tamberlane.knownissues.KnownIssues.expectToFailIf;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -98,7 +97,7 @@ class MovedDayTest {
         assertThat(story.grant()).isEqualTo(3);
     }
 
-    /** Expected to fail if the move is lost. The open bids' wins come only after the restore has waited for them. */
+    /** The open bids' wins come only after the restore has waited for them. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRealDayIsChargedOneBudgetThoughNoWinTellsTheRestoredBooksOfItsMove(boolean isLost) throws IOException {
@@ -120,7 +119,42 @@ class MovedDayTest {
 
         long charged = story.wins.stream().mapToLong(WinRow::chargedNanoUsd).sum();
         assertThat(charged).isPositive();
-        expectToFailIf(isLost, () -> assertThat(charged).isLessThanOrEqualTo(10 * Story.DOLLAR));
+        assertThat(charged).isLessThanOrEqualTo(10 * Story.DOLLAR);
+    }
+
+    @Test
+    void aLostMoveThatNobodyMakesAgainOpensNoEarlierBudgetEither() throws IOException {
+        loseMoveEast().forEach(bid -> story.win(bid, 1));
+        passTo("2027-01-05T12:10:00Z");
+        assertThat(story.grant()).isZero();
+
+        passTo("2027-01-06T00:01:00Z");
+        assertThat(story.grant()).isEqualTo(3);
+    }
+
+    @Test
+    void lateWinsOfTheLaterDateAreChargedWhatTheRealDayHasLeft() throws IOException {
+        List<Bid> open = loseMoveEast();
+        passTo("2027-01-05T12:10:00Z");
+        spend(6);
+        story.restart();
+        open.forEach(bid -> story.win(bid, 1));
+
+        assertThat(story.wins.stream().mapToLong(WinRow::chargedNanoUsd).sum()).isEqualTo(10 * Story.DOLLAR);
+    }
+
+    /** Returns seven bids of January 6 that are open at the restore. */
+    private List<Bid> loseMoveEast() throws IOException {
+        story.put(Story.campaign(10));
+        byte[] backup = Story.bytes(story.books.capture());
+        moveTo(EAST);
+        passTo("2027-01-05T12:00:00Z");
+        List<Bid> open = Stream.generate(story.holder().want(7)::bid).limit(7).toList();
+
+        story.books = Books.read(new ByteArrayInputStream(backup), new MemoryHistoryLog());
+        story.apply(new EpochCommand.Restore(now.toEpochMilli(), 0, 7));
+        story.wall(now.toString());
+        return open;
     }
 
     /** Creates the campaign in UTC on January 5, at a time when this zone has another date. */

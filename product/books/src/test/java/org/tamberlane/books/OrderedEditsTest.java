@@ -133,7 +133,7 @@ class OrderedEditsTest {
                 .allMatch(shard -> shard.books.reports().stops().everything());
     }
 
-    /** Expected to fail. An edit that seems to cut nothing may have its embargo noted too late for the 2 s of a cut. */
+    /** An edit that seems to cut nothing may have its embargo noted too late for the 2 s of a cut. */
     @Test
     void aReplicaThatHasMissedARaiseTakesNoCutForARaise() {
         var leader = new Story(10);
@@ -143,9 +143,41 @@ class OrderedEditsTest {
         assertThat(EmbargoPlan.mayCut(cut, leader.books.state())).isTrue();
 
         boolean isPrompt = EmbargoPlan.mayCut(cut, lagging.books.state());
-        leader.apply(cut);
+        leader.apply(isPrompt ? cut : EmbargoPlan.unlessChanged(cut, lagging.books.state()));
 
-        expectToFail(() -> assertThat(dailyDollars(leader)).isEqualTo(isPrompt ? 200 : 900));
+        assertThat(dailyDollars(leader)).isEqualTo(isPrompt ? 200 : 900);
+    }
+
+    @Test
+    void norAWholeCampaign() {
+        var leader = new Story(10);
+        var lagging = new Story(10);
+        leader.apply(RAISE);
+        var put = new EditCommand.Edit(
+                "dana", List.of(new CampaignWrite(Story.campaign(200), CampaignWrite.ANY_VERSION)));
+        Command late = EmbargoPlan.unlessChanged(put, lagging.books.state());
+
+        leader.apply(late);
+        lagging.apply(late);
+
+        assertThat(dailyDollars(leader)).isEqualTo(900);
+        assertThat(dailyDollars(lagging)).isEqualTo(200);
+    }
+
+    @Test
+    void itJudgesAPatchThatWasPlannedAgainByTheLeadersAnswer() {
+        var leader = new Story(10);
+        var lagging = new Story(10);
+        leader.apply(RAISE);
+        var guard = new Guard(Limits.of(leader.book().packed()), DAILY_BUDGET, Set.of(), false, false);
+        var cut = new EditCommand.Edit("dana", List.of(budgetPatch(leader, 200).with(guard)));
+        var raise =
+                new EditCommand.Edit("dana", List.of(budgetPatch(leader, 950).with(guard)));
+
+        assertThat(EmbargoPlan.mayCut(cut, lagging.books.state())).isTrue();
+        assertThat(EmbargoPlan.mayCut(raise, lagging.books.state())).isFalse();
+        leader.apply(EmbargoPlan.unlessChanged(raise, lagging.books.state()));
+        assertThat(dailyDollars(leader)).isEqualTo(950);
     }
 
     /** Expected to fail at format 6, whose entries have no place for the attempt. */

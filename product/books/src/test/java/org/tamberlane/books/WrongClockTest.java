@@ -15,8 +15,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.books.command.TimeCommand.WallTime.Taken;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.BooksTime;
+import org.tamberlane.escrow.message.KeyPins;
 import org.tamberlane.escrow.message.LeaseMessage.Reply;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.wire.Format;
@@ -301,6 +303,84 @@ class WrongClockTest {
         setErrors(0, "a");
         run(2);
 
+        assertThat(lead()).isZero();
+    }
+
+    @Test
+    void countsFromBeforeAnOutageDoNotOutvoteTheOneThatWentThroughIt() {
+        run(1);
+        nowMillis += 25_000;
+        boot("bc");
+        machines.subList(3, 5).forEach(machine -> machine.isUp = false);
+        run(2);
+
+        assertThat(lead()).isZero();
+    }
+
+    @Test
+    void aCountDoesNotFallToAWallClockThatLostLessThanTheOutageTook() {
+        run(15);
+        nowMillis += 8_000;
+        boot("bcde");
+        setErrors(-8, "a");
+        setErrors(-HOUR, "bcde");
+        run(2);
+
+        assertThat(lead()).isBetween(Duration.ofSeconds(-1), Duration.ZERO);
+    }
+
+    @Test
+    void aMachineThatBootsOnASlowClockCountsFromNoLessThanItHasSeen() {
+        boot("a");
+        setErrors(-9, "a");
+        run(2);
+        nowMillis += 20_000;
+        boot("bcde");
+        setErrors(-HOUR, "bcde");
+        run(2);
+
+        assertThat(lead()).isBetween(Duration.ofSeconds(-2), Duration.ZERO);
+    }
+
+    @Test
+    void aMachineThatBootsOnAWrongClockDoesNotCountFromBooksThatLag() {
+        boot("a");
+        setErrors(-HOUR, "a");
+        run(1);
+        ClockReading clocks = machines.getFirst().read().clocks();
+        story.apply(new TimeCommand.WallTime("a", clocks, nowMillis - 9_000, Story.REPLICAS, null));
+        nowMillis += 20_000;
+        boot("bcde");
+        setErrors(-HOUR, "bcde");
+        run(2);
+
+        assertThat(awaitsTime()).isTrue();
+    }
+
+    @Test
+    void clocksFromBeforeABootThatAreReportedAgainAreNoWitnesses() {
+        story.apply(new EpochCommand.Restore(nowMillis, 0, 7));
+        List<TimeCommand.WallTime> prepared = machines.stream()
+                .map(machine -> new TimeCommand.WallTime(
+                        machine.name,
+                        machine.read().clocks(),
+                        0,
+                        Story.REPLICAS,
+                        null,
+                        KeyPins.NONE,
+                        0,
+                        Taken.BEFORE_BOOT))
+                .toList();
+        nowMillis += 10 * MINUTE * 1_000;
+        boot("abcde");
+        prepared.forEach(story::apply);
+        for (int round = 0; round < 2; round++) {
+            machines.subList(0, 3).forEach(machine -> story.apply(machine.read()));
+            prepared.subList(3, 5).forEach(story::apply);
+        }
+        run(10);
+
+        assertThat(awaitsTime()).isFalse();
         assertThat(lead()).isZero();
     }
 

@@ -15,6 +15,8 @@ import java.util.UUID;
  * head: 52 bits of key, a cap's or a list's | 1 bit: earlier wins were dropped | 11 bits of hours for which a win is kept, or 0
  * tail: 42 bits of wall time, the win's or the upload's | 22 bits that tell the wins of one millisecond apart
  * </pre>
+ *
+ * A win that is filed under several ids comes with a <em>link</em> to each of the others. That is kept as a win is, under no cap's key.
  */
 public final class Profile {
     public static final int ENTRY_BYTES = 2 * Long.BYTES;
@@ -31,6 +33,8 @@ public final class Profile {
     private static final int DROPPED_BIT = 1 << 11;
     private static final int HOURS_MASK = DROPPED_BIT - 1;
     private static final int SERIAL_BITS = 22;
+    private static final int BELOW_KEY = DROPPED_BIT | HOURS_MASK;
+    private static final int LINK_MARK = (1 << SERIAL_BITS) - 1 - BELOW_KEY;
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private Profile() {}
@@ -48,7 +52,7 @@ public final class Profile {
     }
 
     public static long key(long head) {
-        return head & ~(DROPPED_BIT | HOURS_MASK);
+        return head & ~BELOW_KEY;
     }
 
     /** The head of a win that also stands for an unknown number of earlier ones. */
@@ -58,6 +62,16 @@ public final class Profile {
 
     public static boolean followsDroppedWins(long head) {
         return (head & DROPPED_BIT) != 0;
+    }
+
+    /** It has the bits of the other id's hash that the {@link #key} in its head lacks. */
+    public static long tailOfLink(long wallMillis, long other) {
+        return tail(wallMillis, LINK_MARK | (int) other);
+    }
+
+    /** Zero if it is no link. One win in a thousand looks like a link to a user who does not exist. */
+    public static long linkedUser(long head, long tail) {
+        return keptHours(head) > 0 && (tail & LINK_MARK) == LINK_MARK ? key(head) | (tail & BELOW_KEY) : 0;
     }
 
     public static int keptHours(long head) {

@@ -40,7 +40,7 @@ public record Serving(
      *
      * @param adId the exchange's own id for it
      * @param ext a JSON object, for the {@code ext} of its bids
-     * @param resetBy marks the last change of the ad, until it is approved
+     * @param resetBy marks the last change of the ad
      */
     public record Registration(String exchange, Approval status, String adId, String ext, String resetBy) {
         public Registration with(Approval otherStatus, String mark) {

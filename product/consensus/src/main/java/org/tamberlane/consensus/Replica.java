@@ -77,6 +77,7 @@ public final class Replica<R> implements Closeable {
     private final Roster roster;
     private final Thread watch;
     private volatile Set<String> listed;
+    private Map<String, String> listedAddresses = Map.of();
     private volatile boolean running;
 
     /**
@@ -177,7 +178,8 @@ public final class Replica<R> implements Closeable {
     }
 
     /** Takes up a later list of nodes, as in {@link ReplicaSettings#members}. That changes no vote. */
-    public void follow(Map<String, String> addressByName) {
+    public synchronized void follow(Map<String, String> addressByName) {
+        listedAddresses = Map.copyOf(addressByName);
         listed = Set.copyOf(addressByName.keySet());
         roster.follow(addressByName, this::isMember);
         lineage.relist(roster.probers().size() + 1);
@@ -334,6 +336,19 @@ public final class Replica<R> implements Closeable {
     }
 
     /** When its applying or its writing thread throws, Ratis has that thread wait for itself to end, and tells nobody. */
+    /** A member keeps its old address only until it is removed. */
+    private synchronized void followRemovals() {
+        if (running && listedAddresses.keySet().stream().anyMatch(name -> !isMember(name) && hasMoved(name))) {
+            follow(listedAddresses);
+        }
+    }
+
+    private boolean hasMoved(String name) {
+        return roster.address(name)
+                .filter(known -> !known.equals(listedAddresses.get(name)))
+                .isPresent();
+    }
+
     private void watchRaft() {
         try {
             while (logs.stream().allMatch(ReplicatedLog::isAlive)) {
@@ -347,6 +362,7 @@ public final class Replica<R> implements Closeable {
                         && guards.stream().allMatch(ShardGuard::hasDeparted)) {
                     throw new IOException("This node has been replaced, and is no longer a member");
                 }
+                followRemovals();
                 Thread.sleep(WATCH_INTERVAL);
             }
             fail(new IOException(ShardMachine.RAFT_STOPPED));

@@ -57,9 +57,6 @@ import org.tamberlane.consensus.storage.SnapshotFiles;
 final class ShardMachine<R> extends BaseStateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(ShardMachine.class);
 
-    /** An entry costs about as much to replay as this many bytes in it do. So an idle log is trimmed too. */
-    private static final int ENTRY_OVERHEAD_BYTES = 4096;
-
     /** Ratis closes a shard first and says why afterwards, if at all. */
     static final String RAFT_STOPPED = "Raft stopped, because of an error logged above";
 
@@ -68,19 +65,17 @@ final class ShardMachine<R> extends BaseStateMachine {
     private final ReplicatedState<R> state;
     private final ShardFolder folder;
     private final SnapshotFiles snapshots;
-    private final long snapshotEveryBytes;
+    private final SnapshotSchedule schedule;
     private final EpochCheck epochCheck;
     private final Consumer<Throwable> onFailure;
     private final Map<Long, CompletableFuture<R>> resultsByCallId = new ConcurrentHashMap<>();
     private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
     private final Object publishing = new Object();
-    private long bytesSinceSnapshot;
     private long markedNanos = System.nanoTime();
     private @Nullable Thread snapshotWriter;
     private volatile @Nullable Thread applying;
     private volatile boolean areMembersProtected;
     private volatile boolean installing;
-    private volatile long restedNanos = System.nanoTime();
 
     /** Ratis tells of no sync's end, so each counts until the next begins. */
     private final DiskWaits syncs = new DiskWaits();
@@ -104,7 +99,7 @@ final class ShardMachine<R> extends BaseStateMachine {
         this.state = state;
         this.folder = folder;
         this.snapshots = new SnapshotFiles(folder);
-        this.snapshotEveryBytes = snapshotEveryBytes;
+        this.schedule = new SnapshotSchedule(snapshotEveryBytes, System.nanoTime());
         this.onFailure = onFailure;
     }
 
@@ -210,7 +205,7 @@ final class ShardMachine<R> extends BaseStateMachine {
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         maybeMarkCommitted();
-        maybeSnapshot(bytes.size() + ENTRY_OVERHEAD_BYTES);
+        maybeSnapshot(bytes.size());
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
 
@@ -305,12 +300,13 @@ final class ShardMachine<R> extends BaseStateMachine {
 
     private void load() throws IOException {
         SingleFileSnapshotInfo latest = installing ? snapshots.loadLatestSnapshot() : snapshots.getLatestSnapshot();
-        bytesSinceSnapshot = 0;
+        schedule.restart();
         if (latest == null) {
             state.reset();
             return;
         }
         snapshots.verify(latest);
+        schedule.sized(Files.size(latest.getFile().getPath()));
         try (InputStream in = snapshots.open(latest)) {
             state.restore(in);
         } catch (IOException | RuntimeException e) {
@@ -343,11 +339,10 @@ final class ShardMachine<R> extends BaseStateMachine {
     }
 
     private void maybeSnapshot(int appliedBytes) {
-        bytesSinceSnapshot += appliedBytes;
-        if ((bytesSinceSnapshot >= snapshotEveryBytes || snapshots.isRenewalWanted())
-                && (snapshotWriter == null || !snapshotWriter.isAlive())
-                && System.nanoTime() - restedNanos >= 0) {
-            bytesSinceSnapshot = 0;
+        schedule.applied(appliedBytes);
+        if ((snapshotWriter == null || !snapshotWriter.isAlive())
+                && schedule.isDue(snapshots.isRenewalWanted(), System.nanoTime())) {
+            schedule.restart();
             TermIndex through = getLastAppliedTermIndex();
             ReplicatedState.Snapshot snapshot = state.beginSnapshot();
             snapshotWriter = Thread.ofPlatform().name("snapshot").daemon().start(() -> save(snapshot, through));
@@ -359,8 +354,8 @@ final class ShardMachine<R> extends BaseStateMachine {
             long startNanos = System.nanoTime();
             MD5Hash checksum = snapshots.write(snapshot);
             boolean readsBack = readsBack();
-            // However large the state, writing it takes at most a quarter of the time.
-            restedNanos = startNanos + 4 * (System.nanoTime() - startNanos);
+            schedule.sized(Files.size(folder.unfinishedSnapshot()));
+            schedule.written(startNanos, System.nanoTime());
             SingleFileSnapshotInfo previous = snapshots.getLatestSnapshot();
             synchronized (publishing) {
                 if (installing || !readsBack) {

@@ -619,6 +619,24 @@ class QuorumTest {
         assertThat(poll.doubtsSoleMember()).isEqualTo(!listsAll);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSoleMemberConfirmsNoEditOnceABrokerKnowsOfALaterList(boolean isOld) {
+        commit(1, 20, MEMBERS, "a", "b", "c", "d", "e");
+        run(500);
+        commit(1, isOld ? 10 : 30, List.of("a"), "a");
+        leader = "a";
+        carries = within("a", BROKER);
+        start("a");
+        run(300);
+
+        for (EditScope scope : List.of(EditScope.campaign(CAMPAIGN), EditScope.NOTHING, EditScope.BULK_CREATION)) {
+            PendingEdit edit = arrive(scope);
+            edit.propose(100, false, nowNanos);
+            assertThat(edit.next(nowNanos)).isEqualTo(isOld ? Step.NO_MAJORITY : Step.SEND);
+        }
+    }
+
     private void commit(long epoch, long index, List<String> members, String... knownTo) {
         for (String replica : knownTo) {
             membersByReplica.put(replica, members);

@@ -19,8 +19,11 @@ final class AnswerQueue implements Responder {
     private static final Logger LOG = LoggerFactory.getLogger(AnswerQueue.class);
     private static final int MOST_WAITING = 1024;
 
-    /** A sender of notices may pass that while its thread has fewer than this in all, as a kill loses unread wins. */
-    private static final int MOST_SHARED = 16 * MOST_WAITING;
+    /**
+     * A sender of notices may pass that while its thread has fewer than this in all, as a kill loses unread wins. It is more
+     * than a bidder keeps in memory, so it only bounds the answers that wait behind a slow one.
+     */
+    private static final int MOST_SHARED = 256 * MOST_WAITING;
 
     private static final int MOST_SPARE_BYTES = 8 * 1024;
     /** Up to here it reads on, since wins may follow. */

@@ -169,6 +169,18 @@ class HttpListenerTest extends ListenerRig {
     }
 
     @Test
+    void oneConnectionsWinsAreReadForAsLongAsTheHandlerHasRoom() throws Exception {
+        RawClient sender = connect();
+        for (int thousands = 1; thousands <= 200; thousands++) {
+            int sent = 1_000 * thousands;
+            sender.send(post("/win", "", "").repeat(1_000));
+            await(() -> wins.get() == sent);
+        }
+
+        assertThat(deferred).hasSize(200_000);
+    }
+
+    @Test
     void anUrgentRequestDoesNotWaitForWhatItsConnectionCarriedBefore() throws Exception {
         RawClient client = connect();
         for (String body : List.of("a", "x".repeat(40_000))) {

@@ -5,10 +5,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.tamberlane.admin.shard.Shard;
@@ -34,6 +36,7 @@ final class GroupSettlement {
 
     private final Shards shards;
     private final Map<Budget, Long> statedNanoUsd = new HashMap<>();
+    private final Map<Budget, Long> recalledNanoUsd = new HashMap<>();
     private final Map<Budget, Long> roomAfterwards = new HashMap<>();
 
     GroupSettlement(Shards shards) {
@@ -43,6 +46,26 @@ final class GroupSettlement {
     /** Puts an operator's figure in place of the budget in force. Returns false if another was stated for it. */
     boolean state(Budget budget, long nanoUsd) {
         return statedNanoUsd.computeIfAbsent(budget, _ -> nanoUsd) == nanoUsd;
+    }
+
+    /** Lets earlier commands' figures limit this one, beside the budgets in force, wherever it states none. */
+    void recall(List<UnsettledDay> days) {
+        days.stream()
+                .flatMap(day -> day.groupsStated().stream())
+                .forEach(each -> each.nanoUsdBySpan()
+                        .forEach((span, nanoUsd) ->
+                                recalledNanoUsd.merge(new Budget(each.group(), span), nanoUsd, Math::min)));
+    }
+
+    /** This command's figures over these days, for the books to keep. */
+    List<GroupCommand.Amounts> statementsOver(List<UnsettledDay> days) {
+        Set<Budget> concerned =
+                days.stream().flatMap(day -> budgetsOver(day).stream()).collect(Collectors.toSet());
+        return statedNanoUsd.entrySet().stream()
+                .filter(each -> concerned.contains(each.getKey()))
+                .map(each -> new GroupCommand.Amounts(
+                        each.getKey().group, new TreeMap<>(Map.of(each.getKey().span, each.getValue()))))
+                .toList();
     }
 
     Map<Budget, Long> stated() {
@@ -122,8 +145,7 @@ final class GroupSettlement {
         long left = statedNanoUsd.getOrDefault(
                 budget,
                 read(budget, _ -> true, book -> book.budgetNanoUsd(budget.span))
-                        .min()
-                        .orElseThrow());
+                        .reduce(recalledNanoUsd.getOrDefault(budget, Limits.UNLIMITED), Math::min));
         return left == Limits.UNLIMITED
                 ? left
                 : shards.all().stream()

@@ -13,11 +13,13 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.tamberlane.admin.AdminApi;
 import org.tamberlane.admin.fleet.Replicas;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.consensus.Replica;
+import org.tamberlane.consensus.gate.Gate;
 import org.tamberlane.consensus.gate.Origin;
 import org.tamberlane.consensus.storage.OriginFile;
 import org.tamberlane.consensus.transport.ReplicaSettings;
@@ -92,8 +94,11 @@ public final class Ledger implements Service {
         origin.set(replica::origin);
         peers.onDisconnect(replica::doubt);
         node.onReload(fleet -> {
+            // First, since dropping a node that never answered can open the gates.
+            boolean isCurrent = IntStream.range(0, states.size())
+                    .allMatch(shard -> replica.log(shard).stage() == Gate.Stage.OPEN);
             replica.follow(raftAddresses(fleet, self));
-            peers.follow(fleet, replica::isMember);
+            peers.follow(fleet, replica::isMember, isCurrent);
         });
         Inbound inbound = new Inbound(
                 replica::origin,

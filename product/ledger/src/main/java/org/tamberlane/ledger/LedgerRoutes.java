@@ -140,9 +140,8 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
         return shards.getFirst().read(books -> books.state().knowsKey(key));
     }
 
-    /** The books remember an edit that stores nothing by its attempt. */
     private void note(Call call, long key) {
-        var _ = shards.getFirst().submit(new EditCommand.Edit(call.actor(), List.of()).withAttempt(key));
+        var _ = shards.getFirst().submit(EditCommand.Edit.noteOf(call.actor(), key));
     }
 
     private void add(Call call, Membership membership) {

@@ -27,12 +27,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.EditKeys;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.Reports;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.command.Result;
@@ -45,7 +47,8 @@ import org.tamberlane.escrow.message.Notice;
 
 /**
  * The call behind {@code ledger settle}. It logs the operator's statements, offers the books each win that a restore wrote
- * off, in the win log's order, and then closes the stated days. Every step is safe to repeat.
+ * off, in the win log's order, and then closes the stated days. Every step is safe to repeat, but a late repeat would
+ * undo a later statement, so the first shard remembers the key of a call that was finished.
  */
 record SettleRoute(Shards shards) {
     private static final Logger LOG = LoggerFactory.getLogger(SettleRoute.class);
@@ -59,7 +62,35 @@ record SettleRoute(Shards shards) {
     }
 
     void handle(Call call) throws IOException {
-        call.reply().json(200, settle(call.actor(), call.json()));
+        ObjectNode body = call.json();
+        call.reply()
+                .json(
+                        200,
+                        EditKeys.given(call).isEmpty()
+                                ? settle(call.actor(), body)
+                                : settleOnce(
+                                        call.actor(),
+                                        body,
+                                        EditKeys.of(
+                                                call,
+                                                JsonNodeFactory.instance
+                                                        .objectNode()
+                                                        .set("settle", body))));
+    }
+
+    /** A repeat states nothing, and shows the days as they are now. */
+    ObjectNode settleOnce(String actor, ObjectNode body, long key) throws IOException {
+        shards.all().forEach(Shard::catchUp);
+        Shard first = shards.all().getFirst();
+        if (first.read(books -> books.state().knowsKey(key))) {
+            List<UnsettledDay> days = unsettledDays();
+            var groups = new GroupSettlement(shards);
+            groups.recall(days);
+            return answer(days, days, 0, 0, groups);
+        }
+        ObjectNode answer = settle(actor, body);
+        var _ = first.submit(EditCommand.Edit.noteOf(actor, key));
+        return answer;
     }
 
     ObjectNode settle(String actor, ObjectNode body) throws IOException {
@@ -67,6 +98,7 @@ record SettleRoute(Shards shards) {
         var groups = new GroupSettlement(shards);
         Map<CampaignDay, Statement> statements = statementsIn(body, groups);
         List<UnsettledDay> before = unsettledDays();
+        groups.recall(before);
         Map<Shard, List<Statement>> statedByShard = new HashMap<>();
         // In one order, so that two calls at once count each other's charges against a group.
         for (var ofShard : before.stream()
@@ -81,6 +113,10 @@ record SettleRoute(Shards shards) {
                     .filter(Objects::nonNull)
                     .toList();
             statedByShard.put(ofShard.getKey(), stated);
+            groups.statementsOver(ofShard.getValue()).stream()
+                    .gather(Gatherers.windowFixed(MOST_IN_A_COMMAND))
+                    .forEach(some ->
+                            commit(ofShard.getKey(), new EpochCommand.StateBudgets(actor, List.of(), false, some)));
             state(ofShard.getKey(), actor, stated, false);
 
             charge(ofShard.getKey(), ofShard.getValue(), groups);
@@ -102,22 +138,26 @@ record SettleRoute(Shards shards) {
                 true));
         groups.stated()
                 .forEach((budget, nanoUsd) -> LOG.info("{} stated ${} for {}", actor, Money.format(nanoUsd), budget));
-        Set<CampaignDay> open = unsettledDays().stream()
-                .filter(day -> !day.isClosed())
-                .map(CampaignDay::of)
-                .collect(toSet());
         long stated = before.stream()
                 .map(CampaignDay::of)
                 .filter(statements::containsKey)
                 .count();
         LOG.info("{} settled the write-offs of a restore, and stated the budgets of {} days", actor, stated);
+        return answer(before, after, stated, statements.size() - stated, groups);
+    }
 
+    private ObjectNode answer(
+            List<UnsettledDay> before, List<UnsettledDay> after, long stated, long passedOver, GroupSettlement groups) {
+        Set<CampaignDay> open = unsettledDays().stream()
+                .filter(day -> !day.isClosed())
+                .map(CampaignDay::of)
+                .collect(toSet());
         ObjectNode answer = JsonNodeFactory.instance
                 .objectNode()
                 .put("written_off_before", writtenOff(before))
                 .put("written_off", writtenOff(after))
                 .put("stated", stated)
-                .put("passed_over", statements.size() - stated);
+                .put("passed_over", passedOver);
         ArrayNode rows = answer.putArray("days");
         for (UnsettledDay day : after) {
             rows.addObject()
@@ -140,7 +180,7 @@ record SettleRoute(Shards shards) {
         return answer;
     }
 
-    /** The books keep no group's statement, so a settled day is charged again only if the file says more than its listing. */
+    /** A settled day is charged again only if the file says more than its listing. */
     private static boolean staysAccepted(UnsettledDay day, @Nullable Statement statement, GroupSettlement groups) {
         return day.isClosed()
                 && !groups.hasStatementOver(day)

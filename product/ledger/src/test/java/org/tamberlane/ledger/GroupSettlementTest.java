@@ -66,6 +66,24 @@ class GroupSettlementTest {
         assertThat(charged(shoes)).isEqualTo(5);
     }
 
+    @Test
+    void aLateRepeatUndoesNoLaterStatement() throws IOException {
+        order(null, null);
+        String shoes = member(0, 1);
+        restore();
+        win(shoes, 3);
+        var route = new SettleRoute(shards);
+        route.settleOnce("dana", statement(shoes + ",100,"), 1);
+        route.settleOnce("dana", statement(shoes + ",10,"), 2);
+        win(shoes, 17);
+
+        route.settleOnce("dana", statement(shoes + ",100,"), 1);
+        assertThat(charged(shoes)).isEqualTo(3);
+
+        route.settleOnce("dana", statement(shoes + ",100,"), 3);
+        assertThat(charged(shoes)).isEqualTo(20);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {2, 9})
     void andAgainstABudgetThatIsOnlyStated(int days) throws IOException {
@@ -143,6 +161,44 @@ class GroupSettlementTest {
 
         settle(shoes + ",1000,", "orders/spring,,15");
         assertThat(charged(shoes)).isEqualTo(15);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"orders/spring,10,", "orders/spring,,10"})
+    void aGroupsStatementLimitsLaterCommands(String statement) throws IOException {
+        order(null, null);
+        String shoes = member(0, 1);
+        String hats = member(1, 1);
+        restore();
+        win(shoes, 19);
+        settle(shoes + ",100,", statement);
+        assertThat(charged(shoes)).isEqualTo(10);
+
+        win(shoes, 1);
+        settle();
+        settle(shoes + ",100,");
+        assertThat(charged(shoes)).isEqualTo(10);
+
+        win(hats, 5);
+        settle(hats + ",100,");
+        assertThat(charged(hats)).isEqualTo(1);
+
+        settle(statement.replace("10", "15"));
+        settle();
+        assertThat(charged(shoes) + charged(hats)).isEqualTo(15);
+    }
+
+    @Test
+    void statingTheTotalKeepsTheDailyStatement() throws IOException {
+        order(null, null);
+        String shoes = member(0, 1);
+        restore();
+        win(shoes, 20);
+        settle(shoes + ",100,", "orders/spring,10,");
+
+        settle("orders/spring,,1000");
+
+        assertThat(charged(shoes)).isEqualTo(10);
     }
 
     private void order(String daily, String total) {
@@ -235,8 +291,12 @@ class GroupSettlementTest {
         }
     }
 
-    /** Each line has a name, a budget and a total budget. */
     private void settle(String... lines) throws IOException {
+        new SettleRoute(shards).settle("dana", statement(lines));
+    }
+
+    /** Each line has a name, a budget and a total budget. */
+    private static ObjectNode statement(String... lines) {
         ObjectNode body = Json.MAPPER.createObjectNode();
         ArrayNode rows = body.putArray("budgets");
         for (String line : lines) {
@@ -247,7 +307,7 @@ class GroupSettlementTest {
                     .put("budget", cells[1])
                     .put("total_budget", cells[2].isEmpty() ? null : cells[2]);
         }
-        new SettleRoute(shards).settle("dana", body);
+        return body;
     }
 
     private long charged(String id) throws IOException {

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.campaign.json.Json;
 
 /**
- * What 0.1.0 (commit 6ab5048) and commits f5b803d, 346d2d1, 8187283, b6e10370, b37adb33, 3ed93135 and 996f03a2 stored must open
+ * What 0.1.0 (commit 6ab5048) and commits f5b803d, 346d2d1, 8187283, b6e10370, b37adb33, 3ed93135, 996f03a2 and b3ad4fd6 stored must open
  * whole. Never make an archive again with a later version.
  *
  * <p>Each holds the data folders of three ledger nodes that were killed after real bidding and edits, with wins and edits
@@ -36,7 +36,7 @@ import org.tamberlane.campaign.json.Json;
  * across the date line, late wins, corrections and write-offs. That of 8187283 has a midnight, and those too.
  * That of b6e10370 has a midnight, zeros, wins without a price or a multiplier, corrections and keyed edits.
  * Those of b37adb33 and 3ed93135 have those in format 6, a late win, and a stop and a start.
- * That of 996f03a2 has an order, joinings, audiences, erasures, a model, caps, wins in euros and long windows.
+ * Those of 996f03a2 and b3ad4fd6 have an order, joinings, audiences, erasures, a model, caps, wins in euros and long windows.
  */
 @ParameterizedClass
 @CsvSource({
@@ -47,12 +47,15 @@ import org.tamberlane.campaign.json.Json;
     "b6e10370, &from=2097-12-27&to=2098-01-03",
     "b37adb33, &from=2097-12-27&to=2098-01-03",
     "3ed93135, &from=2097-12-27&to=2098-01-03",
-    "996f03a2, &from=2097-12-27&to=2098-01-03"
+    "996f03a2, &from=2097-12-27&to=2098-01-03",
+    "b3ad4fd6, &from=2097-12-27&to=2098-01-03"
 })
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("cluster")
 class ReleasedDataTest {
     private static final String[] ALL = {"us-east-ledger-1", "us-east-ledger-2", "us-east-ledger-3"};
+
+    private static final List<String> FROM_FORMAT_7 = List.of("996f03a2", "b3ad4fd6");
 
     /** These fall as the old leases run out. */
     private static final List<String> PASSING_FIGURES = List.of("held", "limit");
@@ -112,13 +115,13 @@ class ReleasedDataTest {
             fleet.onDisk(name, "restore", folder.resolve("ledger.backup").toString());
         }
         fleet.start(ALL);
-        fleet.awaitReady(ALL);
+        Stream.of(ALL).forEach(this::awaitDoubtOfTheTime);
         compare();
     }
 
     private void startAndCompare() throws Exception {
         fleet.start(ALL);
-        if (release.equals("996f03a2")) {
+        if (FROM_FORMAT_7.contains(release)) {
             Stream.of(ALL).forEach(this::awaitDoubtOfTheTime);
         } else {
             fleet.awaitReady(ALL);
@@ -176,7 +179,7 @@ class ReleasedDataTest {
     }
 
     private JsonNode lasting(JsonNode row) {
-        if (release.equals("996f03a2")) { // It has long holds, which pass as the others do.
+        if (FROM_FORMAT_7.contains(release)) { // It has long holds, which pass as the others do.
             ((ObjectNode) row).remove("held_long");
         }
         if (row.path("exchange_currency").asText().equals("USD")

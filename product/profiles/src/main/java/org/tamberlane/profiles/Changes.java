@@ -7,9 +7,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -31,11 +34,19 @@ final class Changes {
     private final Map<Long, Integer> mostByKey = new HashMap<>();
     private final Map<Long, Long> erasedUntilByUser = new HashMap<>();
     private final Map<Long, List<Batch.Impression>> resentByUser = new HashMap<>();
+
+    /** The tails of the wins that go with the erasure of another of the user's ids. */
+    private final Map<Long, Set<Long>> erasedTailsByUser = new HashMap<>();
+
     private final LongPredicate isListInUse;
     private final long wallMillis;
     private final long levelMillis;
 
-    private record Entry(long head, long tail) {}
+    private record Entry(long head, long tail) {
+        Entry afterDroppedWins() {
+            return new Entry(Profile.afterDroppedWins(head), tail);
+        }
+    }
 
     /**
      * @param others users whose profiles are only tidied
@@ -66,8 +77,35 @@ final class Changes {
         }
     }
 
+    /** In the order of writing. Erased users come last, since their links must outlast the wins that they lead to. */
     long[] users() {
-        return addedByUser.keySet().toLongArray();
+        return LongStream.concat(
+                        addedByUser.keySet().longStream().filter(user -> !erasedUntilByUser.containsKey(user)),
+                        LongStream.of(erasedUsers()))
+                .toArray();
+    }
+
+    long[] erasedUsers() {
+        return erasedUntilByUser.keySet().stream().mapToLong(Long::longValue).toArray();
+    }
+
+    /** Has an erased user's wins leave the profiles of the other ids that they were filed under. */
+    void followLinks(long erased, byte[] profile) {
+        Set<Long> tails = new HashSet<>();
+        Set<Long> others = new HashSet<>();
+        for (int at = 0; at < profile.length; at += Profile.ENTRY_BYTES) {
+            var entry = new Entry(Profile.headAt(profile, at), Profile.tailAt(profile, at));
+            if (Profile.keptHours(entry.head) > 0 && isErased(entry, erasedUntilByUser.getOrDefault(erased, -1L))) {
+                tails.add(entry.tail);
+                tails.add(Profile.tailOfLink(Profile.wallMillis(entry.tail), erased));
+                others.add(Profile.linkedUser(entry.head, entry.tail));
+            }
+        }
+        others.remove(0L);
+        for (long other : others) {
+            touch(other);
+            erasedTailsByUser.computeIfAbsent(other, _ -> new HashSet<>()).addAll(tails);
+        }
     }
 
     /** The same bytes come out however often a batch is applied. The batch's own entries have passed the erasures already. */
@@ -75,10 +113,12 @@ final class Changes {
         List<Entry> added = touch(user);
         List<Entry> entries = new ArrayList<>(added);
         long erasedUntil = erasedUntilByUser.getOrDefault(user, -1L);
+        Set<Long> erasedTails = erasedTailsByUser.getOrDefault(user, Set.of());
         for (int at = 0; at < profile.length; at += Profile.ENTRY_BYTES) {
-            boolean isErasedWin = erasedUntil >= levelMillis && Profile.keptHours(Profile.headAt(profile, at)) > 0;
-            if (!isErasedWin && Profile.wallMillis(Profile.tailAt(profile, at)) > erasedUntil) {
-                entries.add(new Entry(Profile.headAt(profile, at), Profile.tailAt(profile, at)));
+            var entry = new Entry(Profile.headAt(profile, at), Profile.tailAt(profile, at));
+            if (!isErased(entry, erasedUntil)
+                    && (Profile.keptHours(entry.head) == 0 || !erasedTails.contains(entry.tail))) {
+                entries.add(entry);
             }
         }
         for (Batch.Impression resent : resentByUser.getOrDefault(user, List.of())) {
@@ -88,6 +128,7 @@ final class Changes {
         entries.sort(NEWEST_FIRST);
         List<Entry> needed = new ArrayList<>(entries.size());
         Map<Long, Integer> countByKey = new HashMap<>();
+        Map<Long, Integer> placeOfOldestByKey = new HashMap<>();
         for (int i = 0; i < entries.size(); i++) {
             Entry entry = entries.get(i);
             long key = Profile.key(entry.head);
@@ -95,11 +136,16 @@ final class Changes {
             boolean isRepeated = i + 1 < entries.size()
                     && entries.get(i + 1).tail == entry.tail
                     && Profile.key(entries.get(i + 1).head) == key;
-            if (!isRepeated
-                    && (Profile.keptHours(entry.head) == 0
-                            || countByKey.merge(key, 1, Integer::sum)
-                                    <= mostByKey.getOrDefault(key, Integer.MAX_VALUE))) {
+            if (isRepeated) {
+                continue;
+            }
+            if (Profile.keptHours(entry.head) == 0
+                    || countByKey.merge(key, 1, Integer::sum) <= mostByKey.getOrDefault(key, Integer.MAX_VALUE)) {
+                placeOfOldestByKey.put(key, needed.size());
                 needed.add(entry);
+            } else { // A cap that is widened later must know that this one is missing.
+                int oldest = Objects.requireNonNull(placeOfOldestByKey.get(key));
+                needed.set(oldest, needed.get(oldest).afterDroppedWins());
             }
         }
         List<Entry> kept = needed.size() < Profile.MOST_ENTRIES ? needed : shortened(needed);
@@ -129,8 +175,7 @@ final class Changes {
             Deque<Entry> wins = longestFirst.remove();
             if (wins.size() > 1) {
                 wins.removeLast();
-                Entry oldest = wins.removeLast();
-                wins.add(new Entry(Profile.afterDroppedWins(oldest.head), oldest.tail));
+                wins.add(wins.removeLast().afterDroppedWins());
                 longestFirst.add(wins);
             } else if (size > Profile.MOST_ENTRIES) {
                 wins.clear(); // This leaves no mark, so the profile stays too long to pass a rule.
@@ -148,6 +193,11 @@ final class Changes {
                 && stored.tail != resent.tail()
                 && Profile.serial(stored.tail) == Profile.serial(resent.tail())
                 && Profile.wallMillis(stored.tail) >= resent.lostFromMillis();
+    }
+
+    private boolean isErased(Entry stored, long untilMillis) {
+        return Profile.wallMillis(stored.tail) <= untilMillis
+                || (untilMillis >= levelMillis && Profile.keptHours(stored.head) > 0);
     }
 
     private boolean hasExpired(Entry entry) {

@@ -17,9 +17,6 @@ import org.tamberlane.profiles.store.Store;
 
 /** Brings a store from wherever it stands up to the ledger, a batch at a time. After an exception, start another, unless it only says that the store is full. */
 final class Feeder {
-    /** No profile is believed that could lack a win which was committed longer ago. */
-    static final Duration SEAL_LIFE = Duration.ofSeconds(2);
-
     /** While there is more to load, the ledger's leaders are asked no more often. */
     private static final Duration RENEWAL = Duration.ofMillis(200);
 
@@ -75,7 +72,7 @@ final class Feeder {
         }
         ofLedger = Objects.requireNonNullElse(batch.catalog(), ofLedger);
         try {
-            apply(batch, renews, renews && batch.hasAllWins() ? askedNanos + SEAL_LIFE.toNanos() : sealedUntilNanos);
+            apply(batch, renews, renews && batch.hasAllWins() ? askedNanos + Seal.LIFE.toNanos() : sealedUntilNanos);
         } catch (Store.FullException e) {
             // Only the sweep can make room.
             apply(
@@ -100,6 +97,11 @@ final class Feeder {
                 tidies ? store.someUsers() : new long[0],
                 list -> !hasWritten || listsInUse.contains(list),
                 batch.next().epoch() == progress.epoch() ? levelMillis : Changes.NOT_LEVEL);
+        long[] erased = changes.erasedUsers();
+        byte[][] ofErased = store.read(erased);
+        for (int i = 0; i < erased.length; i++) {
+            changes.followLinks(erased[i], ofErased[i]);
+        }
         long[] users = changes.users();
         byte[][] profiles = store.read(users);
         int changed = 0;
@@ -113,7 +115,8 @@ final class Feeder {
         Catalog catalog = ofLedger.loadedBefore(
                 batch.next().serial(),
                 batch.next().epoch() == progress.epoch() ? inForce.at(batch.wallMillis()) : Catalog.EMPTY);
-        var seal = new Seal(batch.fingerprint(), catalog.digest(), batch.wallMillis(), batch.mayLackErasures());
+        var seal = new Seal(
+                batch.fingerprint(), catalog.digest(), batch.wallMillis(), batch.mayLackErasures(), System.nanoTime());
         // Even a write that fails may bring it into force.
         if (!hasWritten || !catalog.equals(inForce)) {
             last.write(catalog);

@@ -13,6 +13,7 @@ import org.tamberlane.node.config.ProfilesConfig;
 import org.tamberlane.node.config.StoreConfig;
 import org.tamberlane.node.link.Links;
 import org.tamberlane.profiles.store.OwnStore;
+import org.tamberlane.profiles.store.Owner;
 import org.tamberlane.profiles.store.Store;
 import org.tamberlane.profiles.store.ValkeyStore;
 
@@ -101,20 +102,29 @@ final class ProfilesService implements Service {
         }
     }
 
-    /** Returns when the fleet file names another store. */
+    /** Returns when the fleet file names another store, or other nodes. */
     private void feed(@Nullable StoreConfig config) throws IOException, InterruptedException {
         String self = node.self().name() + " at " + node.self().linkAddress();
-        try (Store store = config == null ? ownStore : new ValkeyStore(config, self)) {
+        Owner fleet = Owner.of(node.fleet());
+        try (Store store = config == null
+                ? ownStore
+                : new ValkeyStore(config, self, fleet.with(node.self().dataDir()))) {
             var feeder = new Feeder(
                     node.self().region(),
                     ledger,
                     store,
                     erasures,
                     new LastCatalog(node.self().dataDir().resolve("lists")));
-            while (Objects.equals(config, storeConfig())) {
+            while (Objects.equals(config, storeConfig()) && fleet.equals(Owner.of(node.fleet()))) {
                 if (!feedBatch(feeder)) {
                     Thread.sleep(REST);
                 }
+            }
+        } catch (Store.ForeignException e) {
+            // To try again would take the store as it restarts empty.
+            noteTrouble(String.valueOf(e.getMessage()));
+            while (Objects.equals(config, storeConfig())) {
+                Thread.sleep(RETRY);
             }
         }
     }

@@ -2,6 +2,7 @@ package org.tamberlane.profiles;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,55 @@ class ChangesTest {
         feed(List.of(), List.of(), win(9, 0, 24), win(3, 0, 24));
 
         assertThat(agesInMinutes()).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void aProfileSaysThatItHasDroppedWinsWhichAWiderCapWouldCount() {
+        feed(List.of(), List.of(), win(1, 0, 24), win(2, 0, 24), win(3, 0, 24));
+        assertThat(Profile.headAt(profile, 2 * Profile.ENTRY_BYTES)).isEqualTo(Profile.head(CAP, 24));
+        feed(List.of(), List.of(), win(4, 0, 24));
+        assertThat(Profile.headAt(profile, Profile.ENTRY_BYTES)).isEqualTo(Profile.head(CAP, 24));
+        assertThat(Profile.headAt(profile, 2 * Profile.ENTRY_BYTES))
+                .isEqualTo(Profile.afterDroppedWins(Profile.head(CAP, 24)));
+    }
+
+    @Test
+    void theErasureOfAnotherIdTakesOnlyTheWinsThatNamedBoth() {
+        long other = 0x9E3779B97F4A7C15L;
+        Batch.Impression shared = win(5, 1, 24);
+        long millis = Profile.wallMillis(shared.tail());
+        var link = new Batch.Impression(
+                USER, Profile.head(Profile.key(other), 24), Profile.tailOfLink(millis, other), 3, 0);
+        feed(List.of(), List.of(page(LIST, 8)), shared, link, win(6, 1, 24));
+
+        var changes = new Changes(
+                new Batch(
+                        1,
+                        "",
+                        Progress.NONE,
+                        true,
+                        NOW,
+                        0,
+                        null,
+                        List.of(new Erasure(other, NOW)),
+                        List.of(),
+                        List.of(),
+                        false),
+                new long[0],
+                list -> list == LIST,
+                NOW);
+        changes.followLinks(
+                other,
+                ByteBuffer.allocate(2 * Profile.ENTRY_BYTES)
+                        .putLong(shared.head())
+                        .putLong(shared.tail())
+                        .putLong(Profile.head(Profile.key(USER), 24))
+                        .putLong(Profile.tailOfLink(millis, USER))
+                        .array());
+        profile = changes.applyTo(USER, profile);
+
+        assertThat(changes.users()).containsExactly(USER, other);
+        assertThat(agesInMinutes()).containsExactly(6, 8);
     }
 
     @Test

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.books.command.Erasure;
 import org.tamberlane.books.command.Members;
 import org.tamberlane.campaign.Profile;
+import org.tamberlane.knownissues.KnownIssues;
 import org.tamberlane.profiles.feed.Ask;
 import org.tamberlane.profiles.feed.Batch;
 import org.tamberlane.profiles.feed.Catalog;
@@ -99,6 +100,16 @@ class FeederFaultsTest implements Feeder.Source, Store {
     @Test
     void aNewErasureTakesAWinThatIsDatedAhead() throws Exception {
         assertThat(firstHeadAfterAWinAndAnErasureOf(NOW + 1)).isEqualTo(Profile.ERASED);
+    }
+
+    @Test
+    void anOldErasureThatComesWhileTheTimeIsAwaitedSparesLaterWins() throws Exception {
+        next = new Batch(0, "", at(1), true, 0, 0, Catalog.EMPTY, List.of(), WIN, List.of(), false);
+        feeder.feed();
+        next = new Batch(0, "", at(1), true, 0, 0, null, List.of(new Erasure(1, 1)), List.of(), List.of(), false);
+        feeder.feed();
+        long head = Profile.headAt(profiles.get(1L), 0);
+        KnownIssues.expectToFail(() -> assertThat(head).isEqualTo(WIN.getFirst().head()));
     }
 
     private long firstHeadAfterAWinAndAnErasureOf(long wallMillis) throws Exception {

@@ -73,7 +73,16 @@ final class SentBid {
     }
 
     boolean isChargedInFull() {
-        return recorded != null && recorded.chargedNanoUsd() == Math.min(recorded.costNanoUsd(), bid.reservedNanoUsd());
+        return recorded != null && recorded.chargedNanoUsd() == priceNanoUsd(recorded.basis(), recorded.costNanoUsd());
+    }
+
+    /** A notice's cost, up to the bid for the impressions that it states. */
+    long priceNanoUsd(Notice.Kind kind, long costNanoUsd) {
+        return wins.stream()
+                .filter(win -> win.kind() == kind && win.costNanoUsd() == costNanoUsd && win.statedMillionths() > 0)
+                .mapToLong(win -> Math.ceilDiv(
+                        Math.multiplyExact(bid.reservedNanoUsd(), win.statedMillionths()), bid.quantityMillionths()))
+                .reduce(Math.min(costNanoUsd, bid.reservedNanoUsd()), Math::min);
     }
 
     /** Counts its price among what the ledger must hold, for as long as the exchange could bill it in time, or raise it. */

@@ -149,7 +149,7 @@ final class WinChecks {
     }
 
     private void checkFirst(SentBid sent, Notice notice, WinRow row) {
-        long price = Math.min(notice.costNanoUsd(), sent.bid.reservedNanoUsd());
+        long price = sent.priceNanoUsd(notice.kind(), notice.costNanoUsd());
         long charged = row.chargedNanoUsd();
         boolean allowed = switch (row.timing()) {
             case IN_WINDOW -> !(sent.lostInWindow && isSurelyBeforeHorizon(sent)) && charged == price;
@@ -184,7 +184,7 @@ final class WinChecks {
         }
         long cost = before.costNanoUsd() + row.costNanoUsd();
         long charged = before.chargedNanoUsd() + row.chargedNanoUsd();
-        long price = Math.min(cost, sent.bid.reservedNanoUsd());
+        long price = sent.priceNanoUsd(row.recorded().basis(), cost);
         Notice.Kind basis = row.recorded().basis();
         boolean named = sent.wins.stream().anyMatch(win -> win.kind() == basis && win.costNanoUsd() == cost);
         boolean reprices = saysMore(basis, cost, before) && named;

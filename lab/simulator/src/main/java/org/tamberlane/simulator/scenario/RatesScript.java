@@ -154,15 +154,17 @@ final class RatesScript extends Script implements Observer {
         if (dice.chance(0.8)) {
             long bidCpm = 1000 * bidNanos;
             long cpm = dice.chance(0.4) ? bidCpm : dice.between(1, dice.chance(0.1) ? 2 * bidCpm : bidCpm);
-            billedByBid.put(bid.id(), exactly(cpm, 1, 1000, RoundingMode.CEILING));
-            costByBid.put(bid.id(), exactly(cpm, rate, 1000 * Rates.OF_DOLLAR, RoundingMode.CEILING));
+            // Some are billed for half an impression.
+            long parts = cpm % 7 == 0 ? 2 : 1;
+            billedByBid.put(bid.id(), exactly(cpm, 1, parts * 1000, RoundingMode.CEILING));
+            costByBid.put(bid.id(), exactly(cpm, rate, parts * 1000 * Rates.OF_DOLLAR, RoundingMode.CEILING));
             if (dice.chance(0.3)) {
-                send(Notice.Kind.UNPRICED_WIN, bid, bidCpm, rate);
+                send(Notice.Kind.UNPRICED_WIN, bid, bidCpm, rate, 0);
             } else if (cpm % 3 == 0) {
-                send(Notice.Kind.WIN_WITHOUT_MULTIPLIER, bid, cpm, rate);
+                send(Notice.Kind.WIN_WITHOUT_MULTIPLIER, bid, cpm, rate, cpm % 9 == 0 ? 0 : Notice.NO_MULTIPLIER);
             }
             do {
-                send(Notice.Kind.WIN, bid, cpm, rate);
+                send(Notice.Kind.WIN, bid, cpm, rate, parts == 1 ? 0 : bid.quantityMillionths() / parts);
             } while (dice.chance(0.2));
         }
     }
@@ -180,14 +182,16 @@ final class RatesScript extends Script implements Observer {
                         bid));
     }
 
-    private void send(Notice.Kind kind, Bid bid, long cpmNanos, long rate) {
+    private void send(Notice.Kind kind, Bid bid, long cpmNanos, long rate, long stated) {
+        long millionths = stated > 0 ? stated : bid.quantityMillionths();
         var notice = new Notice(
                 kind,
                 bid,
-                Conversion.costNanos(cpmNanos, bid.quantityMillionths(), rate),
+                Conversion.costNanos(cpmNanos, millionths, rate),
                 world.wallMillis(),
                 TakenBy.NONE,
-                bid.foreign().exists() ? Conversion.billNanos(cpmNanos, bid.quantityMillionths()) : 0);
+                bid.foreign().exists() ? Conversion.billNanos(cpmNanos, millionths) : 0,
+                stated);
         unanswered++;
         scheduler.after(dice.between(0, 7_000), () -> retry(notice, new AtomicBoolean()));
     }
@@ -209,6 +213,11 @@ final class RatesScript extends Script implements Observer {
             for (WinRow row : shard.store().winLog()) {
                 listed.merge(row.bid().id(), row.exchangeCostNanos(), Long::sum);
                 costs.merge(row.bid().id(), row.costNanoUsd(), Long::sum);
+                if (row.notice().statedMillionths() != 0
+                        && row.bid().foreign().exists()
+                        && row.exchangeCostNanos() != row.notice().billedNanos()) {
+                    throw new Violation("a win that awaits its multiplier is not listed at its bill: %s", row);
+                }
             }
         }
         if (!costs.equals(costByBid)) {

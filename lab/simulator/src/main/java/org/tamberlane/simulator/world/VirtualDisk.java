@@ -10,9 +10,11 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.notice.SpoolDisk;
+import org.tamberlane.escrow.notice.WinSums;
 import org.tamberlane.escrow.wallet.WindowNotes;
 
 /**
@@ -88,10 +90,13 @@ public final class VirtualDisk {
         beingDeleted.clear();
         List<List<Notice>> left = Stream.concat(segments.values().stream(), pages.values().stream())
                 .toList();
+        // Pages have no sums.
+        Map<Long, WinSums> unread = new HashMap<>();
+        segments.values().forEach(wins -> unread.put(unread.size() + 1L, WinSums.of(wins)));
         pages.clear();
         segments.clear();
         left.forEach(wins -> segments.put(segments.size() + 1L, wins));
-        return new Opened(left.size());
+        return new Opened(left.size(), unread);
     }
 
     public void loseWindowNotes() {
@@ -127,8 +132,10 @@ public final class VirtualDisk {
 
     private final class Opened implements SpoolDisk {
         private final int inherited;
+        private final Map<Long, WinSums> unread;
 
-        Opened(int inherited) {
+        Opened(int inherited, Map<Long, WinSums> unread) {
+            this.unread = unread;
             this.inherited = inherited;
         }
 
@@ -158,10 +165,16 @@ public final class VirtualDisk {
                 if (health == Health.FAILING) {
                     result.completeExceptionally(new IOException("the disk is failing"));
                 } else {
+                    unread.remove(segment);
                     result.complete(wins);
                 }
             });
             return result;
+        }
+
+        @Override
+        public @Nullable WinSums unread(long segment) {
+            return unread.get(segment);
         }
 
         @Override

@@ -40,6 +40,16 @@ final class CurrencyMutants {
                         "0 : billedNanos(corrected)",
                         "0 : 0"),
                 without(
+                        "a win without its multiplier keeps its bill",
+                        "books/wins/WinRow",
+                        "win.stated().billedNanos() > 0",
+                        "false"),
+                without(
+                        "a price is charged up to the bid for the impressions won",
+                        "books/wins/RecordedWin",
+                        "stated > 0 &&",
+                        "false &&"),
+                without(
                         "old rates stop the bids that need them",
                         "escrow/wallet/Wallet",
                         "if (table.isStale(",

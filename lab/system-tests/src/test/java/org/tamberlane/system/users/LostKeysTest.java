@@ -12,11 +12,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.tamberlane.knownissues.KnownIssues;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.StoreConfig;
 import org.tamberlane.profiles.feed.Catalog;
 import org.tamberlane.profiles.feed.Progress;
+import org.tamberlane.profiles.store.Owner;
 import org.tamberlane.profiles.store.Seal;
 import org.tamberlane.profiles.store.Store;
 import org.tamberlane.profiles.store.ValkeyStore;
@@ -71,9 +74,9 @@ class LostKeysTest {
     }
 
     @Test
-    void aPolicyThatMayEvictProfilesIsRefusedOnceThereIsALimit() throws Exception {
+    void aPolicyThatMayEvictProfilesIsRefusedWithOrWithoutALimit() throws Exception {
         server.cli("config", "set", "maxmemory-policy", "allkeys-lru");
-        assertThat(progress()).isEqualTo(FED);
+        assertThatThrownBy(this::progress).hasMessageContaining("may evict");
         server.cli("config", "set", "maxmemory", "1gb");
         assertThatThrownBy(this::progress).hasMessageContaining("may evict");
 
@@ -83,7 +86,7 @@ class LostKeysTest {
 
     @Test
     void aStoreOfTheLastReleaseOrFromADumpIsFedFromWhereItStood() throws Exception {
-        delete("redis.call('DEL', 'tl:evicted', unpack(redis.call('KEYS', 'tl:canaries:*')))");
+        delete("redis.call('DEL', 'tl:evicted', 'tl:count', 'tl:owner', unpack(redis.call('KEYS', 'tl:canaries:*')))");
         assertThat(progress()).isEqualTo(FED);
 
         server.cli("save");
@@ -128,15 +131,60 @@ class LostKeysTest {
 
     @Test
     void aStoreThatTheLastReleaseFedIsGivenEveryErasureAgain() throws Exception {
-        delete("redis.call('SET', 'tl:fed', redis.call('GET', 'tl:fed'):sub(1, -2))");
+        delete("redis.call('SET', 'tl:fed', redis.call('GET', 'tl:fed'):sub(1, -3))");
         assertThat(progress()).isEqualTo(new Progress(1, FED.winRows(), 0, 0, 0));
     }
 
     @Test
     void theDeletionOfOneProfileStartsARebuild() throws Exception {
         delete("redis.call('DEL', 'tl:' .. string.rep(string.char(0), 8))");
-        Progress after = progress();
-        KnownIssues.expectToFail(() -> assertThat(after).isEqualTo(Progress.NONE));
+        assertThat(progress()).isEqualTo(Progress.NONE);
+    }
+
+    @Test
+    void aDeletedProfileIsMissedThoughItIsWrittenAgainAndOneRebuildIsEnough() throws Exception {
+        server.cli("del", "tl:count");
+        try (var store = open()) {
+            delete("redis.call('DEL', 'tl:' .. string.rep(string.char(0), 8))");
+            store.write(new long[] {0}, new byte[1][16], sealed(FED));
+            assertThatThrownBy(store::someUsers).hasMessageContaining("lost keys");
+            assertThat(server.cli("exists", "tl:seal")).startsWith("0");
+        }
+        server.cli("set", "other", "1");
+        try (var store = open()) {
+            store.write(new long[] {1, -1, -2}, new byte[][] {{}, {}, new byte[16]}, sealed(FED));
+        }
+        server.cli("del", "other");
+        assertThat(progress()).isEqualTo(FED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void profilesAreCountedAgainAfterAnOlderReleaseHasFedTheStore(int itsFlags) throws Exception {
+        var bare = new WireWriter();
+        Progress.write(bare, FED);
+        String feeds = "redis.call('SET', 'tl:fed', redis.call('GET', 'tl:fed'):sub(1, %d))"
+                .formatted(bare.toBytes().length + itsFlags);
+        server.cli("eval", feeds, "0");
+        server.cli("set", "tl:newcomer", "its own profile.");
+        try (var store = open()) {
+            assertThat(store.progress().winRows()).isEqualTo(FED.winRows());
+            store.write(new long[0], new byte[0][], sealed(FED));
+        }
+        server.cli("del", "tl:newcomer");
+        assertThat(progress()).isEqualTo(Progress.NONE);
+    }
+
+    @Test
+    void aStoreStaysItsFleetsThroughASilenceAndThroughChangesOfItsNodes() throws Exception {
+        for (List<String> marks : List.of(List.of("ledger", "next"), List.of("next"))) {
+            server.cli("del", "tl:feeder");
+            assertThatThrownBy(() -> openAs("two", List.of("foreign")).close())
+                    .isInstanceOf(Store.ForeignException.class);
+            try (var store = openAs("replaced", marks)) {
+                assertThat(store.progress()).isEqualTo(FED);
+            }
+        }
     }
 
     private void delete(String script) throws Exception {
@@ -162,7 +210,13 @@ class LostKeysTest {
     }
 
     private ValkeyStore openAs(String feeder) throws Exception {
+        return openAs(feeder, List.of("ledger"));
+    }
+
+    private ValkeyStore openAs(String feeder, List<String> marks) throws Exception {
         return new ValkeyStore(
-                new StoreConfig(List.of(new Address("127.0.0.1", server.port)), "default", null, false, null), feeder);
+                new StoreConfig(List.of(new Address("127.0.0.1", server.port)), "default", null, false, null),
+                feeder,
+                new Owner(marks));
     }
 }

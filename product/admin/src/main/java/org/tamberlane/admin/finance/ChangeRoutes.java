@@ -144,6 +144,10 @@ public record ChangeRoutes(Shards shards) {
     }
 
     private void budgets(Call call) throws IOException {
+        if (call.query().text("campaign").flatMap(GroupId::ofPath).isPresent()) {
+            throw new Problem(
+                    Problem.Status.BAD_REQUEST, "this lists only campaigns; /v1/changes has a group's budgets");
+        }
         List<String> columns =
                 List.of("daily_budget", "previous_daily_budget", "total_budget", "previous_total_budget");
         send(call, columns, (campaign, change, table) -> {

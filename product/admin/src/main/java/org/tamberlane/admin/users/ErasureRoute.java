@@ -84,6 +84,7 @@ record ErasureRoute(UserShard home, Stalls stalls) {
             awaitCopy();
         }
         UserShard.sleep(Duration.ofMillis(doubtMillis).minusNanos(System.nanoTime() - readNanos));
+        requireNoListOfOtherKey(hasher);
         call.reply().json(200, Json.MAPPER.createObjectNode().put("erased", true));
     }
 
@@ -110,6 +111,21 @@ record ErasureRoute(UserShard home, Stalls stalls) {
                 .filter(audience -> audience.uploadedWallMillis() > wallMillis && book.lists(audience, user))
                 .mapToLong(Audience::uploadedWallMillis)
                 .reduce(wallMillis, Math::max);
+    }
+
+    /** Such a list comes back with its key, and has the user under a hash that this node can't compute. */
+    private void requireNoListOfOtherKey(UserHasher hasher) {
+        long fingerprint = hasher.fingerprint();
+        List<String> missed = home.read(state -> state.users().audiences().stream()
+                .filter(audience -> audience.fingerprint() != fingerprint && audience.list() != Audience.EXPIRED)
+                .map(Audience::id)
+                .toList());
+        if (!missed.isEmpty()) {
+            throw new Problem(
+                    Problem.Status.CONFLICT,
+                    "the user is erased under this user key, but may still be in these lists of another: "
+                            + String.join(", ", missed) + ". Upload them again or delete them, and repeat this call");
+        }
     }
 
     private void awaitCopy() {

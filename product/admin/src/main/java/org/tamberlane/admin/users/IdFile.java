@@ -10,6 +10,7 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.campaign.file.FormulaGuard;
@@ -24,18 +25,18 @@ final class IdFile {
     private static final Pattern HEADING =
             Pattern.compile("(?i)((user|device|mobile|advertising|buyer|cookie)[ _-]?)*u?ids?|ifa|idfa|[ag]aid|maid");
 
-    private final UserHasher hasher;
+    private final ToLongFunction<String> hasher;
     private final int mostIds;
     private final LongArrayList users = new LongArrayList();
     private long lines;
 
-    private IdFile(UserHasher hasher, int mostIds) {
+    private IdFile(ToLongFunction<String> hasher, int mostIds) {
         this.hasher = hasher;
         this.mostIds = mostIds;
     }
 
     /** Their hashes, sorted and each once. Ids that name nobody are left out. */
-    static LongArrayList read(InputStream body, UserHasher hasher, int mostIds) throws IOException {
+    static LongArrayList read(InputStream body, ToLongFunction<String> hasher, int mostIds) throws IOException {
         var file = new IdFile(hasher, mostIds);
         Reader text = decode(new BufferedInputStream(body));
         var line = new StringBuilder();
@@ -85,7 +86,7 @@ final class IdFile {
                         "is not one id: it has a space, comma, semicolon or quote, or a character that is not printable ASCII");
             }
         }
-        long user = hasher.hash(id);
+        long user = hasher.applyAsLong(id);
         if (user != UserHasher.NO_USER && users.add(user) && users.size() > mostIds) {
             throw refusal(Problem.Status.TOO_LARGE, "is past the limit of %,d ids in a list".formatted(mostIds));
         }

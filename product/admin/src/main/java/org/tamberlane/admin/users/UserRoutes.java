@@ -129,7 +129,8 @@ public final class UserRoutes {
                 home.nowMillis(), home.read(state -> state.users().erasures().latestMillis()) + 1);
         long erasureMark = home.read(state -> state.userEdits().erasureMark());
         call.ticket().moveTo(Lane.AUDIENCE, 0);
-        LongArrayList users = IdFile.read(call.body(MAX_MIB), hasher, IdFile.MOST_IDS);
+        boolean foldsHex = home.hasFormat(Format.OTHER_USERS);
+        LongArrayList users = IdFile.read(call.body(MAX_MIB), user -> hasher.hash(user, foldsHex), IdFile.MOST_IDS);
         long key = EditKeys.of(
                 call,
                 TextNode.valueOf("audience %s %s %d"

@@ -5,9 +5,9 @@ import { call, isLimited } from "./api.js";
 export function effectsOfSave(before, entered, saved) {
   const resets = (entered.creatives ?? []).flatMap((/** @type {any} */ ad) => {
     const reviews = saved.creatives.find((/** @type {any} */ each) => each.id === ad.id)?.exchanges;
-    const reset = Object.entries(ad.exchanges ?? {})
-      .filter(([exchange, { status }]) => status !== "pending" && reviews?.[exchange]?.status === "pending")
-      .map(([exchange]) => exchange);
+    const reset = Object.keys(reviews ?? {}).filter(
+      (exchange) => reviews[exchange].status === "pending" && ad.exchanges?.[exchange]?.status !== "pending",
+    );
     return reset.length > 0
       ? [`The ad ${ad.id} has changed, so its review is pending again at ${reset.join(", ")}.`]
       : [];

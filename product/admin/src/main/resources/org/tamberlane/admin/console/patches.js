@@ -15,12 +15,36 @@ export function patchOf(before, after) {
 }
 
 /** @type {(target: any, patch: any) => any} */
-export function patched(target, patch) {
+function patched(target, patch) {
   if (!isObject(patch)) {
     return patch ?? undefined;
   }
   const members = Object.entries(patch).map(([name, value]) => [name, patched(target?.[name], value)]);
-  return { ...target, ...Object.fromEntries(members) };
+  const all = Object.entries({ ...target, ...Object.fromEntries(members) });
+  return Object.fromEntries(all.filter(([, value]) => value !== undefined));
+}
+
+/** With its ads by id, so that edits of different ads, or of their different fields, don't meet. @type {(object: any) => any} */
+export const byAd = (object) => ({
+  ...object,
+  creatives:
+    object.creatives && Object.fromEntries(object.creatives.map((/** @type {any} */ ad) => [`“${ad.id}”`, ad])),
+});
+
+/** Makes in `fresh` the edits that led from `before` to `edited`. @type {(before: any, edited: any, fresh: any) => any} */
+export function rebased(before, edited, fresh) {
+  const [old, mine, theirs] = [before, edited, fresh].map(byAd);
+  const merged = patched(theirs, patchOf(old, mine));
+  const ads = Object.entries(merged.creatives ?? {}).map(([key, ad]) => {
+    const their = theirs.creatives?.[key];
+    if (!their) {
+      return mine.creatives[key];
+    }
+    // The user's verdicts are not on an ad that they have changed.
+    const isChanged = Object.keys(patchOf(old.creatives?.[key], their)).some((field) => field !== "exchanges");
+    return isChanged ? { ...ad, exchanges: their.exchanges } : ad;
+  });
+  return { ...merged, creatives: merged.creatives && ads.filter(Boolean) };
 }
 
 /** What it sets, under names such as `targeting.countries`. @type {(patch: any, prefix?: string) => [string, any][]} */

@@ -6,7 +6,7 @@ import { formOf } from "./fields.js";
 import { dollars } from "./format.js";
 import { MOST_CHANGES } from "./history.js";
 import { outcomeOf, STEEP_FACTOR } from "./outcome.js";
-import { fieldsOf, patched, patchOf } from "./patches.js";
+import { byAd, fieldsOf, patchOf, rebased } from "./patches.js";
 
 const LIMITS = { daily_budget: "daily budget", total_budget: "total budget", bid_cpm: "highest bid" };
 const MOST_QUOTED_CHARS = 80;
@@ -86,7 +86,8 @@ export function settingsPage(root, collection, id) {
   async function change(entered, patch) {
     const before = stored;
     const fence = positionOf(before);
-    const body = JSON.stringify(fence ? patch : { ...patch, version: before.version });
+    // Only a write that names the version can drop a verdict.
+    const body = JSON.stringify(fence && !patch.creatives ? patch : { ...patch, version: before.version });
     const request = { method: "PATCH", headers: fence ? { "Tamberlane-Fence": fence } : {}, body };
     // A fence would let in a raise of what was shown that is a cut of what is stored.
     const amounts = Object.keys(LIMITS).filter((field) => field in patch);
@@ -98,26 +99,34 @@ export function settingsPage(root, collection, id) {
         // Another node may have taken it.
         throw new Error("a node of an older release answered. Reload this page.");
       }
-      throw error.status === 412 ? await catchUp(patch).catch(() => error) : error;
+      throw error.status === 412 ? await catchUp(entered).catch(() => error) : error;
     }
     covered.clear();
     return ["Saved.", ...effectsOfSave(before, entered, stored)].join(" ");
   }
 
-  /** Shows the refused edit on top of what is stored now, and says who changed what. @type {(patch: any) => Promise<Refusal>} */
-  async function catchUp(patch) {
+  /** @type {(later: any) => [string, any][]} */
+  const changesTo = (later) => fieldsOf(patchOf(byAd(stored), byAd(later)));
+
+  /** Those of others' changes that the user's touch. @type {(entered: any, theirs: [string, any][]) => [string, any][]} */
+  function replacedBy(entered, theirs) {
+    const mine = changesTo(entered).map(([field]) => `${field}.`);
+    return theirs.filter(([field]) => mine.some((my) => my.startsWith(`${field}.`) || field.startsWith(my)));
+  }
+
+  /** Shows the refused edit on top of what is stored now, and says who changed what. @type {(entered: any) => Promise<Refusal>} */
+  async function catchUp(entered) {
     const campaign = collection === "campaigns" ? id : `${collection}/${id}`;
     const fresh = await call(pathOf(id));
     const { lines } = await callLines(`changes?${new URLSearchParams({ campaign })}`, MOST_CHANGES).catch(() => ({
       lines: [],
     }));
     const actors = new Set(lines.filter((line) => line.version > stored.version).map((line) => line.actor));
-    const theirs = fieldsOf(patchOf(stored, fresh)).filter(([field]) => !["version", "warnings"].includes(field));
-    const mine = new Map(fieldsOf(patch));
-    for (const [field, value] of theirs) {
-      if (mine.has(field)) covered.set(field, value);
+    const theirs = changesTo(fresh).filter(([field]) => !["version", "warnings"].includes(field));
+    for (const [field, value] of replacedBy(entered, theirs)) {
+      covered.set(field, value);
     }
-    show(fresh, patched(fresh, patch));
+    show(fresh, rebased(stored, entered, fresh));
     const who = [...actors].join(" and ") || "someone else";
     const what = theirs.length > 0 ? `changed ${described(theirs)}` : `saved this ${noun}`;
     const detail = `since this page read it, ${who} ${what}. The form now has that, with your edits on top. Check it, and save again.`;
@@ -152,8 +161,7 @@ export function settingsPage(root, collection, id) {
     const entered = editor.read();
     const patch = patchOf(stored, entered);
     const questions = id ? questionsAbout(stored, patch) : await questionsAboutNew(entered);
-    const mine = new Map(fieldsOf(patch));
-    const replaced = [...covered].filter(([field]) => mine.has(field));
+    const replaced = id ? replacedBy(entered, [...covered]) : [];
     if (replaced.length > 0) {
       questions.unshift(`Someone else changed ${described(replaced)}. Replace that with yours?`);
     }

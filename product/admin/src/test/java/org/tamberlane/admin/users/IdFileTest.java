@@ -76,6 +76,6 @@ class IdFileTest {
     }
 
     private long[] read(byte[] file) throws IOException {
-        return IdFile.read(new ByteArrayInputStream(file), hasher, 3).toLongArray();
+        return IdFile.read(new ByteArrayInputStream(file), hasher::hash, 3).toLongArray();
     }
 }

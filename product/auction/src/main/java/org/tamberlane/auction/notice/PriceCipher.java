@@ -6,6 +6,7 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.Objects;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,20 @@ public final class PriceCipher {
     public PriceCipher(String encryptionKey, String integrityKey) {
         this.encryptionKey = key(encryptionKey, "encryption");
         this.integrityKey = key(integrityKey, "integrity");
+    }
+
+    /** From the {@link #keys} of another. */
+    public PriceCipher(byte[] keys) {
+        encryptionKey = new SecretKeySpec(keys, 0, KEY_BYTES, HMAC);
+        integrityKey = new SecretKeySpec(keys, KEY_BYTES, KEY_BYTES, HMAC);
+    }
+
+    /** Both keys, in a new array. */
+    public byte[] keys() {
+        return ByteBuffer.allocate(2 * KEY_BYTES)
+                .put(Objects.requireNonNull(encryptionKey).getEncoded())
+                .put(Objects.requireNonNull(integrityKey).getEncoded())
+                .array();
     }
 
     /** The number in the message, or a negative one if it is malformed or was not signed with these keys. */

@@ -10,6 +10,11 @@ import org.tamberlane.auction.text.Text;
  * @param shape that of its value, which is empty unless that is a message
  */
 record Member(Text name, int number, int field, boolean repeated, ValueType type, Shape shape) {
+    /** The IAB has given these numbers up, so an exchange may have put data of its own there. */
+    boolean mayBeForeign() {
+        return field == Field.EXT && number >= 201 && number <= 208;
+    }
+
     enum ValueType {
         INT(WireType.VARINT),
         DOUBLE(WireType.EIGHT_BYTES),

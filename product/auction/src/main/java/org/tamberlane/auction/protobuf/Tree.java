@@ -2,6 +2,7 @@ package org.tamberlane.auction.protobuf;
 
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.protobuf.Member.ValueType;
 import org.tamberlane.auction.text.Effort;
 import org.tamberlane.auction.text.MalformedRequest;
@@ -115,6 +116,18 @@ final class Tree {
                 skip(tag & 7, end);
                 continue;
             }
+            if (member.mayBeForeign() && !canRead(member, tag & 7, end) && !holdsDsa(member, tag & 7, end)) {
+                skip(tag & 7, end);
+                effort.spend(1);
+                int unreadable = add(member);
+                set(unreadable, NUMBER, 0); // A readable value that follows must not merge into this one.
+                set(unreadable, KIND, ValueType.INT.ordinal() << 1);
+                set(unreadable, NEXT_ITEM, ~unreadable);
+                set(unreadable, LAST_ITEM, unreadable);
+                last = append(message, last, unreadable);
+                highest = Math.max(highest, number);
+                continue;
+            }
             boolean isPacked = (tag & 7) != member.type().wireType;
             if (isPacked && !(member.repeated() && (tag & 7) == WireType.DELIMITED)) {
                 throw broken(member.name() + " has the wrong type");
@@ -126,10 +139,8 @@ final class Tree {
                 effort.spend(1);
                 int item = first == NONE || member.repeated() ? add(member) : first;
                 if (first == NONE) {
-                    set(last == NONE ? message : last, last == NONE ? FIRST_FIELD : NEXT_FIELD, item);
-                    set(item, NEXT_FIELD, ~message);
                     first = item;
-                    last = item;
+                    last = append(message, last, item);
                     highest = Math.max(highest, number);
                 } else {
                     set(get(first, LAST_ITEM), NEXT_ITEM, item);
@@ -138,6 +149,53 @@ final class Tree {
                 set(first, LAST_ITEM, item);
                 readValue(member, item, itemsEnd);
             }
+        }
+    }
+
+    private int append(int message, int last, int field) {
+        set(last == NONE ? message : last, last == NONE ? FIRST_FIELD : NEXT_FIELD, field);
+        set(field, NEXT_FIELD, ~message);
+        return field;
+    }
+
+    /** Tries the value ahead, and keeps none of it. */
+    private boolean canRead(Member member, int wireType, int end) {
+        if (wireType != member.type().wireType) {
+            return false;
+        }
+        int start = at;
+        int countBefore = count;
+        try {
+            readValue(member, add(member), end);
+            return true;
+        } catch (MalformedRequest _) {
+            return false;
+        } finally {
+            at = start;
+            count = countBefore;
+        }
+    }
+
+    /** Whether the value ahead may require a disclosure, which no fault beside it may hide. */
+    private boolean holdsDsa(Member member, int wireType, int end) {
+        if (wireType != WireType.DELIMITED) {
+            return false;
+        }
+        int start = at;
+        try {
+            for (int valueEnd = endOfDelimited(end); at < valueEnd; ) {
+                int tag = tag(valueEnd);
+                Member inner = member.shape().wanted(tag >>> WireType.BITS);
+                if (inner != null && inner.field() == Field.DSA && (tag & 7) == WireType.DELIMITED) {
+                    return true;
+                }
+                skip(tag & 7, valueEnd);
+            }
+            return false;
+        } catch (MalformedRequest _) {
+            return false;
+        } finally {
+            at = start;
         }
     }
 

@@ -2,6 +2,7 @@ package org.tamberlane.auction.request;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -77,6 +78,12 @@ public final class User {
     /** For each, the time up to which only another spelling's erasure covers it. */
     private final LongArrayList hiddenUntilMillis = new LongArrayList();
 
+    /** The hashes of the ids after the first. */
+    private final LongArrayList otherHashes = new LongArrayList();
+
+    private final LongArrayList tails = new LongArrayList();
+
+    private boolean canBeCounted;
     private @Nullable Ids ids;
     private boolean resolved;
     private boolean mayBeErased;
@@ -100,6 +107,14 @@ public final class User {
     public void identify(long newHash, Status newStatus) {
         hash = newHash;
         status = newStatus;
+    }
+
+    /** Has wins filed under a further id too. No cap lets a user with more than {@code most} of them pass. */
+    public void identifyAlso(long other, int most) {
+        if (other != hash && !otherHashes.contains(other)) {
+            otherHashes.add(other);
+            canBeCounted = otherHashes.size() <= most;
+        }
     }
 
     /**
@@ -135,6 +150,11 @@ public final class User {
         return status() == Status.NO_ID ? 0 : hash;
     }
 
+    /** Zero past the last. */
+    public long otherHash(int place) {
+        return place < otherHashes.size() ? otherHashes.getLong(place) : 0;
+    }
+
     /** The keys of the audiences that have this user, or {@link #ANY_AUDIENCE} while the store has not been asked. */
     public KeySet memberships() {
         var _ = status();
@@ -166,17 +186,30 @@ public final class User {
         return profileMillis == 0 ? ownMillis : profileMillis;
     }
 
-    /** The wins under a cap's key after a time, and this response's bids. If some were dropped, it is more than any cap. */
+    /** The wins under a cap's key after a time, and this response's bids. If some may be missing, it is more than any cap. */
     public int impressions(long key, long afterMillis) {
-        int count = 0;
+        if (!canBeCounted) {
+            return Profile.MOST_ENTRIES;
+        }
+        tails.clear();
         for (int i = 0; i < found.size(); i++) {
             byte[] profile = found.get(i);
             long fromMillis = Math.max(afterMillis, hiddenUntilMillis.getLong(i));
             for (int at = 0; at < profile.length; at += Profile.ENTRY_BYTES) {
                 long head = Profile.headAt(profile, at);
                 if (Profile.key(head) == key && millisAt(profile, at) > fromMillis) {
-                    count += Profile.followsDroppedWins(head) ? Profile.MOST_ENTRIES : 1;
+                    if (Profile.followsDroppedWins(head)) {
+                        return Profile.MOST_ENTRIES;
+                    }
+                    tails.add(Profile.tailAt(profile, at));
                 }
+            }
+        }
+        int count = tails.size();
+        if (found.size() > 1) { // One win may be in several.
+            LongArrays.quickSort(tails.elements(), 0, count);
+            for (int i = 1; i < tails.size(); i++) {
+                count -= tails.getLong(i) == tails.getLong(i - 1) ? 1 : 0;
             }
         }
         for (int i = 0; i < ofThisResponse.size(); i++) {
@@ -205,6 +238,8 @@ public final class User {
         idOfFound.clear();
         erasedUntilMillis.clear();
         hiddenUntilMillis.clear();
+        otherHashes.clear();
+        canBeCounted = true;
         entries = 0;
         memberships.clear();
         ofThisResponse.clear();
@@ -247,13 +282,19 @@ public final class User {
     }
 
     private long hiddenMillis(int place) {
+        long latest = erasedMillisOf(idOfFound.getInt(place));
+        return latest > erasedUntilMillis.getLong(place) ? latest : -1;
+    }
+
+    /** The latest of that id's spellings, or -1. */
+    private long erasedMillisOf(int id) {
         long latest = -1;
         for (int i = 0; i < found.size(); i++) {
-            if (idOfFound.getInt(i) == idOfFound.getInt(place)) {
+            if (idOfFound.getInt(i) == id) {
                 latest = Math.max(latest, erasedUntilMillis.getLong(i));
             }
         }
-        return latest > erasedUntilMillis.getLong(place) ? latest : -1;
+        return latest;
     }
 
     /** Or -1. */

@@ -39,6 +39,9 @@ final class BidTokens {
                 .setAmounts(bid.test() ? 0 : bid.costNanoUsd(), bid.multiplierMillionths())
                 .set(BidField.TIME, bid.wallMillis() + (bid.user() == 0 ? 0 : store.clockCorrectionMillis()));
         token.set(BidField.USER, bid.user());
+        for (int i = 0; i < BidField.OTHER_USERS.size(); i++) {
+            token.set(BidField.OTHER_USERS.get(i), permit.hasOtherUsers() ? bid.otherUser(i) : 0);
+        }
         Output<?> creative = bid.creativeId();
         token.creativeText().set(creative.bytes(), 0, creative.length());
         view(exchange.auction().nameText(), token.exchangeText());

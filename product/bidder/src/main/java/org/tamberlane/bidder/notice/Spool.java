@@ -15,16 +15,18 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +35,7 @@ import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.PackedNotices;
 import org.tamberlane.escrow.message.Wire;
+import org.tamberlane.escrow.notice.WinSums;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.MalformedException;
 import org.tamberlane.escrow.wire.NewerFormatException;
@@ -41,8 +44,8 @@ import org.tamberlane.escrow.wire.NewerFormatException;
  * One shard's uncommitted wins, on this bidder's disk, in a file for each segment. Several threads may use it, each on
  * another segment, and none waits for another's disk access.
  *
- * <p>A record is a mark that names the format, a length, a CRC-32C, and a {@code Notices} message. The mark lets a
- * reader find the records that follow a damaged one. The pages of recent wins have the same records.
+ * <p>Each {@link SpoolRecords record} is a {@code Notices} message, as in the pages of recent wins. A segment has a copy,
+ * with the same records in the same places, which gives what a bad sector takes. It also has a {@link SumsFile}.
  */
 final class Spool {
     /** {@link FileChannel#read(ByteBuffer, long)}, which a test can make fail. */
@@ -62,36 +65,58 @@ final class Spool {
     /** The bytes from the first unreadable block to the end of the last. */
     private record Span(long from, long to) {
         static final Span ALL = new Span(0, Long.MAX_VALUE);
+
+        boolean touches(int start, int end) {
+            return start < to && end > from;
+        }
     }
 
     /** Unreadable blocks are zeros, and the failure is that of the last. */
     private record Blocks(
-            ByteBuffer bytes, BitSet unreadable, @Nullable IOException failure) {}
+            ByteBuffer bytes, BitSet unreadable, @Nullable IOException failure) {
+        static final Blocks NONE = new Blocks(ByteBuffer.allocate(0), new BitSet(), null);
+    }
+
+    /** The wins that are owed, and where the sound records start. */
+    private record Records(List<Notice> wins, BitSet starts, boolean areAll) {}
 
     private static final class Segment {
+        final Path copy;
+        final SumsFile sums;
         volatile Path file;
+        /** It has refused wins that no other file would take. */
+        volatile boolean mustStay;
         /** The records outside it are on record. */
         volatile Span owed = Span.ALL;
 
         volatile BitSet unreadable = new BitSet();
+        volatile BitSet unreadableOfCopy = new BitSet();
+        volatile @Nullable WinSums unread;
         final AtomicLong length;
         volatile Condition condition = Condition.SOUND;
         final AtomicInteger failedReads = new AtomicInteger();
 
         Segment(Path file, long length) {
             this.file = file;
+            copy = sibling(file, COPY_SUFFIX);
+            sums = new SumsFile(sibling(file, SUMS_SUFFIX));
             this.length = new AtomicLong(length);
         }
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
-    private static final int MARK_VERSION_1 = 0x544E5301;
-    private static final int HEADER_BYTES = 3 * Integer.BYTES;
     private static final String SUFFIX = ".spool";
+    private static final String COPY_SUFFIX = ".copy";
+    private static final String SUMS_SUFFIX = ".sums";
     private static final String PAGE_SUFFIX = ".recent";
     private static final Pattern SET_ASIDE = Pattern.compile("\\.(\\d{1,18})-(\\d{1,18})\\.damaged$");
+    private static final String REFUSED_SUFFIX = ".refused";
+    private static final long FULL_OF_REFUSED_BYTES = 1 << 20;
     private static final int BLOCK_BYTES = 4096;
     private static final int PROBE_BYTES = 16 * BLOCK_BYTES;
+
+    /** More than any append needs. */
+    private static final long ROOM_BYTES = 32 << 20;
 
     /** A block is passed over when its file has failed this often. */
     static final int MOST_FAILED_READS = 3;
@@ -105,6 +130,8 @@ final class Spool {
     private final Map<Long, Segment> segments = new ConcurrentHashMap<>();
 
     private long lastInheritedFile;
+    private volatile boolean copyFailed;
+    private @Nullable Path refusedFile;
 
     Spool(int shard, Path dataDir) throws IOException {
         this(shard, dataDir, FileChannel::read);
@@ -116,6 +143,7 @@ final class Spool {
         folder = Files.createDirectories(dataDir.resolve("notices-" + shard));
         sync(dataDir);
         List<Path> pages = new ArrayList<>();
+        Set<Path> strays = new LinkedHashSet<>();
         try (Stream<Path> files = Files.list(folder)) {
             for (Path file : files.sorted().toList()) {
                 String name = file.getFileName().toString();
@@ -126,7 +154,21 @@ final class Spool {
                     inherit(file);
                 } else if (name.endsWith(PAGE_SUFFIX)) {
                     pages.add(file);
+                } else if (name.endsWith(COPY_SUFFIX) || name.endsWith(SUMS_SUFFIX)) {
+                    strays.add(file);
                 }
+            }
+        }
+        for (Segment segment : segments.values()) {
+            strays.remove(segment.copy);
+            strays.remove(segment.sums.path());
+        }
+        // Their segment's file is lost, or an older build has forwarded it, and a repeat does no harm.
+        for (Path stray : strays) {
+            if (stray.toString().endsWith(COPY_SUFFIX)) {
+                pages.add(stray);
+            } else {
+                Files.delete(stray);
             }
         }
         for (Path page : pages) {
@@ -142,6 +184,7 @@ final class Spool {
             segment.owed = new Span(Long.parseLong(span.group(1)), Long.parseLong(span.group(2)));
             segment.failedReads.set(MOST_FAILED_READS);
         }
+        segment.unread = segment.sums.read(segment.length.get(), segment.owed::touches);
         segments.put(segments.size() + 1L, segment);
     }
 
@@ -152,19 +195,112 @@ final class Spool {
     /** Returns once the batches are on disk. */
     void append(long number, List<List<Notice>> batches) throws IOException {
         Segment segment = segment(number);
-        try (FileChannel file = FileChannel.open(segment.file, CREATE, APPEND)) {
+        // In the oldest layout, which the build before this one can read after a way back.
+        List<ByteBuffer> records =
+                batches.stream().map(batch -> record(batch, Format.RECORDS)).toList();
+        int from;
+        try (FileChannel file = FileChannel.open(segment.file, CREATE, WRITE)) {
             if (file.size() == 0) {
                 sync(folder);
             }
-            for (List<Notice> batch : batches) {
-                // In the oldest layout, which the build before this one can read after a way back.
-                ByteBuffer record = record(batch, Format.RECORDS);
-                while (record.hasRemaining()) {
-                    segment.length.addAndGet(file.write(record));
+            from = Math.toIntExact(segment.length.get());
+            write(file, records, segment.length);
+            file.force(false);
+        } catch (IOException e) {
+            makeRoom();
+            throw e;
+        }
+        try {
+            segment.sums.append(from, records, batches);
+        } catch (IOException e) {
+            LOG.debug("The next start must read {} before it can claim its money", segment.file, e);
+        }
+        try (FileChannel copy = FileChannel.open(segment.copy, CREATE, WRITE)) {
+            boolean isNew = copy.size() == 0;
+            write(copy, records, new AtomicLong(from));
+            copy.force(false);
+            if (isNew) {
+                sync(folder);
+            }
+            copyFailed = false;
+        } catch (IOException e) {
+            noteFailedCopy(segment, e);
+        }
+    }
+
+    private static void write(FileChannel file, List<ByteBuffer> records, AtomicLong position) throws IOException {
+        for (ByteBuffer record : records) {
+            for (ByteBuffer left = record.duplicate(); left.hasRemaining(); ) {
+                position.addAndGet(file.write(left, position.get()));
+            }
+        }
+    }
+
+    private void noteFailedCopy(Segment segment, IOException failure) {
+        if (!copyFailed) {
+            LOG.warn("Cannot write {}, so spooled wins are on disk only once: {}", segment.copy, failure.toString());
+        }
+        copyFailed = true;
+    }
+
+    /** On a full disk, a win that is only in memory needs the room more than a copy does. */
+    private void makeRoom() {
+        try {
+            for (Segment segment : segments.values()) {
+                if (Files.getFileStore(folder).getUsableSpace() >= ROOM_BYTES) {
+                    return;
+                }
+                if (Files.exists(segment.copy) && Files.mismatch(segment.file, segment.copy) < 0) {
+                    Files.delete(segment.copy);
                 }
             }
-            file.force(false);
+        } catch (IOException e) {
+            LOG.debug("Cannot make room in the notice spool", e);
         }
+    }
+
+    /** Appends to a file that is named after the epoch. Only the thread that removes segments may call it. */
+    void keepRefused(long number, long epoch, List<Notice> wins) {
+        Path path = refusedFile == null
+                ? folder.resolve(prefixOf(epoch) + UUID.randomUUID() + REFUSED_SUFFIX)
+                : refusedFile;
+        refusedFile = null;
+        try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
+            if (file.size() == 0) {
+                sync(folder);
+                LOG.warn("The ledger refuses spooled wins. {} keeps them for the next restore", path);
+            }
+            write(file, List.of(record(wins, Format.RECORDS)), new AtomicLong(file.size()));
+            file.force(false);
+            refusedFile = file.size() < FULL_OF_REFUSED_BYTES ? path : null;
+        } catch (IOException e) {
+            LOG.error("Cannot write {}, so the next start forwards its wins again: {}", path, e.toString());
+            Segment segment = segments.get(number);
+            if (segment != null) {
+                segment.mustStay = true;
+            }
+        }
+    }
+
+    /** Makes a segment of each file of wins that another epoch has refused. Returns their numbers, which are negative. */
+    List<Long> adoptRefused(long epoch) {
+        List<Long> numbers = new ArrayList<>();
+        try (var files = Files.newDirectoryStream(folder, "*" + REFUSED_SUFFIX)) {
+            for (Path file : files) {
+                if (!file.getFileName().toString().startsWith(prefixOf(epoch))) {
+                    long number = -1L - numbers.size();
+                    segments.put(number, new Segment(file, Files.size(file)));
+                    numbers.add(number);
+                }
+            }
+        } catch (IOException e) {
+            LOG.error("Cannot list {}, so refused wins wait for the next start: {}", folder, e.toString());
+        }
+        return numbers;
+    }
+
+    private static String prefixOf(long epoch) {
+        return "epoch-" + epoch + "-";
     }
 
     /** Makes a page of recent wins. */
@@ -194,44 +330,84 @@ final class Spool {
         Files.write(folder.resolve("probe"), new byte[PROBE_BYTES], CREATE, WRITE, DSYNC, DELETE_ON_CLOSE);
     }
 
-    /** The wins of the sound records that it still owes, or none if its file has gone. */
+    /** The wins that it still owes, of the records that are sound in its file or its copy. */
     List<Notice> read(long number) throws IOException {
         Segment segment = segment(number);
-        Blocks blocks;
-        try {
-            blocks = readBlocks(segment);
-        } catch (NoSuchFileException _) {
-            LOG.error(
-                    "{} has gone before its wins were forwarded; stop this bidder, and put it back under an unused number",
-                    segment.file);
-            segment.condition = Condition.MISSING;
-            return List.of();
+        Blocks blocks = readBlocks(segment.file, segment);
+        Blocks copy = readBlocks(segment.copy, segment);
+        Records records = recordsIn(segment, blocks.bytes, copy.bytes);
+        IOException failure = blocks.failure != null ? blocks.failure : copy.failure;
+        if (!records.areAll && failure != null) {
+            if (blocks.failure != null && blocks.bytes.limit() == 0) {
+                // It did not open, which no bad sector of its own explains.
+                throw failure;
+            }
+            requireEnough(failure, records, segment);
+            segment.unreadable = blocks.unreadable;
+            segment.unreadableOfCopy = copy.unreadable;
+            segment.unread = segment.sums.read(
+                    segment.length.get(),
+                    (start, end) -> segment.owed.touches(start, end) && !records.starts.get(start));
+            segment.condition = Condition.PARTLY_READ;
+            return records.wins;
         }
-        requireEnough(blocks, segment);
-        ByteBuffer all = blocks.bytes;
+        segment.unread = WinSums.NONE;
+        segment.condition = records.areAll ? Condition.SOUND : Condition.DAMAGED;
+        if (Files.notExists(segment.file)) {
+            segment.condition = Condition.MISSING;
+            if (!records.areAll) {
+                LOG.error(
+                        "{} has gone before its wins were forwarded; stop this bidder, and put it back under an unused number",
+                        segment.file);
+            }
+        } else if (failure != null) {
+            LOG.warn(
+                    "Some blocks of {} or its copy can't be read, and no win is lost: {}",
+                    segment.file,
+                    failure.toString());
+        } else if (copy.bytes.limit() == 0) {
+            // A page has none yet, nor has an older build's file.
+            try (FileChannel newCopy = FileChannel.open(segment.copy, CREATE, WRITE)) {
+                write(newCopy, List.of(blocks.bytes), new AtomicLong());
+            } catch (IOException e) {
+                noteFailedCopy(segment, e);
+            }
+        }
+        return records.wins;
+    }
+
+    /** What the wins have reserved that it owes and no read has given, or null if that is not known. */
+    @Nullable
+    WinSums unread(long number) {
+        return segment(number).unread;
+    }
+
+    private static Records recordsIn(Segment segment, ByteBuffer file, ByteBuffer copy) throws IOException {
         List<Notice> wins = new ArrayList<>();
-        boolean damaged = all.limit() < segment.length.get();
-        for (int at = 0; at < all.limit(); ) {
-            byte[] payload = payloadAt(all, at);
+        var starts = new BitSet();
+        int length = Math.max(file.limit(), copy.limit());
+        boolean areAll = length >= segment.length.get();
+        for (int at = 0; at < length; ) {
+            byte[] payload = SpoolRecords.payloadAt(file, at);
+            payload = payload == null ? SpoolRecords.payloadAt(copy, at) : payload;
             if (payload != null && decode(payload) instanceof NoticeMessage.Notices batch) {
-                int end = at + HEADER_BYTES + payload.length;
-                if (at < segment.owed.to && end > segment.owed.from) {
+                int end = at + SpoolRecords.HEADER_BYTES + payload.length;
+                if (segment.owed.touches(at, end)) {
                     wins.addAll(batch.notices());
                 }
+                starts.set(at);
                 at = end;
             } else {
-                damaged = true;
+                areAll = false;
                 at++;
             }
         }
-        segment.unreadable = blocks.unreadable;
-        segment.condition =
-                blocks.failure != null ? Condition.PARTLY_READ : damaged ? Condition.DAMAGED : Condition.SOUND;
-        return wins;
+        return new Records(wins, starts, areAll);
     }
 
-    private Blocks readBlocks(Segment segment) throws IOException {
-        try (FileChannel file = FileChannel.open(segment.file)) {
+    /** A missing file is empty. So is one that can't be opened, but all that it should hold counts as unreadable. */
+    private Blocks readBlocks(Path path, Segment segment) {
+        try (FileChannel file = FileChannel.open(path)) {
             ByteBuffer all = ByteBuffer.allocate(Math.toIntExact(file.size()));
             var unreadable = new BitSet();
             IOException failure = null;
@@ -245,19 +421,21 @@ final class Spool {
                 }
             }
             return new Blocks(all, unreadable, failure);
+        } catch (NoSuchFileException _) {
+            return Blocks.NONE;
+        } catch (IOException e) {
+            var unreadable = new BitSet();
+            unreadable.set(0, (int) Math.max(1, Math.ceilDiv(segment.length.get(), BLOCK_BYTES)));
+            return new Blocks(Blocks.NONE.bytes, unreadable, e);
         }
     }
 
     /** Blocks that keep failing are passed over, unless the whole disk is failing. */
-    private void requireEnough(Blocks blocks, Segment segment) throws IOException {
-        IOException failure = blocks.failure;
-        if (failure == null) {
-            return;
-        }
+    private void requireEnough(IOException failure, Records records, Segment segment) throws IOException {
         if (segment.failedReads.incrementAndGet() < MOST_FAILED_READS) {
             throw failure;
         }
-        if (blocks.unreadable.cardinality() == Math.ceilDiv(blocks.bytes.limit(), BLOCK_BYTES)) {
+        if (records.starts.isEmpty()) {
             probe();
         }
         LOG.error("Some blocks of {} can't be read, and will be tried again: {}", segment.file, failure.toString());
@@ -280,11 +458,16 @@ final class Spool {
      */
     boolean remove(long number) {
         Segment segment = segment(number);
+        if (segment.mustStay) {
+            return true;
+        }
         if (segment.condition == Condition.PARTLY_READ) {
             keepUnread(segment);
             return false;
         }
         try {
+            Files.deleteIfExists(segment.sums.path());
+            Files.deleteIfExists(segment.copy);
             if (segment.condition == Condition.DAMAGED) {
                 Path aside = setAside(segment.file, "");
                 LOG.warn("Part of {} is unreadable, as after a crash in mid-write; the rest has been forwarded", aside);
@@ -300,7 +483,8 @@ final class Spool {
 
     /** The file's name tells the next process which bytes are still owed. */
     private static void keepUnread(Segment segment) {
-        BitSet blocks = segment.unreadable;
+        var blocks = (BitSet) segment.unreadable.clone();
+        blocks.or(segment.unreadableOfCopy);
         segment.owed = new Span((long) blocks.nextSetBit(0) * BLOCK_BYTES, (long) blocks.length() * BLOCK_BYTES);
         try {
             segment.file = setAside(segment.file, "." + segment.owed.from + "-" + segment.owed.to);
@@ -316,12 +500,13 @@ final class Spool {
     /** Whether a segment that was only partly read is worth another read, which also notices that its file has gone. */
     boolean isMended(long number) {
         Segment segment = segment(number);
-        try {
-            BitSet unreadable = readBlocks(segment).unreadable;
-            return segment.unreadable.stream().anyMatch(block -> !unreadable.get(block));
-        } catch (IOException e) {
-            return e instanceof NoSuchFileException;
-        }
+        return givesAnyOf(segment.unreadable, segment.file, segment)
+                || givesAnyOf(segment.unreadableOfCopy, segment.copy, segment);
+    }
+
+    private boolean givesAnyOf(BitSet blocks, Path file, Segment segment) {
+        BitSet unreadable = readBlocks(file, segment).unreadable;
+        return blocks.stream().anyMatch(block -> !unreadable.get(block));
     }
 
     long bytes() {
@@ -340,33 +525,13 @@ final class Spool {
     }
 
     private ByteBuffer record(List<Notice> wins, int format) {
-        byte[] payload = Wire.encode(new NoticeMessage.Notices(shard, 0, wins), format);
-        return ByteBuffer.allocate(HEADER_BYTES + payload.length)
-                .putInt(MARK_VERSION_1)
-                .putInt(payload.length)
-                .putInt(checksum(payload))
-                .put(payload)
-                .flip();
+        return SpoolRecords.of(Wire.encode(new NoticeMessage.Notices(shard, 0, wins), format));
     }
 
-    private static byte @Nullable [] payloadAt(ByteBuffer all, int at) {
-        int start = at + HEADER_BYTES;
-        if (start > all.limit() || all.getInt(at) != MARK_VERSION_1) {
-            return null;
-        }
-        int length = all.getInt(at + Integer.BYTES);
-        if (length <= 0 || length > all.limit() - start) {
-            return null;
-        }
-        var payload = new byte[length];
-        all.get(start, payload);
-        return checksum(payload) == all.getInt(at + 2 * Integer.BYTES) ? payload : null;
-    }
-
-    private static int checksum(byte[] payload) {
-        var crc = new CRC32C();
-        crc.update(payload);
-        return (int) crc.getValue();
+    /** It keeps its name when the segment's file is set aside. */
+    private static Path sibling(Path file, String suffix) {
+        String name = SET_ASIDE.matcher(file.getFileName().toString()).replaceFirst("");
+        return file.resolveSibling(name.replace(SUFFIX, "") + suffix);
     }
 
     private static void sync(Path directory) throws IOException {

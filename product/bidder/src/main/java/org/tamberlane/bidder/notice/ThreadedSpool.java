@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.notice.SpoolDisk;
+import org.tamberlane.escrow.notice.WinSums;
 
 /** A {@link Spool} with a thread each to write, read, reread, delete and count, as a stalled disk can often still be read. */
 public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
@@ -128,12 +129,27 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     }
 
     @Override
+    public @Nullable WinSums unread(long segment) {
+        return spool.unread(segment);
+    }
+
+    @Override
     public void remove(long segment) {
         deleter.execute(() -> {
             if (!spool.remove(segment)) {
                 rereadAfter(FIRST_REREAD_MILLIS, segment);
             }
         });
+    }
+
+    @Override
+    public void keepRefused(long segment, long epoch, List<Notice> wins) {
+        deleter.execute(() -> spool.keepRefused(segment, epoch, wins));
+    }
+
+    @Override
+    public void offerRefusedTo(long epoch) {
+        deleter.execute(() -> mended.addAll(spool.adoptRefused(epoch)));
     }
 
     private void rereadAfter(long millis, long segment) {

@@ -93,7 +93,8 @@ public final class KeyCheck {
         List<SigningKey> agreed = signing.keys().stream().filter(this::isAgreed).toList();
         int lastId = signer == null ? signing.signWith() : signer.id();
         signer = find(agreed, signing.signWith()).or(() -> find(agreed, lastId)).orElse(null);
-        boolean hasEveryKey = agreed.size() == signing.keys().size()
+        boolean hasEveryKey = !pins.equals(KeyPins.NONE)
+                && agreed.size() == signing.keys().size()
                 && agreed.size() >= pins.fingerprintsById().size();
         inForce.set(written.withKeys(
                 signer == null ? written.signingKeyId() : idOf(signer),

@@ -7,6 +7,7 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.notice.LossReason;
 import org.tamberlane.auction.notice.NoticeMultiplier;
+import org.tamberlane.auction.notice.PriceCipher;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.settings.ExchangeSettings;
@@ -29,7 +30,7 @@ import org.tamberlane.escrow.wire.NewerFormatException;
 /**
  * Writes and reads notice URLs, for one thread: {@code /win/TOKEN?price=MACRO} and {@code /loss/TOKEN?reason=MACRO}.
  * A win of more or less than one impression adds {@code ;qty=MACRO}, and one at an exchange that marks its scanner's calls
- * {@code ;scan=MACRO}. They have no ampersand, so they stand unescaped in XML.
+ * {@code ;scan=MACRO}. An encrypted price adds its {@link SealedPriceKeys sealed keys} as {@code ;seal=}. They have no ampersand, so they stand unescaped in XML.
  */
 public final class NoticeUrls {
     public static final String WIN = "win";
@@ -46,6 +47,7 @@ public final class NoticeUrls {
     private final Tokens tokens;
     private final FeedbackTokens feedback;
     private final EventUrls events;
+    private final SealedPriceKeys priceKeys;
     private final byte[] winStart;
     private final byte[] lossStart;
 
@@ -55,18 +57,23 @@ public final class NoticeUrls {
         tokens = settings.newTokens();
         feedback = new FeedbackTokens(settings.signingSecretsById(), settings.signingKeyId());
         events = new EventUrls(settings);
+        priceKeys = new SealedPriceKeys(settings);
         winStart = (settings.noticeUrl() + "/" + WIN + "/").getBytes(ISO_8859_1);
         lossStart = (settings.noticeUrl() + "/" + LOSS + "/").getBytes(ISO_8859_1);
     }
 
     public void writeWin(Token token, PriceFormat price, Output<?> out) {
         token.priceTerms = price.terms();
-        out.raw(winStart).raw(tokens.sign(Purpose.WIN, token)).raw(PRICE).raw(price.macro());
+        byte[] signed = tokens.sign(Purpose.WIN, token);
+        out.raw(winStart).raw(signed).raw(PRICE).raw(price.macro());
         if (token.quantityMillionths() != Imp.ONE_IN_MILLIONTHS) {
             out.raw(";qty=" + NoticeMultiplier.MACRO);
         }
         if (price.verificationMacro() != null) {
             out.raw(";scan=").raw(price.verificationMacro());
+        }
+        if (price.cipher() != null) {
+            out.raw(";seal=").raw(priceKeys.seal(price.cipher(), signed));
         }
         out.raw(END);
     }
@@ -150,6 +157,13 @@ public final class NoticeUrls {
             if (cpmNanoUsd == PriceFormat.AUDIT || price.marksScan(terms, scanFrom, target.valueTo(scanFrom))) {
                 return NoticeOutcome.NOT_BILLABLE;
             }
+            if (cpmNanoUsd == PriceFormat.UNREADABLE && price.cipher() != null) {
+                for (PriceCipher ofBid :
+                        priceKeys.open(target, target.attachedValueFrom("seal", target.valueTo(scanFrom)))) {
+                    var asBid = new PriceFormat(price.macro(), price.unit(), ofBid);
+                    cpmNanoUsd = Math.max(cpmNanoUsd, asBid.read(terms, priceFrom, priceTo));
+                }
+            }
         }
         // A price under the least is a deep discount or a wrong unit. Older books would not count the bid beside it.
         boolean doubted = cpmNanoUsd < token.leastCpmNanoUsd;
@@ -167,7 +181,23 @@ public final class NoticeUrls {
             token.setOutcome(doubted ? Notice.Kind.UNPRICED_WIN : kind, costNanoUsd, token.bidTimeMillis(), wallMillis)
                     .setBilled(inDollars ? 0 : billedNanos);
         }
+        if (format >= Format.STATED_MULTIPLIERS) {
+            token.setStated(statedForBooks(stated, token));
+        }
         return null;
+    }
+
+    /** Zero wherever the cost says all, which keeps the usual wins small. */
+    private static long statedForBooks(long millionths, Token win) {
+        if (win.kind() == Notice.Kind.WIN) {
+            return millionths > 0 && millionths < win.quantityMillionths() ? millionths : 0;
+        }
+        if (millionths > 0) {
+            return millionths;
+        }
+        boolean hasOwnBill = win.billedNanos() != 0
+                && (win.billedNanos() != win.get(BidField.FOREIGN_COST) || win.costNanoUsd() != win.reservedNanoUsd());
+        return hasOwnBill ? Notice.NO_MULTIPLIER : 0;
     }
 
     /** Null if neither the token nor the settings say. */

@@ -13,6 +13,7 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.request.User;
 import org.tamberlane.auction.text.Text;
+import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.token.UserHasher;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.http.Postponed;
@@ -34,7 +35,7 @@ public final class LookUps implements User.Profiles {
     private static final int USERS_PER_QUESTION = 256;
 
     /** The spellings of all its ids. A request with more gets no profile. */
-    private static final int USERS_PER_REQUEST = 48;
+    private static final int USERS_PER_REQUEST = 96;
 
     /** More are under way only if the store has stopped answering. */
     static final int MOST_QUESTIONS = 256;
@@ -56,10 +57,14 @@ public final class LookUps implements User.Profiles {
 
     private final long[] spellings = new long[UserHasher.MOST_SPELLINGS];
 
-    /** The hashes of the last request, each once. */
+    /** The hashes of the last request, with each spelling once. */
     private final LongArrayList sought = new LongArrayList();
 
+    /** The place of each one's id. */
     private final IntArrayList idOfSought = new IntArrayList();
+
+    /** For each of its ids, the hash that wins are filed under from format 8. */
+    private final LongArrayList filed = new LongArrayList();
 
     private final class Question implements Runnable, StoreReader.Finds {
         final long[] users = new long[USERS_PER_QUESTION];
@@ -79,6 +84,7 @@ public final class LookUps implements User.Profiles {
         @Nullable
         Seal lastSeal;
 
+        boolean isLastSealLive;
         int requests;
         long dueNanos;
         volatile boolean finished = true;
@@ -103,11 +109,11 @@ public final class LookUps implements User.Profiles {
         @SuppressWarnings("ReferenceEquality")
         public void found(int place, byte[] profile, @Nullable Seal seal) {
             profiles[place] = profile;
-            seals.setRelease(place, seal);
             if (seal != lastSeal) {
                 lastSeal = seal;
-                store.heard(seal, Objects.requireNonNull(reader));
+                isLastSealLive = store.heard(seal, Objects.requireNonNull(reader));
             }
+            seals.setRelease(place, isLastSealLive ? seal : null);
         }
     }
 
@@ -151,14 +157,20 @@ public final class LookUps implements User.Profiles {
         } else {
             status = sought.size() <= USERS_PER_REQUEST && mayAsk() ? User.Status.NOT_ASKED : User.Status.UNAVAILABLE;
         }
-        // A request has one device's id. A bidder of format 7 seeks its wins only under the first spelling.
-        boolean mayChoose = ofDevice && format.getAsInt() >= Format.FENCED_USERS;
-        user.identify(mayChoose ? spellings[keyed.placeOfWins()] : sought.getLong(0), status);
+        if (format.getAsInt() < Format.OTHER_USERS) { // Older bidders seek wins only under the first spelling.
+            user.identify(sought.getLong(0), status);
+            return;
+        }
+        user.identify(filed.getLong(0), status);
+        for (int i = 1; i < filed.size(); i++) {
+            user.identifyAlso(filed.getLong(i), BidField.OTHER_USERS.size());
+        }
     }
 
     private void hash(List<Text> ids, boolean ofDevice, UserHasher keyed) {
         sought.clear();
         idOfSought.clear();
+        filed.clear();
         for (int i = 0; i < ids.size() && sought.size() <= USERS_PER_REQUEST; i++) {
             Text id = ids.get(i);
             int count = keyed.spellings(id.bytes(), id.offset(), id.length(), ofDevice, spellings);
@@ -167,6 +179,9 @@ public final class LookUps implements User.Profiles {
                     sought.add(spellings[each]);
                     idOfSought.add(i);
                 }
+            }
+            if (count > 0) {
+                filed.add(spellings[keyed.placeOfWins()]);
             }
         }
     }

@@ -20,6 +20,7 @@ import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.StoreConfig;
 import org.tamberlane.profiles.feed.Catalog;
 import org.tamberlane.profiles.store.OwnStoreReader;
+import org.tamberlane.profiles.store.Owner;
 import org.tamberlane.profiles.store.Seal;
 import org.tamberlane.profiles.store.StoreReader;
 import org.tamberlane.profiles.store.Valkey;
@@ -39,6 +40,7 @@ public final class StoreConnection {
     static final long LOST_NANOS = 2 * StoreReader.PATIENCE.toNanos();
 
     private final ClockCorrection correction = new ClockCorrection();
+    private final Renewals renewals = new Renewals();
     private volatile @Nullable String key;
     private volatile @Nullable StoreReader reader;
     private volatile long soundUntilNanos = System.nanoTime();
@@ -136,10 +138,10 @@ public final class StoreConnection {
         return known != null && known.digest == seal.catalogDigest() ? known : null;
     }
 
-    /** On the reader's thread. */
-    void heard(@Nullable Seal seal, StoreReader from) {
-        if (seal == null) {
-            return;
+    /** On the reader's thread. Returns whether the seal may be believed. */
+    boolean heard(@Nullable Seal seal, StoreReader from) {
+        if (seal == null || !renewals.vouchFor(seal.madeNanos(), System.nanoTime())) {
+            return false;
         }
         soundUntilNanos = System.nanoTime() + StoreReader.PATIENCE.toNanos();
         correction.hear(seal.wallMillis(), System.currentTimeMillis(), System.nanoTime());
@@ -155,6 +157,7 @@ public final class StoreConnection {
                     })
                     .whenComplete((_, _) -> catalogDueNanos = System.nanoTime());
         }
+        return true;
     }
 
     /** Returns when the fleet file names another, or it is time to dial again. */
@@ -162,7 +165,6 @@ public final class StoreConnection {
         try (StoreReader opened = place.store == null
                 ? new OwnStoreReader(node.certificate(), place.address, place.node)
                 : new Valkey(place.store)) {
-            reader = opened;
             try {
                 probe(opened, place, node);
             } finally {
@@ -172,8 +174,16 @@ public final class StoreConnection {
     }
 
     private void probe(StoreReader opened, Place place, Node<BidderConfig> node) {
+        CompletableFuture<Owner> owner = askOwner(opened);
+        requireOwn(owner, node);
+        reader = opened;
         for (int warming = WARMING_PROBES, failures = 0; placeOf(node).equals(Optional.of(place)); ) {
             key = Objects.requireNonNull(node.fleet().userKey()).text();
+            // In a cluster, the server that has the owner's key may be down while the others are of use.
+            if (owner.isDone()) {
+                requireOwn(owner, node);
+                owner = askOwner(opened);
+            }
             long[] users = ThreadLocalRandom.current().longs(2).toArray();
             boolean answered = CompletableFuture.completedFuture(users)
                     .thenComposeAsync(
@@ -189,6 +199,21 @@ public final class StoreConnection {
             boolean warms = isSound() && warming > 0;
             warming -= warms ? 1 : 0;
             LockSupport.parkNanos(PROBE_GAP.toNanos() / (warms ? 100 : 1));
+        }
+    }
+
+    private static CompletableFuture<Owner> askOwner(StoreReader opened) {
+        return CompletableFuture.completedFuture(opened)
+                .thenComposeAsync(StoreReader::owner, opened.thread())
+                .exceptionally(_ -> Owner.NOBODY)
+                .completeOnTimeout(Owner.NOBODY, LOST_NANOS, TimeUnit.NANOSECONDS);
+    }
+
+    /** Under the same user key, another fleet's seals would vouch for profiles that have none of this one's wins. */
+    private static void requireOwn(CompletableFuture<Owner> owner, Node<BidderConfig> node) {
+        if (!owner.join().admits(Owner.of(node.fleet()))) {
+            throw new IllegalStateException("it is fed by another fleet, that of "
+                    + owner.join().marks().getFirst());
         }
     }
 

@@ -93,6 +93,29 @@ class NoticeCommitterTest {
     }
 
     @Test
+    void aFileThatIsSetAsideClaimsItsMoneyMeanwhile() throws Exception {
+        spool.close();
+        new Spool(0, dataDir).append(1, List.of(List.of(win(1).in(new TakenBy(7, 0, true)))));
+        Spool.Reader failing = (_, _, _) -> {
+            throw new IOException("Input/output error");
+        };
+        spool = new ThreadedSpool(new Spool(0, dataDir, failing), controlTasks::add);
+        committer = new NoticeCommitter(0, spool, (_, message) -> record(message), new SplittableRandom(), 0);
+        while (committer.awaitsReceipts()) {
+            committer.tick("a", 0, LedgerTerms.UNKNOWN, nowNanos += 5 * SECOND);
+            controlTasks.take().run();
+        }
+
+        tick("a", 100, 60 * SECOND);
+
+        assertThat(claims).singleElement().satisfies(made -> {
+            assertThat(made.taker()).isEqualTo(7);
+            assertThat(made.largest().getFirst().nanoUsd())
+                    .isEqualTo(win(1).bid().reservedNanoUsd());
+        });
+    }
+
+    @Test
     void answersEachNoticeOnlyWithItsReceipt() {
         CompletableFuture<NoticeOutcome> first = submit(win(1));
         CompletableFuture<NoticeOutcome> second = submit(win(2));

@@ -21,10 +21,10 @@ import org.tamberlane.campaign.Currencies;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.knownissues.KnownIssues;
 
 class NoticeUrlsTest {
     private final NoticeUrls urls = new NoticeUrls(Samples.SETTINGS);
@@ -122,17 +122,32 @@ class NoticeUrlsTest {
                 .isEqualTo(new Notice(Notice.Kind.UNPRICED_WIN, bid, 2_500_000, 0));
     }
 
-    /** The keys and the price of 100 are Google's published example. */
+    @ParameterizedTest
+    @CsvSource({"encrypted,", "encrypted, ${V}", "removed,"})
+    void aPriceIsReadWithTheKeysOfItsBidThoughTheyHaveBeenReplaced(String exchange, String scanMacro) {
+        assertThat(((Notice) read(urls, underGooglesKeys(1, exchange, scanMacro))).costNanoUsd())
+                .isEqualTo(100_000);
+    }
+
+    /** Keys may have been replaced because they leaked. */
     @Test
-    void aPriceUnderKeysThatHaveBeenReplacedIsNotRead() {
+    void theKeysOfOneBidSetNoOthersPrice() {
+        String[] old = underGooglesKeys(1, "encrypted", null).split(";seal=", -1);
+        String[] other = underGooglesKeys(2, "encrypted", null).split(";seal=", -1);
+
+        for (String seal : new String[] {old[1], other[1].substring(4), "!".repeat(86), ""}) {
+            assertThat(((Notice) read(urls, other[0] + ";seal=" + seal)).kind()).isEqualTo(Notice.Kind.UNPRICED_WIN);
+        }
+    }
+
+    /** The keys and the price of 100 are Google's published example. */
+    private String underGooglesKeys(int number, String exchange, String scanMacro) {
         var keys = new PriceCipher(
                 "skU7Ax_NL5pPAFyKdkfZjZz2-VhIN8bjj1rVFOaJ_5o=", "arO23ykdNqUQ5LEoQ0FVmPkBd7xB5CO89PDZlSjpFxo=");
-        Bid open = Samples.bid(1, "encrypted", 1_000_000);
-        String url = winUrl(open, new PriceFormat("${P}", PriceUnit.IMPRESSION_MICROS, keys));
-
-        var win = (Notice) read(urls, url.replace("${P}", "YWJjMTIzZGVmNDU2Z2hpN7fhCuPemCce_6msaw"));
-
-        KnownIssues.expectToFail(() -> assertThat(win.costNanoUsd()).isEqualTo(100_000));
+        var format = new PriceFormat("${P}", PriceUnit.IMPRESSION_MICROS, keys, scanMacro);
+        return winUrl(Samples.bid(number, exchange, 1_000_000), format)
+                .replace("${P}", "YWJjMTIzZGVmNDU2Z2hpN7fhCuPemCce_6msaw")
+                .replace("${V}", "0");
     }
 
     @Test
@@ -183,23 +198,25 @@ class NoticeUrlsTest {
     /** The bid is for 40 impressions at a CPM of $0.0625. */
     @ParameterizedTest
     @CsvSource({
-        "0.05, 10.5, WIN, 525000",
-        "0.05, 1e1, WIN, 500000",
-        "0.05, 40, WIN, 2000000",
-        "0.05, 41, WIN, 2050000",
-        "1000000, 40, WIN, 40000000000000",
-        "'', 50, UNPRICED_WIN, 3125000",
-        "0.05, 0, WIN_WITHOUT_MULTIPLIER, 2000000",
-        "0.05, -3, WIN_WITHOUT_MULTIPLIER, 2000000",
-        "0.05, '', WIN_WITHOUT_MULTIPLIER, 2000000",
-        "0.05, ${AUCTION_MULTIPLIER}, WIN_WITHOUT_MULTIPLIER, 2000000",
-        "'', 10, UNPRICED_WIN, 625000",
-        "${AUCTION_PRICE}, ${AUCTION_MULTIPLIER}, UNPRICED_WIN, 2500000",
+        "0.05, 10.5, WIN, 525000, 10500000",
+        "0.05, 1e1, WIN, 500000, 10000000",
+        "0.05, 40, WIN, 2000000, 0",
+        "0.05, 41, WIN, 2050000, 0",
+        "1000000, 40, WIN, 40000000000000, 0",
+        "'', 50, UNPRICED_WIN, 3125000, 50000000",
+        "0.05, 0, WIN_WITHOUT_MULTIPLIER, 2000000, 0",
+        "0.05, -3, WIN_WITHOUT_MULTIPLIER, 2000000, 0",
+        "0.05, '', WIN_WITHOUT_MULTIPLIER, 2000000, 0",
+        "0.05, ${AUCTION_MULTIPLIER}, WIN_WITHOUT_MULTIPLIER, 2000000, 0",
+        "'', 10, UNPRICED_WIN, 625000, 10000000",
+        "${AUCTION_PRICE}, ${AUCTION_MULTIPLIER}, UNPRICED_WIN, 2500000, 0",
     })
-    void costsWhatTheStatedMultiplierBills(String price, String multiplier, Notice.Kind kind, long costNanoUsd) {
+    void costsWhatTheStatedMultiplierBills(
+            String price, String multiplier, Notice.Kind kind, long costNanoUsd, long stated) {
         Bid several = Samples.bid(1, "plain", 40_000_000);
         String url = winUrl(several, price).replace("${AUCTION_MULTIPLIER}", multiplier);
-        var expected = new Notice(kind, several, costNanoUsd, 0);
+        assertThat(read(urls, url, 7)).isEqualTo(new Notice(kind, several, costNanoUsd, 0));
+        var expected = new Notice(kind, several, costNanoUsd, 0, TakenBy.NONE, 0, stated);
         assertThat(read(urls, url)).isEqualTo(expected);
         assertThat(read(urls, url.replace(";qty=", "%3Bqty%3D"))).isEqualTo(expected);
         assertThat(read(urls, url + "?cb=7")).isEqualTo(expected);

@@ -3,7 +3,6 @@ package org.tamberlane.bidder.notice;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tamberlane.bidder.notice.Samples.win;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,10 +10,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.notice.WinSums;
 
 class SpoolTest {
     @TempDir
@@ -89,6 +90,7 @@ class SpoolTest {
         Path away = dataDir.resolve("away");
         var spool = new Spool(0, dataDir);
         spool.append(1, List.of(List.of(win(1)), List.of(win(2))));
+        Files.delete(copy());
         Files.move(file(), away);
         assertThat(spool.read(1)).isEmpty();
         Files.move(away, file());
@@ -119,6 +121,9 @@ class SpoolTest {
         }
         List<Notice> forwarded = new ArrayList<>(spool.read(1));
         assertThat(forwarded).hasSizeBetween(300, 399).isSubsetOf(wins).contains(wins.getFirst(), wins.getLast());
+        assertThat(spool.unread(1).bytes())
+                .hasSize((wins.size() - forwarded.size())
+                        * WinSums.of(List.of(win(1))).bytes().length);
         assertThat(spool.remove(1)).isFalse();
         assertThat(spool.isMended(1)).isFalse();
         assertThat(spool.bytes()).isEqualTo(Files.size(Path.of(file() + ".4096-8192.damaged")));
@@ -130,7 +135,6 @@ class SpoolTest {
         assertThat(dataDir.resolve("notices-0")).isEmptyDirectory();
     }
 
-    /** Expected to fail. */
     @Test
     void aSectorThatIsLostForGoodLosesNoWin() throws IOException {
         List<Notice> wins = IntStream.range(0, 400).mapToObj(Samples::win).toList();
@@ -141,7 +145,74 @@ class SpoolTest {
 
         List<Notice> read = new Spool(0, dataDir).read(1);
 
-        expectToFail(() -> assertThat(read).containsAll(wins));
+        assertThat(read).isEqualTo(wins);
+    }
+
+    @Test
+    void norDoOneOfTheFileAndAnotherOfItsCopy() throws IOException {
+        List<Notice> wins = IntStream.range(0, 400).mapToObj(Samples::win).toList();
+        var first = new Spool(0, dataDir);
+        first.append(1, wins.subList(0, 100).stream().map(List::of).toList());
+        first.append(1, wins.subList(100, 400).stream().map(List::of).toList());
+        byte[] bytes = Files.readAllBytes(copy());
+        Arrays.fill(bytes, 12_288, 16_384, (byte) 0);
+        Files.write(copy(), bytes);
+        var failures = new AtomicInteger();
+        var spool = new Spool(0, dataDir, (file, block, at) -> {
+            if (at == 4096 && failures.getAndIncrement() == 0) {
+                throw new IOException("Input/output error");
+            }
+            return file.read(block, at);
+        });
+
+        assertThat(spool.read(1)).isEqualTo(wins);
+        assertThat(spool.remove(1)).isTrue();
+        assertThat(dataDir.resolve("notices-0")).isEmptyDirectory();
+    }
+
+    @Test
+    void aCopyStandsInForAFileThatHasGone() throws IOException {
+        var spool = new Spool(0, dataDir);
+        spool.append(1, List.of(List.of(win(1))));
+        Files.delete(file());
+        assertThat(spool.read(1)).containsExactly(win(1));
+
+        var restarted = new Spool(0, dataDir);
+        assertThat(restarted.read(1)).containsExactly(win(1));
+        restarted.remove(1);
+        assertThat(dataDir.resolve("notices-0")).isEmptyDirectory();
+    }
+
+    @Test
+    void aFileWithoutACopyGetsOneWhenItIsRead() throws IOException {
+        new Spool(0, dataDir).append(1, List.of(List.of(win(1))));
+        Files.delete(copy());
+
+        new Spool(0, dataDir).read(1);
+
+        assertThat(copy()).hasSameBinaryContentAs(file());
+    }
+
+    @Test
+    void whatUnreadWinsHaveReservedIsKnownOnlyFromSumsThatAreComplete() throws IOException {
+        Path sums = dataDir.resolve("notices-0/000000000000000001.sums");
+        var first = new Spool(0, dataDir);
+        first.append(1, List.of(List.of(win(1), win(2))));
+        byte[] earlier = Files.readAllBytes(sums);
+
+        var restarted = new Spool(0, dataDir);
+        assertThat(restarted.unread(1).bytes())
+                .isEqualTo(WinSums.of(List.of(win(1), win(2))).bytes());
+        restarted.read(1);
+        assertThat(restarted.unread(1).isEmpty()).isTrue();
+
+        first.append(1, List.of(List.of(win(3))));
+        Files.write(sums, earlier);
+        assertThat(new Spool(0, dataDir).unread(1)).isNull();
+    }
+
+    private Path copy() {
+        return dataDir.resolve("notices-0/000000000000000001.copy");
     }
 
     private Path file() {
@@ -150,6 +221,7 @@ class SpoolTest {
 
     private List<Notice> reopen(byte[] content) throws IOException {
         Files.write(file(), content);
+        Files.write(copy(), content);
         return new Spool(0, dataDir).read(1);
     }
 }

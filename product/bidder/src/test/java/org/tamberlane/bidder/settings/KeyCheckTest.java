@@ -138,6 +138,7 @@ class KeyCheckTest {
     void aBidderThatLacksAPinnedKeyRefusesNoWinForGood() throws IOException {
         KeyCheck late = open("old");
         rotate(open("other"));
+        assertThat(late.inForce().get().hasEveryKey()).isFalse();
 
         late.hearLedger(0, pinsInFile());
 

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -90,11 +91,8 @@ class LookUpsTest implements StoreReader, Postponed {
     void theWinsOfEveryIdAndSpellingCountOnceAndEachNeedsItsSeal() {
         String uuid = "6d92078a-8246-4ba4-ae5b-76104861e7dc";
         long cap = Profile.keyOf("cap");
-        byte[] win = ByteBuffer.allocate(Profile.ENTRY_BYTES)
-                .putLong(Profile.head(cap, 24))
-                .putLong(Profile.tail(5, 0))
-                .array();
-        List.of(uuid, uuid.replace("-", ""), "bob").forEach(id -> stored.put(HASHER.hash(id), win));
+        List.of(uuid, uuid.replace("-", ""), "bob")
+                .forEach(id -> stored.put(HASHER.hash(id), entry(Profile.head(cap, 24), id.length())));
         ids = List.of(Text.of("null"), Text.of(uuid), Text.of("bob"), Text.of(uuid));
         askAndWait();
         assertThat(context.user.hash()).isEqualTo(HASHER.hash(uuid));
@@ -103,6 +101,41 @@ class LookUpsTest implements StoreReader, Postponed {
         unsealed = HASHER.hash("bob");
         askAndWait();
         assertThat(resumed).containsExactly(User.Status.KNOWN, User.Status.UNAVAILABLE);
+    }
+
+    @Test
+    void aSealCountsOnlyOnceItsMakerIsSeenToRenewIt() {
+        for (long second : new long[] {600, 600, 601, 30, 30, 31}) {
+            seal = new Seal(sound.fingerprint(), sound.catalogDigest(), 0, false, second * 1_000_000_000);
+            store.heard(sound, this);
+            askAndWait();
+        }
+        assertThat(resumed).map(User.Status.KNOWN::equals).containsExactly(false, false, true, false, false, true);
+    }
+
+    @Test
+    void aWinIsFiledUnderEachIdAndCountsOnceOrElseNoCapPasses() {
+        long cap = Profile.keyOf("cap");
+        List.of("a", "b").forEach(id -> stored.put(HASHER.hash(id), entry(Profile.head(cap, 24), 5)));
+        ids = Stream.of("a", "b", "a", "null", "c", "d").map(Text::of).toList();
+        askAndWait();
+        assertThat(IntStream.range(0, 4).mapToLong(context.user::otherHash))
+                .containsExactly(HASHER.hash("b"), HASHER.hash("c"), HASHER.hash("d"), 0L);
+        assertThat(context.user.impressions(cap, 0)).isEqualTo(1);
+
+        ids = Stream.of("c", "d", "e", "f", "g").map(Text::of).toList();
+        askAndWait();
+        assertThat(context.user.impressions(cap, 0)).isEqualTo(Profile.MOST_ENTRIES);
+    }
+
+    @Test
+    void aBuyersWinsOutlastTheErasureOfAnotherLetterCase() {
+        context.user.setIds((kind, _) -> kind == User.IdKind.BUYER ? ids : List.of());
+        long cap = Profile.keyOf("cap");
+        stored.put(HASHER.hash("ann"), entry(Profile.head(cap, 24), 10));
+        HASHER.erasedWith("Ann").forEach(user -> stored.put(user, entry(Profile.ERASED, 11)));
+        askAndWait();
+        assertThat(context.user.impressions(cap, 9)).isEqualTo(1);
     }
 
     @Test
@@ -202,6 +235,13 @@ class LookUpsTest implements StoreReader, Postponed {
             bytes += threads.getCurrentThreadAllocatedBytes() - storesBytes;
         }
         assertThat(bytes).isLessThan(10_000);
+    }
+
+    private static byte[] entry(long head, long wallMillis) {
+        return ByteBuffer.allocate(Profile.ENTRY_BYTES)
+                .putLong(head)
+                .putLong(Profile.tail(wallMillis, 0))
+                .array();
     }
 
     private void askAndWait() {

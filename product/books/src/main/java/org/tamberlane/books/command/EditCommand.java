@@ -41,6 +41,11 @@ public sealed interface EditCommand extends Command {
             this(actor, writes, zones, NO_KEY, null, NEVER, NO_KEY);
         }
 
+        /** It stores nothing, and the books remember such an edit by its attempt. */
+        public static Edit noteOf(String actor, long key) {
+            return new Edit(actor, List.of()).withAttempt(key);
+        }
+
         public Edit lateAfter(long ledgerMillis) {
             return new Edit(actor, writes, zones, key, fence, ledgerMillis, attempt);
         }
@@ -52,6 +57,10 @@ public sealed interface EditCommand extends Command {
 
         public Edit withFence(@Nullable EditPosition newFence) {
             return new Edit(actor, writes, zones, key, newFence, lateAfterMillis, attempt);
+        }
+
+        public Edit withWrites(List<CampaignWrite> newWrites) {
+            return new Edit(actor, newWrites, zones, key, fence, lateAfterMillis, attempt);
         }
 
         public Edit withKey(long newKey) {

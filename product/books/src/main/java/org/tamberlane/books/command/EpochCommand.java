@@ -17,10 +17,15 @@ public sealed interface EpochCommand extends Command {
      * @param wallMillis the time of the restore
      * @param winLogEnd where the backup's win log ends
      * @param nonce a positive number that the leader draws, which parts two restores of one backup and makes the epoch's tag
+     * @param joinsDates false in entries from before {@link Format#LOST_MOVES}
      */
-    record Restore(long wallMillis, long winLogEnd, long nonce) implements EpochCommand {
+    record Restore(long wallMillis, long winLogEnd, long nonce, boolean joinsDates) implements EpochCommand {
         /** Of a restore that an earlier build logged, whose rules stay in force until the next. */
         public static final long NO_NONCE = 0;
+
+        public Restore(long wallMillis, long winLogEnd, long nonce) {
+            this(wallMillis, winLogEnd, nonce, nonce != NO_NONCE);
+        }
 
         public Restore(long wallMillis, long winLogEnd) {
             this(wallMillis, winLogEnd, NO_NONCE);
@@ -36,11 +41,18 @@ public sealed interface EpochCommand extends Command {
             out.number(wallMillis).number(winLogEnd);
             if (nonce != NO_NONCE) {
                 out.number(nonce);
+                if (joinsDates && out.has(Format.LOST_MOVES)) {
+                    out.flag(true);
+                }
             }
         }
 
         static Restore read(WireReader in) {
-            return new Restore(in.amount(), in.more() ? in.amount() : 0, in.more() ? in.amount() : NO_NONCE);
+            return new Restore(
+                    in.amount(),
+                    in.more() ? in.amount() : 0,
+                    in.more() ? in.amount() : NO_NONCE,
+                    in.more() && in.flag());
         }
     }
 
@@ -65,8 +77,14 @@ public sealed interface EpochCommand extends Command {
      * Takes an operator's word for the budgets of days that have write-offs of a restore. Other days are passed over.
      *
      * @param closes false before the days' wins are charged, and true after that, which lets them become final
+     * @param groups the same for the budgets of those days' groups
      */
-    record StateBudgets(String actor, List<Statement> statements, boolean closes) implements EpochCommand {
+    record StateBudgets(String actor, List<Statement> statements, boolean closes, List<GroupCommand.Amounts> groups)
+            implements EpochCommand {
+        public StateBudgets(String actor, List<Statement> statements, boolean closes) {
+            this(actor, statements, closes, List.of());
+        }
+
         @Override
         public CommandType type() {
             return CommandType.STATE_BUDGETS;
@@ -75,10 +93,17 @@ public sealed interface EpochCommand extends Command {
         @Override
         public void write(WireWriter out) {
             out.text(actor).records(statements, Statement::write).flag(closes);
+            if (!groups.isEmpty() && out.has(Format.KEPT_STATEMENTS)) {
+                out.records(groups, GroupCommand.Amounts::write);
+            }
         }
 
         static StateBudgets read(WireReader in) {
-            return new StateBudgets(in.text(), in.records(Statement::read), in.flag());
+            return new StateBudgets(
+                    in.text(),
+                    in.records(Statement::read),
+                    in.flag(),
+                    in.more() ? in.records(GroupCommand.Amounts::read) : List.of());
         }
     }
 

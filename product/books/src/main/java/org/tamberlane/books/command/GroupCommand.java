@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.codec.GroupCodec;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -26,6 +27,7 @@ public sealed interface GroupCommand extends Command {
      * @param zones the rules of the group's time zone
      * @param attempt with the key and the fence, as in {@link EditCommand.Edit}
      * @param graceUntilMillis up to this ledger time its caller is taken to be waiting, so the fence does not apply
+     * @param keepsDates a change of zone follows {@link Format#ENDED_DATES}
      */
     record Write(
             Group group,
@@ -37,7 +39,9 @@ public sealed interface GroupCommand extends Command {
             @Nullable EditPosition fence,
             long attempt,
             String actor,
-            long graceUntilMillis)
+            long graceUntilMillis,
+            RestFields fields,
+            boolean keepsDates)
             implements GroupCommand {
         public static final long NO_GRACE = -1;
 
@@ -53,17 +57,73 @@ public sealed interface GroupCommand extends Command {
                     null,
                     NO_KEY,
                     "",
-                    NO_GRACE);
+                    NO_GRACE,
+                    RestFields.ALL,
+                    true);
         }
 
         public Write with(long newKey, @Nullable EditPosition newFence, long newAttempt) {
             return new Write(
-                    group, parts, basedOnVersion, shared, zones, newKey, newFence, newAttempt, actor, graceUntilMillis);
+                    group,
+                    parts,
+                    basedOnVersion,
+                    shared,
+                    zones,
+                    newKey,
+                    newFence,
+                    newAttempt,
+                    actor,
+                    graceUntilMillis,
+                    fields,
+                    keepsDates);
         }
 
         public Write by(String newActor, long newGraceUntilMillis) {
             return new Write(
-                    group, parts, basedOnVersion, shared, zones, key, fence, attempt, newActor, newGraceUntilMillis);
+                    group,
+                    parts,
+                    basedOnVersion,
+                    shared,
+                    zones,
+                    key,
+                    fence,
+                    attempt,
+                    newActor,
+                    newGraceUntilMillis,
+                    fields,
+                    keepsDates);
+        }
+
+        public Write with(RestFields newFields) {
+            return new Write(
+                    group,
+                    parts,
+                    basedOnVersion,
+                    shared,
+                    zones,
+                    key,
+                    fence,
+                    attempt,
+                    actor,
+                    graceUntilMillis,
+                    newFields,
+                    keepsDates);
+        }
+
+        public Write basedOn(long version) {
+            return new Write(
+                    group,
+                    parts,
+                    version,
+                    shared,
+                    zones,
+                    key,
+                    fence,
+                    attempt,
+                    actor,
+                    graceUntilMillis,
+                    fields,
+                    keepsDates);
         }
 
         /** What it makes of the stored group. */
@@ -91,6 +151,8 @@ public sealed interface GroupCommand extends Command {
                     .number(attempt)
                     .text(actor)
                     .number(graceUntilMillis);
+            fields.write(out);
+            writeKeepsDates(out, keepsDates);
         }
 
         static Write read(WireReader in) {
@@ -104,12 +166,18 @@ public sealed interface GroupCommand extends Command {
                     in.optional(EditPosition::read),
                     in.number(),
                     in.text(),
-                    in.number());
+                    in.number(),
+                    RestFields.read(in),
+                    in.more() && in.flag());
         }
     }
 
     /** Takes those of another shard's groups that are newer than this one's. */
-    record Copy(List<Group> groups, List<Zone> zones) implements GroupCommand {
+    record Copy(List<Group> groups, List<Zone> zones, boolean keepsDates) implements GroupCommand {
+        public Copy(List<Group> groups, List<Zone> zones) {
+            this(groups, zones, true);
+        }
+
         @Override
         public CommandType type() {
             return CommandType.COPY_GROUPS;
@@ -118,10 +186,11 @@ public sealed interface GroupCommand extends Command {
         @Override
         public void write(WireWriter out) {
             out.list(groups, GroupCommand::writeGroup).records(zones, Zone::write);
+            writeKeepsDates(out, keepsDates);
         }
 
         static Copy read(WireReader in) {
-            return new Copy(in.list(GroupCommand::readGroup), in.records(Zone::read));
+            return new Copy(in.list(GroupCommand::readGroup), in.records(Zone::read), in.more() && in.flag());
         }
     }
 
@@ -200,11 +269,11 @@ public sealed interface GroupCommand extends Command {
 
     /** An amount for some of a group's {@link GroupBalance.Line spans}. */
     record Amounts(GroupId group, SortedMap<Integer, Long> nanoUsdBySpan) {
-        static void write(WireWriter out, Amounts amounts) {
+        public static void write(WireWriter out, Amounts amounts) {
             writeBySpan(writeId(out, amounts.group), amounts.nanoUsdBySpan);
         }
 
-        static Amounts read(WireReader in) {
+        public static Amounts read(WireReader in) {
             return new Amounts(readId(in), readBySpan(in));
         }
 
@@ -219,6 +288,12 @@ public sealed interface GroupCommand extends Command {
             in.list(item -> Map.entry(item.index(), item.amount()))
                     .forEach(each -> amounts.put(each.getKey(), each.getValue()));
             return amounts;
+        }
+    }
+
+    private static void writeKeepsDates(WireWriter out, boolean keepsDates) {
+        if (keepsDates && out.has(Format.ENDED_DATES)) {
+            out.flag(true);
         }
     }
 

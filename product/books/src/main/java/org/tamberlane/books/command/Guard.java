@@ -2,6 +2,7 @@ package org.tamberlane.books.command;
 
 import static java.util.Collections.disjoint;
 
+import java.util.HashSet;
 import java.util.Set;
 import org.tamberlane.books.command.Merge.Part;
 import org.tamberlane.campaign.codec.PackedCampaign;
@@ -18,7 +19,18 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param refusesSteep it raises no amount steeply
  * @param yields in format 6, it loosens nothing that may have been set since it was planned
  */
-public record Guard(Limits seen, Set<Part> named, Set<Part> pinned, boolean refusesSteep, boolean yields) {
+public record Guard(
+        Limits seen, Set<Part> named, Set<Part> pinned, boolean refusesSteep, boolean yields, RestFields fields) {
+    public Guard(Limits seen, Set<Part> named, Set<Part> pinned, boolean refusesSteep, boolean yields) {
+        this(seen, named, pinned, refusesSteep, yields, RestFields.ALL);
+    }
+
+    public Guard pinning(Set<Part> more) {
+        Set<Part> all = new HashSet<>(pinned);
+        all.addAll(more);
+        return new Guard(seen, named, all, refusesSteep, yields, fields);
+    }
+
     public boolean allows(PackedCampaign stored, PackedCampaign wanted) {
         Limits before = Limits.of(stored);
         return disjoint(pinned, before.otherThan(seen))
@@ -31,6 +43,7 @@ public record Guard(Limits seen, Set<Part> named, Set<Part> pinned, boolean refu
         if (out.has(Format.FENCED_EDITS)) {
             Part.write(out, guard.named);
         }
+        guard.fields.write(out);
     }
 
     static Guard read(WireReader in) {
@@ -38,6 +51,6 @@ public record Guard(Limits seen, Set<Part> named, Set<Part> pinned, boolean refu
         Set<Part> pinned = Part.read(in);
         boolean yields = in.flag();
         boolean refusesSteep = in.flag();
-        return new Guard(seen, in.more() ? Part.read(in) : Part.ALL, pinned, refusesSteep, yields);
+        return new Guard(seen, in.more() ? Part.read(in) : Part.ALL, pinned, refusesSteep, yields, RestFields.read(in));
     }
 }

@@ -13,12 +13,23 @@ public sealed interface TimeCommand extends Command {
      * Advances ledger time, unless another step has moved it from {@code fromMillis} first.
      *
      * @param afterGap time has passed that no step covers, as in an election
+     * @param awaitsBrokers periods close later while any broker is silent, as from {@link Format#AWAITED_BROKERS}
+     * @param revision its leader's {@link Format#REVISION}, whose rules apply from here on
      */
-    record Step(long fromMillis, long byMillis, boolean afterGap) implements TimeCommand {
+    record Step(long fromMillis, long byMillis, boolean afterGap, boolean awaitsBrokers, int revision)
+            implements TimeCommand {
         public static final long LONGEST_MILLIS = 1_000;
 
         public Step(long fromMillis, long byMillis) {
             this(fromMillis, byMillis, false);
+        }
+
+        public Step(long fromMillis, long byMillis, boolean afterGap) {
+            this(fromMillis, byMillis, afterGap, false);
+        }
+
+        public Step(long fromMillis, long byMillis, boolean afterGap, boolean awaitsBrokers) {
+            this(fromMillis, byMillis, afterGap, awaitsBrokers, 0);
         }
 
         @Override
@@ -30,10 +41,20 @@ public sealed interface TimeCommand extends Command {
         public void write(WireWriter out) {
             out.number(fromMillis).number(byMillis);
             out.flag(afterGap);
+            if (revision > 0 && out.has(Format.REVISIONS)) {
+                out.flag(awaitsBrokers).number(revision);
+            } else if (awaitsBrokers && out.has(Format.AWAITED_BROKERS)) {
+                out.flag(true);
+            }
         }
 
         static Step read(WireReader in) {
-            return new Step(in.amount(), in.amount(), in.more() && in.flag());
+            return new Step(
+                    in.amount(),
+                    in.amount(),
+                    in.more() && in.flag(),
+                    in.more() && in.flag(),
+                    in.more() ? in.index() : 0);
         }
     }
 
@@ -53,8 +74,29 @@ public sealed interface TimeCommand extends Command {
             List<String> members,
             @Nullable BooksSettings settings,
             KeyPins keyPins,
-            long userKey)
+            long userKey,
+            Taken taken)
             implements TimeCommand {
+        /** When the clocks were read. The order is part of the format. */
+        public enum Taken {
+            /** In entries from before {@link Format#FRESH_COUNTS}, which replay by their own rules. */
+            UNSTATED,
+            NOW,
+            /** At {@code ledger init} or {@code ledger restore}, and the machine has booted since. */
+            BEFORE_BOOT
+        }
+
+        public WallTime(
+                String replica,
+                ClockReading clocks,
+                long seenMillis,
+                List<String> members,
+                @Nullable BooksSettings settings,
+                KeyPins keyPins,
+                long userKey) {
+            this(replica, clocks, seenMillis, members, settings, keyPins, userKey, Taken.NOW);
+        }
+
         public WallTime(
                 String replica,
                 ClockReading clocks,
@@ -103,6 +145,9 @@ public sealed interface TimeCommand extends Command {
             if (out.has(Format.STAMPED_USERS)) {
                 out.number(userKey);
             }
+            if (out.has(Format.FRESH_COUNTS) && taken != Taken.UNSTATED) {
+                out.choice(taken);
+            }
         }
 
         static WallTime read(WireReader in) {
@@ -118,7 +163,8 @@ public sealed interface TimeCommand extends Command {
                             members,
                             settings,
                             KeyPins.read(in),
-                            in.more() ? in.number() : 0)
+                            in.more() ? in.number() : 0,
+                            in.more() ? in.choice(Taken.values()) : Taken.UNSTATED)
                     : new WallTime(
                             replica, new ClockReading(wallMillis, ClockReading.NO_BOOT, 0), 0, members, settings);
         }

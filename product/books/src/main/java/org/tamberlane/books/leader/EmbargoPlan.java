@@ -1,10 +1,15 @@
 package org.tamberlane.books.leader;
 
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.GroupCommand;
+import org.tamberlane.books.command.Guard;
 import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Turn;
@@ -60,7 +65,7 @@ public final class EmbargoPlan {
             return mayCut(write.group(), state);
         }
         if (command instanceof GroupCommand.Copy copy) {
-            return copy.groups().stream().anyMatch(group -> mayCut(group, state));
+            return copy.groups().stream().anyMatch(group -> mayCut(group, state) || skipsAVersion(group, state));
         }
         if (!(command instanceof EditCommand.Edit edit)) {
             return scopeOf(command, state.campaignNumbers()).kind() == EditScope.Kind.STOP_SWITCH;
@@ -68,6 +73,11 @@ public final class EmbargoPlan {
         return edit.writes().stream().anyMatch(write -> {
             if (write.isRead() || write.basedOnVersion() == CampaignWrite.ABSENT) {
                 return false;
+            }
+            Guard guard = write.guard();
+            if (guard != null && setsOnlyLimits(write)) {
+                // Its plan may rest on the leader's answer, which is ahead of these books.
+                return !Collections.disjoint(write.named(), guard.seen().looserThan(Limits.of(write.campaign())));
             }
             CampaignBook book = state.campaignsById().get(write.campaign().id());
             return book == null
@@ -77,6 +87,44 @@ public final class EmbargoPlan {
                     || Limits.of(write.campaign()).recalls(Limits.of(book.packed()))
                     || mayNarrow(write, book.packed());
         });
+    }
+
+    /**
+     * For a command that cuts nothing in these books: the same, but stale if what it sets has changed since. It could then
+     * be a cut after all, which must not be made under a late embargo.
+     */
+    public static Command unlessChanged(Command command, ShardState state) {
+        if (command instanceof GroupCommand.Write write && write.basedOnVersion() == CampaignWrite.ANY_VERSION) {
+            GroupBook book = state.groups().get(write.group().id());
+            return write.basedOn(
+                    book == null ? CampaignWrite.ABSENT : book.group().version());
+        }
+        if (!(command instanceof EditCommand.Edit edit) || edit.writes().size() != 1) {
+            return command;
+        }
+        CampaignWrite write = edit.writes().getFirst();
+        CampaignBook book = state.campaignsById().get(write.campaign().id());
+        return book == null || write.isRead() ? command : edit.withWrites(List.of(unlessChanged(write, book.packed())));
+    }
+
+    private static CampaignWrite unlessChanged(CampaignWrite write, PackedCampaign stored) {
+        if (write.merge() != null) {
+            Guard guard = Objects.requireNonNullElse(
+                    write.guard(), new Guard(Limits.of(stored), write.named(), Set.of(), false, false));
+            return write.with(guard.pinning(write.named()));
+        }
+        return write.basedOnVersion() == CampaignWrite.ANY_VERSION
+                ? new CampaignWrite(write.campaign(), stored.version(), null, write.guard(), write.upload())
+                : write;
+    }
+
+    private static boolean setsOnlyLimits(CampaignWrite write) {
+        return write.merge() != null && !write.named().contains(Merge.Part.REST);
+    }
+
+    private static boolean skipsAVersion(Group copy, ShardState state) {
+        GroupBook book = state.groups().get(copy.id());
+        return book != null && copy.version() > book.group().version() + 1;
     }
 
     /** Any change but a higher price may forbid a bid. */

@@ -27,31 +27,37 @@ final class KnownRepeats {
         this.places = places;
     }
 
-    /** A batch of nothing else is logged empty, so that it takes its turn and its receipts tell how long that is. */
-    static KnownRepeats in(Notices batch, ShardState state) {
-        var places = new BitSet();
-        int tried = batch.hasOnlyLosses()
-                ? 0
-                : batch.isForwarded() ? batch.notices().size() : SAMPLES;
-        NoticeCursor win = batch.notices().cursor();
-        for (int place = 0; (place < tried || !places.isEmpty()) && win.next(); place++) {
-            places.set(place, state.isMereRepeat(win));
-        }
-        return places.isEmpty() ? NONE : new KnownRepeats(places);
-    }
+    /** A batch of only repeats is logged empty, so that it takes its turn and its receipts tell how long that is. */
+    record Sifted(KnownRepeats repeats, Notices rest) {}
 
-    Notices leaveOutOf(Notices batch) {
-        if (places.isEmpty()) {
-            return batch;
+    /** It reads each win once: nothing is applied meanwhile, and spools can hold several copies for each new win. */
+    static Sifted sift(Notices batch, ShardState state) {
+        if (batch.hasOnlyLosses() || !(batch.isForwarded() || beginsWithAny(batch, state))) {
+            return new Sifted(NONE, batch);
         }
+        var places = new BitSet();
         var rest = new PackedNotices.Packer();
         NoticeCursor win = batch.notices().cursor();
         for (int place = 0; win.next(); place++) {
-            if (!places.get(place)) {
+            if (state.isMereRepeat(win)) {
+                places.set(place);
+            } else {
                 rest.add(win);
             }
         }
-        return new Notices(batch.shard(), batch.batch(), rest.finish());
+        return places.isEmpty()
+                ? new Sifted(NONE, batch)
+                : new Sifted(new KnownRepeats(places), new Notices(batch.shard(), batch.batch(), rest.finish()));
+    }
+
+    private static boolean beginsWithAny(Notices batch, ShardState state) {
+        NoticeCursor win = batch.notices().cursor();
+        for (int place = 0; place < SAMPLES && win.next(); place++) {
+            if (state.isMereRepeat(win)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The receipts of the whole batch, from those of the rest. */

@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.List;
 import org.tamberlane.books.command.TimeCommand.Step;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.wire.Format;
 
 /**
  * Proposes the steps of ledger time from the leader's monotonic clock. A step is capped, and names the time that it
@@ -85,7 +86,7 @@ final class LedgerClock {
         boolean afterGap = hasDropped || coveredMillis < elapsedMillis;
         List<Step> steps = new ArrayList<>(1);
         for (long left = coveredMillis; left > 0; left -= Step.LONGEST_MILLIS) {
-            steps.add(new Step(proposedMillis, Math.min(left, Step.LONGEST_MILLIS), afterGap));
+            steps.add(new Step(proposedMillis, Math.min(left, Step.LONGEST_MILLIS), afterGap, true, Format.REVISION));
             proposedMillis += steps.getLast().byMillis();
         }
         countedNanos = (isOverdue ? proposedNanos : countedNanos) + elapsedMillis * Terms.NANOS_PER_MILLI;

@@ -113,11 +113,9 @@ final class NoticeBacklog {
 
     /** As late as can be, when the books have the most. */
     private NoticeCommand.Settle withoutRepeats(NoticeCommand.Settle batch) {
-        Held known = held.computeIfPresent(
-                new BatchId(batch), (_, was) -> new Held(was.forwarded, KnownRepeats.in(batch.notices(), state)));
-        return known == null
-                ? batch
-                : new NoticeCommand.Settle(batch.peer(), known.repeats.leaveOutOf(batch.notices()));
+        KnownRepeats.Sifted sifted = KnownRepeats.sift(batch.notices(), state);
+        Held known = held.computeIfPresent(new BatchId(batch), (_, was) -> new Held(was.forwarded, sifted.repeats()));
+        return known == null ? batch : new NoticeCommand.Settle(batch.peer(), sifted.rest());
     }
 
     private void add(NoticeCommand.Settle batch, NoticeQueue<NoticeCommand.Settle> queue, int mostNotices) {

@@ -71,7 +71,20 @@ final class Throttles {
         Throttle throttle = book.terms().pacing() == Campaign.Pacing.ASAP
                 ? new Throttle(money, hoursOf(BiddingHours.Schedule.of(book)), null, 0)
                 : throttle(book, money, true);
-        return new Progress(money, throttle.mark().perMilli(), throttle.leadUsed(money));
+        return new Progress(
+                money, throttle.mark().perMilli(), throttle.leadUsed(money, skipsMatches(book, throttle, money)));
+    }
+
+    /** Whether a bidder has run out of its money, and the throttle lets out none. */
+    private boolean skipsMatches(CampaignBook book, Throttle throttle, DayMoney money) {
+        return book.terms().pacing() != Campaign.Pacing.ASAP
+                && book.accounts().stream()
+                        .anyMatch(each -> each.isCurrent() && each.isUrgent() && each.unmetNanoUsd() > 0)
+                && limit(book, throttle, money).roomNanoUsd() < money.bid();
+    }
+
+    private Throttle.Limit limit(CampaignBook book, Throttle throttle, DayMoney money) {
+        return throttle.limit(money, fleet.holders(), millis -> estimator.bidInLast(book.number(), millis));
     }
 
     /** Whether a paced campaign has been edited since its limit was last worked out. */
@@ -98,8 +111,7 @@ final class Throttles {
             commands.add(new PacerCommand.RestartPlan(book.number()));
         }
         DayMoney money = money(book, timeline);
-        Throttle.Limit limit = throttle(book, money, forGrant)
-                .limit(money, fleet.holders(), millis -> estimator.bidInLast(book.number(), millis));
+        Throttle.Limit limit = limit(book, throttle(book, money, forGrant), money);
         // Until the fleet is counted, every page would look like a surplus.
         if (limit.recall() && fleet.bidders() > 0) {
             commands.add(new PacerCommand.Recall(book.number(), book.listing().generation()));

@@ -1,6 +1,7 @@
 package org.tamberlane.books.report;
 
 import java.util.List;
+import org.tamberlane.books.command.GroupCommand.Amounts;
 import org.tamberlane.campaign.GroupId;
 
 /**
@@ -12,6 +13,7 @@ import org.tamberlane.campaign.GroupId;
  * @param isClosed whether its budget has been stated since the last of them, so that it can become final
  * @param roomNanoUsd what its campaign's own budgets leave
  * @param groups those of its campaign's that have records
+ * @param groupsStated the budgets that were last stated for those
  */
 public record UnsettledDay(
         DaySpend spend,
@@ -20,4 +22,5 @@ public record UnsettledDay(
         long fromRow,
         boolean isClosed,
         long roomNanoUsd,
-        List<GroupId> groups) {}
+        List<GroupId> groups,
+        List<Amounts> groupsStated) {}

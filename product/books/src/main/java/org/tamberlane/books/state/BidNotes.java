@@ -21,7 +21,7 @@ final class BidNotes {
 
     private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
 
-    /** Room for 500 bytes on each bid. A win changes five times at most, and a note has under 40. */
+    /** Room for 500 bytes on each bid. A win changes about six times at most, and a note has under 60. */
     private static final int OFFSET_BITS = 20;
 
     private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;

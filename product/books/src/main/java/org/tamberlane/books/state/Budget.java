@@ -81,15 +81,31 @@ public final class Budget {
     }
 
     /**
-     * Whether the books that a restore lost had the campaign on a later date, which has begun in its zone. They had moved
-     * it east, and that date's budget is the one of this real day. Only their wins give a day bills and no bids.
+     * Whether the books that a restore lost had the campaign on a later date. They had moved it east, and that date's
+     * budget is the one of this real day. Only their wins give a day bills and no bids.
      */
     public boolean isLimitedByOtherDates() {
         Day last = book.days.last();
-        return last.awaited
-                && last.hasBills()
-                && last.usedNanoUsd() == 0
-                && book.zone().startMillis(last.date()) <= timeline.wallMillis();
+        return mayBeRealDay(last) && last.hasBills();
+    }
+
+    /** Whether a date that these books have yet to reach has begun where a lost move may have put the campaign. */
+    private boolean mayBeRealDay(Day day) {
+        return day.awaited
+                && day.usedNanoUsd() == 0
+                && (timeline.epochs.hadBegunAtRestore(day.date())
+                        || book.zone().startMillis(day.date()) <= timeline.wallMillis());
+    }
+
+    /** What today leaves for the lost bids of a later date, if the two are one real day. */
+    long leftByRealDayNanoUsd(Day day) {
+        return mayBeRealDay(day)
+                ? Math.max(
+                        0,
+                        day.budgetNanoUsd()
+                                - day.committedNanoUsd()
+                                - book.today().committedNanoUsd())
+                : Long.MAX_VALUE;
     }
 
     long uncommittedNanoUsd(Day day) {

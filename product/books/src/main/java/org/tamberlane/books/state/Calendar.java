@@ -107,6 +107,9 @@ final class Calendar {
             book.days.closeTomorrow(timeline.bidStampMillis());
             if (resumed != null) {
                 book.days.enter(resumed, timeline.wallMillis(), timeline.bidStampMillis());
+                if (timeline.revision >= Format.SKIPPED_BUDGETS_REVISION) {
+                    book.budget.unspent.forgetFrom(resumed.epochDay());
+                }
             }
 
             lister.relist(book, recall);

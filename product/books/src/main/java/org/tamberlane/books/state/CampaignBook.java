@@ -287,6 +287,8 @@ public final class CampaignBook extends Page {
                 timeline.oldestStampMillis(), day -> accountsOf(day).findAny().isPresent(), (day, next) -> {
                     budget.noteRemoval(day);
                     if (skip != null && day.epochDay() > skip.afterEpochDay + 1) {
+                        IntStream.range(day.epochDay() - UnspentBudgets.DAYS, day.epochDay())
+                                .forEach(this::noteIfSkipped);
                         addTo(
                                 months,
                                 new FinalDay(
@@ -314,6 +316,21 @@ public final class CampaignBook extends Page {
                         addTo(months, ended);
                     }
                 });
+    }
+
+    /** A skipped date that can no longer be opened has left all of its budget, which is that of the day before it. */
+    void noteIfSkipped(int epochDay) {
+        if (timeline.revision < Format.SKIPPED_BUDGETS_REVISION
+                || epochDay >= today().epochDay()
+                || day(epochDay) != null) {
+            return;
+        }
+        Day before = days.before(epochDay);
+        if (before != null && before.isPastHorizon(timeline.oldestStampMillis())) {
+            budget.unspent.note(epochDay, before.budgetNanoUsd());
+        } else if (before == null && skip != null && epochDay > skip.afterEpochDay) {
+            budget.unspent.note(epochDay, skip.budgetNanoUsd);
+        }
     }
 
     private void addTo(MonthlyTotals months, FinalDay day) {

@@ -2,6 +2,7 @@ package org.tamberlane.books.state;
 
 import org.tamberlane.books.released.UnkeptCorrections;
 import org.tamberlane.books.wins.RecordedWin;
+import org.tamberlane.books.wins.Stated;
 import org.tamberlane.books.wins.WinRow.Timing;
 import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.NoticeFields;
@@ -140,7 +141,8 @@ final class Charges {
                 Math.min(price, paid),
                 cost - price,
                 awaitsStatement ? Timing.AFTER_RESTORE : before.timing(),
-                reprices ? notice.kind() : before.basis());
+                reprices ? notice.kind() : before.basis(),
+                reprices ? Stated.by(notice) : before.stated());
         if (keeps && after.mayBeRepriced()) {
             kept.keep(notice, paid - after.chargedNanoUsd());
         } else {
@@ -171,6 +173,9 @@ final class Charges {
 
     /** Charges money that is not held for the bid, if there is that much. */
     private boolean chargeUnheld(NoticeFields notice, boolean afterLoss, CampaignBook book, Day day, long nanoUsd) {
+        if (timeline.restoreWait.mayShareRealDay(notice) && nanoUsd > book.budget.leftByRealDayNanoUsd(day)) {
+            return false;
+        }
         if (nanoUsd <= book.budget.uncommittedNanoUsd(day)) {
             book.budget.move(day, nanoUsd, 0);
             return true;

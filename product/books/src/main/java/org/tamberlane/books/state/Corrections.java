@@ -27,8 +27,9 @@ final class Corrections {
      *
      * @param ofBid null if that day is final
      */
-    long unheldNanoUsd(NoticeFields notice, WinState state, @Nullable Day ofBid) {
+    long unheldNanoUsd(NoticeFields sent, WinState state, @Nullable Day ofBid) {
         RecordedWin before = state.win();
+        NoticeFields notice = before == null ? sent : before.complete(sent);
         if (before == null || !before.isRepricedBy(notice, timeline.format())) {
             return 0;
         }
@@ -41,11 +42,12 @@ final class Corrections {
         return Math.max(0, RecordedWin.priceNanoUsd(notice) - before.chargedNanoUsd());
     }
 
-    void apply(NoticeFields notice, WinState state, CampaignBook book, WinSink winLog) {
+    void apply(NoticeFields sent, WinState state, CampaignBook book, WinSink winLog) {
         RecordedWin before = state.win();
         if (before == null) {
             return;
         }
+        NoticeFields notice = before.complete(sent);
         book.beforeChange();
         Day open = book.changeableDay(before.day());
         Day day = Objects.requireNonNullElse(open, book.today());

@@ -70,6 +70,16 @@ final class Days {
         return null;
     }
 
+    /** The last one before this date. */
+    @Nullable
+    Day before(int epochDay) {
+        Day before = null;
+        for (Day day : byDate) {
+            before = day.epochDay() < epochDay ? day : before;
+        }
+        return before;
+    }
+
     void setBudgetFromToday(long nanoUsd) {
         for (Day day : byDate) {
             if (day.epochDay() >= today.epochDay()) {
@@ -95,10 +105,7 @@ final class Days {
      */
     @Nullable
     Day openMissed(int epochDay, Zone zone, Timeline timeline) {
-        Day before = null;
-        for (Day day : byDate) {
-            before = day.epochDay() < epochDay ? day : before;
-        }
+        Day before = before(epochDay);
         if (before == null || before.isPastHorizon(timeline.oldestStampMillis())) {
             return null;
         }

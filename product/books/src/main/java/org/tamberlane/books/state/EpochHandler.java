@@ -138,8 +138,7 @@ final class EpochHandler {
         }
         timeline.wallClock.restart(backupMillis, timeline.reachedWallMillis());
         if (timeline.format() >= Format.RESTORE_WAITS) {
-            timeline.restoreWait.begin(
-                    campaigns.all(), leases.nextId(), restore.nonce() != EpochCommand.Restore.NO_NONCE);
+            timeline.restoreWait.begin(campaigns.all(), leases.nextId(), restore);
             leases.releaseAll();
             claimants.silent.clear();
             kept.releaseAll();

@@ -1,5 +1,7 @@
 package org.tamberlane.books.state;
 
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +19,8 @@ import org.tamberlane.escrow.wire.WireWriter;
 final class Epochs {
     /** Bids and cursors from before this many restores are refused, like those of other books. */
     private static final int MOST_RESTORES = 1_000;
+
+    private static final ZoneOffset EASTERNMOST = ZoneOffset.ofHours(14);
 
     private final List<Restore> restores = new ArrayList<>();
     private long foundingTag = Bid.UNTAGGED;
@@ -93,6 +97,13 @@ final class Epochs {
                         <= TimeUnit.MILLISECONDS.toDays(
                                         Math.max(restores.getLast().wallMillis(), wallMillis))
                                 + 2;
+    }
+
+    /** Whether this date had begun in any time zone by the last restore. */
+    boolean hadBegunAtRestore(LocalDate date) {
+        return !restores.isEmpty()
+                && date.atStartOfDay().toInstant(EASTERNMOST).toEpochMilli()
+                        <= restores.getLast().wallMillis();
     }
 
     /** Oldest first. */

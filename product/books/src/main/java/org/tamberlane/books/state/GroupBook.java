@@ -62,6 +62,7 @@ public final class GroupBook extends Page {
     /** Each holds from its day until the next. */
     private final NavigableMap<Integer, Long> dailyBudgetFrom = new TreeMap<>();
 
+    private final EndedDates ended = new EndedDates();
     private final SortedMap<Integer, Long> shareBySpan = new TreeMap<>();
 
     /** What the members' days were billed that have moved to the history, while others' of that date may be open. */
@@ -319,12 +320,27 @@ public final class GroupBook extends Page {
         if (budgetNanoUsd(fromDay) != Limits.of(group).daily()) {
             dailyBudgetFrom.put(fromDay, Limits.of(group).daily());
         }
+        ended.forgetAfter(timeline.wallMillis());
+        ended.forEachFrom(fromDay, this::capBudget);
         budgetsBefore.forEach((span, before) -> {
             long cut = Math.max(0, before - budgetNanoUsd(span));
             shareBySpan.computeIfPresent(
                     span, (_, share) -> budgetNanoUsd(span) == UNLIMITED ? null : Sums.left(share, cut));
         });
         afterChange();
+    }
+
+    private void capBudget(int epochDay, long mostNanoUsd) {
+        if (budgetNanoUsd(epochDay) > mostNanoUsd) {
+            dailyBudgetFrom.put(epochDay + 1, budgetNanoUsd(epochDay + 1));
+            dailyBudgetFrom.put(epochDay, mostNanoUsd);
+        }
+    }
+
+    /** Comes before settings with another zone. */
+    void leaveZone() {
+        beforeChange();
+        ended.leave(zone(), timeline.wallMillis(), this::budgetNanoUsd);
     }
 
     /** Whether an edit lowers, adds and removes no budget. A stream of those must not keep every round from ending. */
@@ -443,8 +459,11 @@ public final class GroupBook extends Page {
         GroupCommand.writeGroup(out, group);
         out.flag(shared).record(rounds, Rounds::write).record(changes, GroupChanges::write);
         storedAmounts().forEach(amounts -> Amounts.writeBySpan(out, amounts));
-        if (soundFromVersion != group.version() || heldFromMillis != NOT_HELD) {
+        if (soundFromVersion != group.version() || heldFromMillis != NOT_HELD || ended.hasMoved()) {
             out.number(soundFromVersion).number(heldFromMillis).number(heldUntilMillis);
+        }
+        if (ended.hasMoved()) {
+            ended.write(out);
         }
     }
 
@@ -457,6 +476,9 @@ public final class GroupBook extends Page {
             book.soundFromVersion = in.amount();
             book.heldFromMillis = in.number();
             book.heldUntilMillis = in.amount();
+        }
+        if (in.more()) {
+            book.ended.read(in);
         }
         return book;
     }

@@ -71,6 +71,9 @@ final class GroupHandler {
         if (!kind.isStored()) {
             return kind;
         }
+        boolean restates = book != null
+                && !Merge.loosened(book.group().withNaming(write.group().naming()), write.group())
+                        .contains(Merge.Part.REST);
         if (kind != WriteOutcome.Kind.UNCHANGED) {
             Group wanted = book == null ? write.group() : write.onto(book.group());
             if (groups.whyRefused(wanted, write.zones()).isPresent()) {
@@ -86,13 +89,17 @@ final class GroupHandler {
             }
             long version = before == null ? 1 : before.version() + 1;
             campaigns.zones.learn(write.zones());
-            store(wanted.withVersion(Math.max(version, timeline.restoreWait.leastVersion())), write.shared());
+            store(
+                    wanted.withVersion(Math.max(version, timeline.restoreWait.leastVersion())),
+                    write.shared(),
+                    write.keepsDates());
             Objects.requireNonNull(groups.get(wanted.id())).recordChange(history, write.actor(), before);
         }
         marks.set(
                 Objects.requireNonNull(groups.get(write.group().id())).number,
                 write.parts(),
-                kind != WriteOutcome.Kind.UNCHANGED);
+                kind != WriteOutcome.Kind.UNCHANGED,
+                restates ? write.fields().named() : null);
         return kind;
     }
 
@@ -119,7 +126,10 @@ final class GroupHandler {
         }
         boolean isFenced = write.fence() != null
                 && timeline.ledgerMillis() > write.graceUntilMillis()
-                && !Collections.disjoint(marks.setSince(book.number, write.fence()), Merge.loosened(stored, wanted));
+                && !Collections.disjoint(
+                        marks.setSince(
+                                book.number, write.fence(), write.fields(), write.basedOnVersion() == stored.version()),
+                        Merge.loosened(stored, wanted));
         return isFenced ? WriteOutcome.Kind.FENCED : WriteOutcome.Kind.UPDATED;
     }
 
@@ -128,18 +138,18 @@ final class GroupHandler {
         for (Group group : copy.groups()) {
             GroupBook book = groups.get(group.id());
             if (book == null || group.version() > book.group().version()) {
-                store(group, true);
+                store(group, true, copy.keepsDates());
             }
         }
         return Result.DONE;
     }
 
-    private void store(Group group, boolean shared) {
+    private void store(Group group, boolean shared, boolean keepsDates) {
         GroupBook book = groups.get(group.id());
         boolean redefines = book == null ? group.concernsBidders() : !group.sameForBidders(book.group());
         List<CampaignBook> members = groups.membersOf(group.id());
         members.forEach(member -> campaigns.calendar.visitIfDue(member.number()));
-        groups.store(group, shared);
+        groups.store(group, shared, keepsDates && timeline.format() >= Format.ENDED_DATES);
         members.forEach(member -> campaigns.followGroups(member, redefines));
     }
 

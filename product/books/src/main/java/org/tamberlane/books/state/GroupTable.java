@@ -228,7 +228,7 @@ public final class GroupTable {
     }
 
     /** Stores a group's new settings. Its members' days must be up to date. */
-    void store(Group group, boolean shared) {
+    void store(Group group, boolean shared, boolean keepsDates) {
         GroupBook book = byId.get(group.id());
         if (book == null) {
             book = new GroupBook(byNumber.size(), group, shared, timeline, zones);
@@ -236,12 +236,19 @@ public final class GroupTable {
         }
         digest += digestOf(group) - digestOf(book.group());
         namingBytes += group.naming().bytes() - book.group().naming().bytes();
-        set(book, group);
+        int fromDay = firstDayUnder(book, group);
+        if (keepsDates && !group.zoneName().equals(book.group().zoneName())) {
+            book.leaveZone();
+            if (group.dailyBudget() == null) { // Its members may stay in the zone that it leaves.
+                fromDay = Math.min(fromDay, book.today());
+            }
+        }
+        book.set(group, fromDay);
     }
 
     /** The wall time has gone back, so the daily budgets in force hold from the date that it has now. */
     void goBack() {
-        byNumber.forEach(book -> set(book, book.group()));
+        byNumber.forEach(book -> book.set(book.group(), firstDayUnder(book, book.group())));
     }
 
     /** Returns the number of groups, whose pages the deferred wins follow. */
@@ -269,16 +276,14 @@ public final class GroupTable {
     }
 
     /** A member that can bid on an earlier date than the group's must be bound too. */
-    private void set(GroupBook book, Group group) {
+    private int firstDayUnder(GroupBook book, Group group) {
         long today = zones.get(group.zoneName()).dateAt(timeline.wallMillis()).toEpochDay();
-        book.set(
-                group,
-                book.members.stream()
-                        .filter(member -> !member.isDeleted())
-                        .filter(member -> timeline.format() < Format.HARD_GROUPS
-                                || member.hoursZone().name().equals(group.zoneName()))
-                        .mapToInt(member -> member.today().epochDay())
-                        .reduce((int) Math.max(0, today), Math::min));
+        return book.members.stream()
+                .filter(member -> !member.isDeleted())
+                .filter(member -> timeline.format() < Format.HARD_GROUPS
+                        || member.hoursZone().name().equals(group.zoneName()))
+                .mapToInt(member -> member.today().epochDay())
+                .reduce((int) Math.max(0, today), Math::min);
     }
 
     private void add(GroupBook book) {

@@ -92,7 +92,9 @@ final class Leases {
                 renewal.sequence(),
                 timeline.brokerPermit(),
                 false,
-                awaitsTime ? new Stops(true, stops.regions(), stops.exchanges()) : stops,
+                awaitsTime || timeline.wallClock.hasFallenBehind()
+                        ? new Stops(true, stops.regions(), stops.exchanges())
+                        : stops,
                 lease.sendGrants(),
                 page,
                 !page.isEmpty() && page.getLast().sequence() < campaigns.listings.lastSequence(),

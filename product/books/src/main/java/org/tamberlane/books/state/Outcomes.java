@@ -230,7 +230,8 @@ final class Outcomes {
     private @Nullable Day dayOf(NoticeFields notice, CampaignBook book) {
         if (book.day(notice.day()) == null
                 && timeline.format() >= Format.DAYS_SINCE_BACKUP
-                && notice.stampMillis() >= timeline.oldestStampMillis()
+                && (notice.stampMillis() >= timeline.oldestStampMillis()
+                        || timeline.revision >= Format.SKIPPED_BUDGETS_REVISION)
                 && timeline.epochs.mayHaveMissedDayOf(
                         notice, timeline.format() >= Format.RESTORE_WAITS ? timeline.wallMillis() : 0)) {
             book.beforeChange();

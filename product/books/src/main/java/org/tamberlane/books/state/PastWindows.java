@@ -112,14 +112,14 @@ final class PastWindows {
         return untilMillis;
     }
 
-    void write(WireWriter out) {
+    void write(WireWriter out, boolean moreFollows) {
         out.number(presentFromMillis).records(past, (item, each) -> {
             item.number(each.windowMillis).number(each.firstStampMillis).number(each.lastStampMillis);
             if (each.bidUntilMillis > 0) {
                 item.number(each.bidUntilMillis);
             }
         });
-        if (orderedBelowPeriod > 0) {
+        if (orderedBelowPeriod > 0 || moreFollows) {
             out.number(orderedBelowPeriod);
         }
     }

@@ -31,6 +31,7 @@ final class RefusedBills {
         }
         RecordedWin before = known.refused(notice);
         book.beforeChange();
+        book.noteIfSkipped(notice.day());
         if (before != null) {
             takeBack(before, book);
         }

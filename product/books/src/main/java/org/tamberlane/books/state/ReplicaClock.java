@@ -39,8 +39,11 @@ final class ReplicaClock {
         last = first;
     }
 
-    /** @param seenMillis a time that the books had reached before the reading was taken */
-    void hear(ClockReading reading, long seenMillis) {
+    /**
+     * @param seenMillis a time that the books had reached before the reading was taken
+     * @param isOldReport it replays by the rules of its time
+     */
+    void hear(ClockReading reading, long seenMillis, boolean isOldReport) {
         // After a silence, the books may no longer be up to date.
         long elapsedMillis = reading.monotonicMillis() - last.monotonicMillis();
         boolean isOutdated = state == State.TOLD && elapsedMillis > SILENT_MILLIS;
@@ -51,7 +54,7 @@ final class ReplicaClock {
         if (!reading.follows(last) || isOutdated || isDoubtful) {
             state = State.LOST;
         } else if (state == State.COUNTING) {
-            countedMillis = Math.max(count(reading, seenMillis), seenMillis);
+            countedMillis = Math.max(count(reading, seenMillis, isOldReport), seenMillis);
         }
         last = reading;
         ageMillis = 0;
@@ -59,14 +62,24 @@ final class ReplicaClock {
 
     /** Whether far more time has passed since its last report than the ledger has seen. */
     boolean showsOutage(ClockReading reading) {
-        return isHeard()
-                && (!reading.follows(last) || reading.monotonicMillis() - last.monotonicMillis() > 2 * SILENT_MILLIS);
+        return isHeard() && (!reading.follows(last) || showsGap(reading));
     }
 
-    private long count(ClockReading reading, long seenMillis) {
+    /** Whether its machine has run for long since its last report. */
+    boolean showsGap(ClockReading reading) {
+        return reading.follows(last) && reading.monotonicMillis() - last.monotonicMillis() > 2 * SILENT_MILLIS;
+    }
+
+    void fallSilent() {
+        ageMillis = SILENT_MILLIS + 1;
+    }
+
+    private long count(ClockReading reading, long seenMillis, boolean isOldReport) {
         long counted = countedMillis + reading.monotonicMillis() - last.monotonicMillis();
         long wallMillis = reading.wallMillis();
+        // Just after an outage, the books are too far behind to show that a wall clock is slow.
         if (seenMillis <= wallMillis
+                && (steadyMillis == LEAP_MILLIS || isOldReport)
                 && wallMillis <= counted
                 && (counted - wallMillis <= LEAP_MILLIS
                         || (steadyMillis == LEAP_MILLIS && wallMillis - seenMillis <= LEAP_MILLIS))) {

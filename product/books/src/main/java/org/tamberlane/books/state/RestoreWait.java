@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.PacerCommand;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.released.LimitsBeforeCut;
@@ -63,6 +64,9 @@ final class RestoreWait {
     /** False after a restore at format 6, which went by the next two fields in place of an operator's statement. */
     private boolean awaitsStatements;
 
+    /** False after a restore from before {@link Format#LOST_MOVES}. */
+    private boolean joinsDates;
+
     private long changes;
 
     final OwedWins owed = new OwedWins();
@@ -73,9 +77,10 @@ final class RestoreWait {
     }
 
     /** @param firstNewLease that of the new epoch */
-    void begin(List<CampaignBook> books, long firstNewLease, boolean hasNonce) {
+    void begin(List<CampaignBook> books, long firstNewLease, EpochCommand.Restore restore) {
         awaitsStatements = timeline.format() >= Format.RESTORE_WRITE_OFFS;
-        hadNonce |= hasNonce || awaitsStatements;
+        hadNonce |= restore.nonce() != EpochCommand.Restore.NO_NONCE || awaitsStatements;
+        joinsDates = restore.joinsDates() && timeline.format() >= Format.LOST_MOVES;
         if (!isOn()) {
             openFromMillis = timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS;
             windowMillis = 0;
@@ -225,6 +230,16 @@ final class RestoreWait {
         return awaitsStatements && hasReleased(bid) && bid.stampMillis() >= openFromMillis;
     }
 
+    /** Whether there has been a restore since {@link Format#LOST_MOVES}. */
+    boolean joinsDates() {
+        return joinsDates;
+    }
+
+    /** Whether this bid was lost, and its campaign has had money again since, perhaps under an earlier date than the bid's. */
+    boolean mayShareRealDay(NoticeFields bid) {
+        return joinsDates && hasReleased(bid) && !holdsBack(bid.campaign());
+    }
+
     /** Whether a refusal of this bid's win counts against its budgets, though its stamp may not have passed the horizon. */
     boolean countsRefusalOf(NoticeFields bid) {
         return hadNonce && hasReleased(bid);
@@ -263,6 +278,9 @@ final class RestoreWait {
                             (item, each) -> item.number(each.getKey())
                                     .bytes(each.getValue().toByteArray()));
         }
+        if (joinsDates) {
+            out.flag(true);
+        }
     }
 
     void read(WireReader in) {
@@ -284,6 +302,7 @@ final class RestoreWait {
         for (int left = in.more() ? in.index() : 0; left > 0; left--) {
             waitingByWindow.put(in.index(), BitSet.valueOf(in.bytes()));
         }
+        joinsDates = in.more() && in.flag();
     }
 
     // The rest acts only after a restore at format 6.

@@ -38,6 +38,8 @@ final class RestoreWriteOffs {
     }
 
     void state(EpochCommand.StateBudgets command) {
+        command.groups()
+                .forEach(each -> each.nanoUsdBySpan().forEach((span, nanoUsd) -> keep(each.group(), span, nanoUsd)));
         for (Statement statement : command.statements()) {
             CampaignBook book = campaigns.byId().get(statement.campaign());
             Day day = book == null ? null : book.changeableDay(statement.epochDay());
@@ -47,10 +49,24 @@ final class RestoreWriteOffs {
             }
             book.beforeChange();
             if (!command.closes()) {
-                day.unsettled = new Unsettled(Stage.STATED, before.fromRow(), statement.budgets());
+                day.unsettled =
+                        new Unsettled(Stage.STATED, before.fromRow(), statement.budgets(), before.groupsStated());
                 record(command.actor(), statement, book);
             } else if (before.mayClose(book, day)) {
                 day.unsettled = before.at(Stage.CLOSED);
+            }
+        }
+    }
+
+    /** Each day that a group's statement is about keeps it, until it is final. */
+    private void keep(GroupId group, int span, long nanoUsd) {
+        for (CampaignBook book : campaigns.groups.membersOf(group)) {
+            for (Day day : book.recentDays()) {
+                Unsettled before = day.unsettled;
+                if (before != null && (span == GroupBalance.LIFETIME || span == day.epochDay())) {
+                    book.beforeChange();
+                    day.unsettled = before.with(group, span, nanoUsd);
+                }
             }
         }
     }

@@ -93,6 +93,11 @@ final class SilentLeases {
         return !byLease.isEmpty();
     }
 
+    /** Whether a broker that still counts as connected is silent or catching up. Its bidders may have any lease's wins. */
+    boolean anyMayBringWins() {
+        return any() && byLease.values().stream().anyMatch(each -> each.caughtUpMillis != EXPIRED);
+    }
+
     boolean keeps(AccountId account) {
         Silence silence = byLease.get(account.brokerLease());
         if (silence == null || (silence.caughtUpMillis == EXPIRED && timeline.isOpen(silence.sincePeriod))) {

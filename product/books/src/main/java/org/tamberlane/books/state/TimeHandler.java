@@ -82,17 +82,24 @@ final class TimeHandler {
     }
 
     private void step(TimeCommand.Step step) {
+        if (timeline.format() >= Format.REVISIONS) {
+            timeline.revision = Math.max(timeline.revision, step.revision());
+        }
         if (step.afterGap() && timeline.format() >= Format.LONG_CLAIMS) {
             timeline.lastGapMillis = timeline.ledgerMillis();
         }
         if (step.fromMillis() == timeline.ledgerMillis()) {
             long millis = Math.min(step.byMillis(), TimeCommand.Step.LONGEST_MILLIS);
             if (timeline.isSteady()) {
+                if (step.revision() >= Format.RUNNING_DATE_REVISION && timeline.format() >= Format.REVISIONS) {
+                    timeline.wallClock.runOnIfUnheard(millis);
+                }
                 timeline.wallClock.step(millis);
             } else {
                 timeline.medianClock.step(millis, timeline.format());
             }
-            advance(millis);
+            boolean awaits = step.awaitsBrokers() && timeline.format() >= Format.AWAITED_BROKERS;
+            advance(millis, awaits && claimants.silent.anyMayBringWins());
             users.expire(timeline.ledgerMillis());
             campaigns.calendar.advance(Math.min(millis, MOST_CALENDAR_MILLIS) * Calendar.CAMPAIGNS_PER_MILLI);
             if (timeline.format() >= Format.RECORDS) {
@@ -115,7 +122,7 @@ final class TimeHandler {
         if (timeline.isSteady()) {
             boolean wasSet = timeline.wallClock.isSet();
             long beforeMillis = timeline.wallMillis();
-            timeline.wallClock.report(time, !leases.all().isEmpty());
+            timeline.wallClock.report(time, !leases.all().isEmpty(), timeline.restoreWait.joinsDates());
             if (!wasSet) {
                 noteLeapFrom(beforeMillis);
             }
@@ -156,13 +163,17 @@ final class TimeHandler {
     }
 
     void advance(long millis) {
+        advance(millis, false);
+    }
+
+    private void advance(long millis, boolean awaitsBroker) {
         for (long outlasting : timeline.outlastingNext(millis)) {
             leases.all()
                     .forEach(lease -> lease.rows().forEach(account -> periods.holdUntilClosing(account, outlasting)));
         }
         ClosedPeriods before = timeline.closedPeriods();
         long period = Timeline.periodOf(timeline.ledgerMillis());
-        timeline.advance(millis, leases.watermarks);
+        timeline.advance(millis, leases.watermarks, awaitsBroker);
         leases.expireOverdue(claimants.silent);
         boolean claimsMayHaveEnded = claimants.forgetExpired(millis);
         timeline.restoreWait.review(claimants);

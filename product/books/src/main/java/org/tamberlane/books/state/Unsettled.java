@@ -1,7 +1,13 @@
 package org.tamberlane.books.state;
 
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.command.GroupCommand.Amounts;
 import org.tamberlane.books.history.CampaignChange.Budgets;
+import org.tamberlane.campaign.GroupId;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -10,8 +16,9 @@ import org.tamberlane.escrow.wire.WireWriter;
  *
  * @param fromRow none of their rows lies before this in the win log
  * @param stated the budgets that an operator last gave for the day
+ * @param groupsStated likewise its groups' budgets, as from {@link Format#KEPT_STATEMENTS}
  */
-public record Unsettled(Stage stage, long fromRow, @Nullable Budgets stated) {
+public record Unsettled(Stage stage, long fromRow, @Nullable Budgets stated, List<Amounts> groupsStated) {
     /** The order is part of the format. Only a day that is {@link #CLOSED} can become final. */
     public enum Stage {
         /** A win has been written off since any statement. */
@@ -20,6 +27,10 @@ public record Unsettled(Stage stage, long fromRow, @Nullable Budgets stated) {
         STATED,
         /** What is still written off stays so. */
         CLOSED
+    }
+
+    Unsettled(Stage stage, long fromRow, @Nullable Budgets stated) {
+        this(stage, fromRow, stated, List.of());
     }
 
     /** What the day's budget leaves. Held money counts, since its bids may yet win. With no statement, the one in force holds. */
@@ -48,14 +59,32 @@ public record Unsettled(Stage stage, long fromRow, @Nullable Budgets stated) {
     }
 
     Unsettled at(Stage next) {
-        return new Unsettled(next, fromRow, stated);
+        return new Unsettled(next, fromRow, stated, groupsStated);
+    }
+
+    /** With an operator's figure for one budget of a group, in place of any earlier one. */
+    Unsettled with(GroupId group, int span, long nanoUsd) {
+        SortedMap<GroupId, Amounts> byGroup = new TreeMap<>();
+        groupsStated.forEach(
+                each -> byGroup.put(each.group(), new Amounts(each.group(), new TreeMap<>(each.nanoUsdBySpan()))));
+        byGroup.computeIfAbsent(group, _ -> new Amounts(group, new TreeMap<>()))
+                .nanoUsdBySpan()
+                .put(span, nanoUsd);
+        return new Unsettled(stage, fromRow, stated, List.copyOf(byGroup.values()));
     }
 
     void write(WireWriter out) {
         out.choice(stage).number(fromRow).optional(stated, (item, budgets) -> budgets.write(item));
+        if (!groupsStated.isEmpty()) {
+            out.records(groupsStated, Amounts::write);
+        }
     }
 
     static Unsettled read(WireReader in) {
-        return new Unsettled(in.choice(Stage.values()), in.amount(), in.optional(Budgets::read));
+        return new Unsettled(
+                in.choice(Stage.values()),
+                in.amount(),
+                in.optional(Budgets::read),
+                in.more() ? in.records(Amounts::read) : List.of());
     }
 }

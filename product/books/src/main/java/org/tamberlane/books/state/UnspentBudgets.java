@@ -6,7 +6,7 @@ import org.tamberlane.escrow.wire.WireWriter;
 
 /** What a campaign's last final days left of their budgets, for those of their wins that are refused later. */
 final class UnspentBudgets {
-    private static final int DAYS = 7;
+    static final int DAYS = 7;
     private static final long UNKNOWN = Long.MIN_VALUE;
     private static final long[] NONE = {};
 
@@ -46,6 +46,11 @@ final class UnspentBudgets {
         if (isKnown(epochDay)) {
             nanoUsdByAge[newestDay - epochDay] += nanoUsd;
         }
+    }
+
+    /** For skipped dates that the campaign is to have after all. */
+    void forgetFrom(int epochDay) {
+        Arrays.fill(nanoUsdByAge, 0, Math.clamp(newestDay + 1L - epochDay, 0, nanoUsdByAge.length), UNKNOWN);
     }
 
     boolean isEmpty() {

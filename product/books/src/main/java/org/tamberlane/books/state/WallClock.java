@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.books.command.TimeCommand.WallTime.Taken;
 import org.tamberlane.books.state.ReplicaClock.State;
 import org.tamberlane.escrow.message.BooksTime;
 import org.tamberlane.escrow.wire.WireReader;
@@ -31,6 +32,9 @@ public final class WallClock {
 
     /** For a replica or broker that still counts to be heard, and for dead ones to fall silent. */
     private static final long PATIENCE_MILLIS = 5_000;
+
+    /** Less than the time by which a day opens before its midnight. */
+    private static final long MOST_LAG_MILLIS = 8_000;
 
     private final NavigableMap<String, ReplicaClock> byReplica = new TreeMap<>();
     private int members;
@@ -151,6 +155,30 @@ public final class WallClock {
         }
     }
 
+    /** Moves by ledger time, which never runs fast, while too few replicas' reports reach the leader. */
+    void runOnIfUnheard(long byMillis) {
+        if (lacksMajority() && !awaitsTime()) {
+            // Slow commits' steps may cover time that the last reports had covered already.
+            long countedMillis = heard().filter(clock -> clock.state == State.COUNTING)
+                    .mapToLong(clock -> clock.countedMillis)
+                    .min()
+                    .orElse(millis);
+            millis = Math.clamp(countedMillis, millis, millis + byMillis);
+        }
+    }
+
+    /** Whether those that are heard meanwhile show that it has missed some time, so that today may have ended. */
+    public boolean hasFallenBehind() {
+        return lacksMajority()
+                && heard().anyMatch(clock -> clock.state == State.COUNTING
+                        ? clock.countedMillis - millis > MOST_LAG_MILLIS
+                        : Math.abs(clock.last.wallMillis() - millis) > MOST_LAG_MILLIS);
+    }
+
+    private boolean lacksMajority() {
+        return isSet && heard().count() < majority();
+    }
+
     void witness(String region, BooksTime counted) {
         if (!needsTwoWitnesses.getAsBoolean()) {
             if (awaitsTime() && counted.millis() > millis) {
@@ -161,11 +189,12 @@ public final class WallClock {
         }
     }
 
-    void report(TimeCommand.WallTime time, boolean hasBrokers) {
+    void report(TimeCommand.WallTime time, boolean hasBrokers, boolean isRestored) {
         ClockReading reading = time.clocks();
-        if (reading.boot() == ClockReading.NO_BOOT) {
+        if (reading.boot() == ClockReading.NO_BOOT || (isSet && time.taken() == Taken.BEFORE_BOOT)) {
             return;
         }
+        boolean isOldReport = time.taken() == Taken.UNSTATED || !needsTwoWitnesses.getAsBoolean();
         boolean isNew = !byReplica.containsKey(time.replica());
         ReplicaClock clock = byReplica.computeIfAbsent(time.replica(), _ -> new ReplicaClock(reading));
         byReplica.keySet().retainAll(time.members());
@@ -180,15 +209,19 @@ public final class WallClock {
             if (needsTwoWitnesses.getAsBoolean()) {
                 heard().filter(other -> other.state == State.TOLD).forEach(other -> other.state = State.LOST);
             }
+            if (!isOldReport && clock.showsGap(reading)) {
+                heard().filter(other -> other.state == State.COUNTING).forEach(ReplicaClock::fallSilent);
+            }
         }
-        clock.hear(reading, seenMillis);
+        clock.hear(reading, seenMillis, isOldReport);
         if (!isSet) {
-            clocksMillis().ifPresent(this::set);
+            clocksMillis().ifPresent(isOldReport || !isRestored ? this::set : this::setFirst);
             return;
         }
         if ((isNew || clock.state == State.TOLD) && clock.isNear(millis)) {
-            clock.countFrom(reading.wallMillis());
-        } else if (clock.state == State.TOLD && !isPast(seenMillis)) {
+            clock.countFrom(isOldReport ? reading.wallMillis() : Math.max(reading.wallMillis(), seenMillis));
+        } else if (clock.state == State.TOLD
+                && millis - seenMillis <= (isOldReport ? ReplicaClock.LEAP_MILLIS : ReplicaClock.SILENT_MILLIS)) {
             clock.countFrom(seenMillis);
         }
         if (clock.state == State.COUNTING && countOf(State.LOST) > 0 && needsTwoWitnesses.getAsBoolean()) {
@@ -272,6 +305,14 @@ public final class WallClock {
 
     private long latestCountMillis() {
         return needsTwoWitnesses.getAsBoolean() ? witnesses.latestMillis() : witnessedMillis;
+    }
+
+    /** If a restored backup is later than the clocks, either may be false, so the shard waits. */
+    private void setFirst(long clocksMillis) {
+        set(clocksMillis);
+        if (isPast(clocksMillis)) {
+            byReplica.values().forEach(clock -> clock.state = State.LOST);
+        }
     }
 
     /** The replicas that show this time count on from it, and the others will take it from the books. */

@@ -2,7 +2,6 @@ package org.tamberlane.books.state;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.nio.ByteBuffer;
-import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -28,13 +27,14 @@ final class WinIndex {
 
     /** Some of the bids of one bidder thread. The archive says what a section is. */
     record SectionKey(long lease, int thread, long section) implements Comparable<SectionKey> {
-        private static final Comparator<SectionKey> ORDER = Comparator.comparingLong(SectionKey::lease)
-                .thenComparingInt(SectionKey::thread)
-                .thenComparingLong(SectionKey::section);
-
         @Override
         public int compareTo(SectionKey other) {
-            return ORDER.compare(this, other);
+            if (lease != other.lease) {
+                return Long.compare(lease, other.lease);
+            }
+            return thread != other.thread
+                    ? Integer.compare(thread, other.thread)
+                    : Long.compare(section, other.section);
         }
     }
 

@@ -2,6 +2,7 @@ package org.tamberlane.books.state;
 
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.wins.RecordedWin;
+import org.tamberlane.books.wins.Stated;
 import org.tamberlane.books.wins.WinRow.Timing;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
@@ -33,6 +34,7 @@ record WinState(@Nullable RecordedWin win, boolean keeps, boolean doubtful) {
     private static final int LACKS_MULTIPLIER = 8;
     private static final int UNPRICED = 16;
     private static final int TIMING_SHIFT = 5;
+    private static final int STATED = 256;
     private static final Timing[] TIMINGS = Timing.values();
 
     static WinState of(RecordedWin win, boolean keeps, boolean doubtful) {
@@ -76,9 +78,13 @@ record WinState(@Nullable RecordedWin win, boolean keeps, boolean doubtful) {
                 | (allCharged ? 0 : NOT_ALL_CHARGED)
                 | (win.lacksMultiplier() ? LACKS_MULTIPLIER : 0)
                 | (win.unpriced() ? UNPRICED : 0)
+                | (win.stated().isAnything() ? STATED : 0)
                 | (win.timing().ordinal() << TIMING_SHIFT);
         out.number(IN_FULL + bits).number(win.day()).money(win.costNanoUsd());
-        return allCharged ? out : out.money(win.chargedNanoUsd()).money(win.aboveBidNanoUsd());
+        if (!allCharged) {
+            out.money(win.chargedNanoUsd()).money(win.aboveBidNanoUsd());
+        }
+        return win.stated().isAnything() ? win.stated().write(out) : out;
     }
 
     /** Null for a bid that is not on record. */
@@ -110,8 +116,9 @@ record WinState(@Nullable RecordedWin win, boolean keeps, boolean doubtful) {
                 cost,
                 allCharged ? cost : in.money(),
                 allCharged ? 0 : in.money(),
-                TIMINGS[bits >> TIMING_SHIFT],
-                (bits & UNPRICED) == 0 ? priced : Notice.Kind.UNPRICED_WIN);
+                TIMINGS[(bits & ~STATED) >> TIMING_SHIFT],
+                (bits & UNPRICED) == 0 ? priced : Notice.Kind.UNPRICED_WIN,
+                (bits & STATED) == 0 ? Stated.NOTHING : Stated.read(in));
         return new WinState(win, (bits & KEEPS) != 0, (bits & DOUBTFUL) != 0);
     }
 }

@@ -3,6 +3,7 @@ package org.tamberlane.books.wins;
 import java.math.BigInteger;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.books.wins.WinRow.Timing;
+import org.tamberlane.campaign.Rates;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.Format;
@@ -17,21 +18,37 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param basis the kind of the notice that gave its cost
  */
 public record RecordedWin(
-        int day, long costNanoUsd, long chargedNanoUsd, long aboveBidNanoUsd, Timing timing, Notice.Kind basis) {
+        int day,
+        long costNanoUsd,
+        long chargedNanoUsd,
+        long aboveBidNanoUsd,
+        Timing timing,
+        Notice.Kind basis,
+        Stated stated) {
     private static final Timing[] TIMINGS = Timing.values();
+
+    public RecordedWin(
+            int day, long costNanoUsd, long chargedNanoUsd, long aboveBidNanoUsd, Timing timing, Notice.Kind basis) {
+        this(day, costNanoUsd, chargedNanoUsd, aboveBidNanoUsd, timing, basis, Stated.NOTHING);
+    }
 
     public static RecordedWin of(NoticeFields notice, int day, long chargedNanoUsd, Timing timing) {
         long aboveBid = notice.costNanoUsd() - priceNanoUsd(notice);
-        return new RecordedWin(day, notice.costNanoUsd(), chargedNanoUsd, aboveBid, timing, notice.kind());
+        return new RecordedWin(
+                day, notice.costNanoUsd(), chargedNanoUsd, aboveBid, timing, notice.kind(), Stated.by(notice));
     }
 
     public static RecordedWin unverified(int day) {
         return new RecordedWin(day, 0, 0, 0, Timing.UNVERIFIED, Notice.Kind.WIN);
     }
 
-    /** The most that a campaign is charged for a notice. */
+    /** The most that a campaign is charged for a notice: its bid for the impressions won, within what that reserved. */
     public static long priceNanoUsd(NoticeFields notice) {
-        return Math.min(notice.costNanoUsd(), notice.reservedNanoUsd());
+        long stated = notice.statedMillionths();
+        long bid = stated > 0 && stated < notice.quantityMillionths()
+                ? Rates.scaleUp(notice.reservedNanoUsd(), stated, notice.quantityMillionths())
+                : notice.reservedNanoUsd();
+        return Math.min(notice.costNanoUsd(), bid);
     }
 
     /** What it was charged, or would have been if its money had still been held. */
@@ -63,6 +80,36 @@ public record RecordedWin(
         return unpriced() || lacksMultiplier();
     }
 
+    /** A further notice as it reads together with this win, when only one of the two has a multiplier. */
+    public NoticeFields complete(NoticeFields notice) {
+        if (notice.kind() == Notice.Kind.WIN || notice.quantityMillionths() == 0) {
+            return notice;
+        }
+        if (stated.millionths() > 0 && notice.statedMillionths() <= 0) {
+            return multiplied(notice, notice.kind(), notice.costNanoUsd(), notice.billedNanos(), stated.millionths());
+        }
+        if (notice.kind() == Notice.Kind.UNPRICED_WIN && getsMultiplierFrom(notice)) {
+            return multiplied(notice, basis, costNanoUsd, stated.billedNanos(), notice.statedMillionths());
+        }
+        return notice;
+    }
+
+    /** The amounts are for the number of impressions that was reserved. */
+    private static NoticeFields multiplied(
+            NoticeFields notice, Notice.Kind kind, long nanoUsd, long billedNanos, long millionths) {
+        var whole = new NoticeFields(notice);
+        whole.copy(notice);
+        long reserved = notice.quantityMillionths();
+        return whole.setOutcome(
+                        kind, Rates.scaleUp(nanoUsd, millionths, reserved), notice.bidTimeMillis(), notice.timeMillis())
+                .setBilled(Rates.scaleUp(billedNanos, millionths, reserved))
+                .setStated(millionths);
+    }
+
+    private boolean getsMultiplierFrom(NoticeFields notice) {
+        return lacksMultiplier() && stated.millionths() == 0 && notice.statedMillionths() > 0;
+    }
+
     /** Whether a notice says more of its cost. A price does so after a zero, even if neither has a multiplier. */
     public boolean isRepricedBy(NoticeFields notice) {
         return notice.kind().corrects(basis) || (lacksMultiplier() && costNanoUsd == 0 && notice.kind() == basis);
@@ -71,7 +118,9 @@ public record RecordedWin(
     /** The same, and of unpriced notices the cheapest counts. */
     public boolean isRepricedBy(NoticeFields notice, int format) {
         boolean lowersDoubt = unpriced() && notice.kind() == basis && notice.costNanoUsd() < costNanoUsd;
-        return isRepricedBy(notice) || (lowersDoubt && format >= Format.DOUBTED_PRICES);
+        return isRepricedBy(notice)
+                || (notice.kind() == basis && getsMultiplierFrom(notice))
+                || (lowersDoubt && format >= Format.DOUBTED_PRICES);
     }
 
     /** The part of its price that was written off, since it came after its window, a final loss or a restore. */
@@ -90,7 +139,7 @@ public record RecordedWin(
     }
 
     public RecordedWin chargedInFull() {
-        return new RecordedWin(day, costNanoUsd, priceNanoUsd(), aboveBidNanoUsd, timing, basis);
+        return new RecordedWin(day, costNanoUsd, priceNanoUsd(), aboveBidNanoUsd, timing, basis, stated);
     }
 
     public Totals totals() {
@@ -108,10 +157,20 @@ public record RecordedWin(
     public static void write(WireWriter out, RecordedWin win) {
         out.number(win.day).number(win.costNanoUsd).number(win.chargedNanoUsd).number(win.aboveBidNanoUsd);
         out.choice(win.timing).flag(win.unpriced()).flag(win.lacksMultiplier());
+        if (win.stated.isAnything()) {
+            win.stated.write(out);
+        }
     }
 
     public static RecordedWin read(WireReader in) {
-        return new RecordedWin(in.index(), in.amount(), in.amount(), in.amount(), in.choice(TIMINGS), readBasis(in));
+        return new RecordedWin(
+                in.index(),
+                in.amount(),
+                in.amount(),
+                in.amount(),
+                in.choice(TIMINGS),
+                readBasis(in),
+                in.more() ? Stated.read(in) : Stated.NOTHING);
     }
 
     private static Notice.Kind readBasis(WireReader in) {

@@ -79,10 +79,13 @@ public record WinRow(
     }
 
     /**
-     * The books remember only dollars of a win. So while a correction may follow, its bill is worked out from those, and the
-     * correction can take back just what was listed. That is exact for a win at the bid or at zero.
+     * A correction must take back just what was listed. So where the books keep only the dollars of a win that may have one,
+     * its bill is worked out from those. That is exact for a win at the bid or at zero.
      */
     private long billedNanos(RecordedWin win) {
+        if (win.stated().billedNanos() > 0) {
+            return win.stated().billedNanos();
+        }
         return win.mayBeRepriced() || win.costNanoUsd() == 0
                 ? Rates.scaleDown(bid().foreign().costNanos(), win.costNanoUsd(), bid().reservedNanoUsd())
                 : notice.billedNanos();

@@ -27,6 +27,7 @@ import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.wins.WinRows;
 import org.tamberlane.escrow.message.KeyPins;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.knownissues.KnownIssues;
 
 class UserBookTest {
     private Books books = new Books();
@@ -119,6 +120,15 @@ class UserBookTest {
 
         apply(report(trueMillis + 101_000, 103_000));
         assertThat(members()).isEmpty();
+    }
+
+    @Test
+    void aListThatIsUploadedBeforeTheFirstReportAfterAnOutageOutlastsTheCorrection() throws IOException {
+        long startMillis = 1_800_000_000_000L;
+        long trueMillis = startMillis + 10_000_000;
+        apply(report(startMillis, 1_000), page(1, 0, 10), set(1, 1, 100_000), report(trueMillis, 2_000));
+        apply(new TimeCommand.ConfirmTime(trueMillis), report(trueMillis + 1_000, 3_000));
+        KnownIssues.expectToFail(() -> assertThat(members()).containsExactly(10));
     }
 
     @Test

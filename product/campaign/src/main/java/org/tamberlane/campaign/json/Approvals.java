@@ -23,7 +23,7 @@ import org.tamberlane.campaign.codec.PackedCampaign;
 /**
  * An exchange's verdict is on one ad, so a write that changes or adds an ad leaves it pending, whatever status the write carries
  * along. A mark knows that write's repeat. From format 8 it also remembers a carried approval, which then counts only from a
- * sender who shows that it has read the new ad.
+ * sender who shows that it has read the new ad. A rejection ends only by an approval, or at the word of one who has read it.
  */
 public final class Approvals {
     private static final int DIGEST_BYTES = 8;
@@ -86,8 +86,11 @@ public final class Approvals {
                 : before == null && each.status() != Approval.APPROVED ? each : reset(each, each.status()));
         // Leaving an exchange out for one write must not let the old approval back in with the next.
         stored.forEach((exchange, each) -> {
+            boolean stands = each.status() == Approval.REJECTED ? isSameCrid : isSameAd && isRepeatOf(each.resetBy());
             boolean isOutdated = each.status() == Approval.APPROVED ? !isSameAd : mayHaveCarriedApproval(each);
-            if (isOutdated && !(isSameAd && isFresh) && after.size() < Value.MAX_EXCHANGES) {
+            if (stands && !isFresh) {
+                after.putIfAbsent(exchange, each);
+            } else if (isOutdated && !(isSameAd && isFresh) && after.size() < Value.MAX_EXCHANGES) {
                 after.putIfAbsent(
                         exchange,
                         isSameAd
@@ -95,6 +98,10 @@ public final class Approvals {
                                 : reset(new Registration(exchange, Approval.PENDING, "", "", ""), Approval.APPROVED));
             }
         });
+        if (after.size() > Value.MAX_EXCHANGES) {
+            throw new InvalidFieldException(
+                    "creatives", "leave out stored verdicts; name the campaign's version to drop them");
+        }
         return ad.withServing(ad.serving()
                 .withExchanges(after.values().stream()
                         .sorted(Comparator.comparing(Registration::exchange))
@@ -103,11 +110,18 @@ public final class Approvals {
 
     private Registration onSameAd(@Nullable Registration stored, Registration asked) {
         String mark = stored == null ? "" : stored.resetBy();
-        boolean hasRead = isFresh || asked.resetBy().equals(mark);
-        boolean isCarried = (asked.status() == Approval.APPROVED && mark.endsWith(suffix(Approval.APPROVED)))
-                || (asked.status() != Approval.PENDING && !mark.isEmpty() && mark.startsWith(digest()));
-        Approval status = stored != null && !hasRead && isCarried ? stored.status() : asked.status();
-        return asked.with(status, status == Approval.APPROVED ? "" : mark);
+        boolean hasRead = isFresh || (!mark.isEmpty() && asked.resetBy().equals(mark));
+        boolean rejectsApproved = stored != null && stored.status() == Approval.APPROVED && asked.status() == Approval.REJECTED;
+        boolean isCarried =
+                (asked.status() == Approval.APPROVED && mark.endsWith(suffix(Approval.APPROVED))) || (isRepeatOf(mark) && !rejectsApproved);
+        boolean dropsRejection =
+                stored != null && stored.status() == Approval.REJECTED && asked.status() == Approval.PENDING;
+        boolean stands = (isCarried && !hasRead) || (dropsRejection && !isFresh);
+        return asked.with(stored != null && stands ? stored.status() : asked.status(), mark);
+    }
+
+    private boolean isRepeatOf(String mark) {
+        return !mark.isEmpty() && mark.startsWith(digest());
     }
 
     private Registration reset(Registration asked, Approval carried) {

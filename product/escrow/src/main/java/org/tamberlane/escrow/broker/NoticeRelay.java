@@ -80,6 +80,14 @@ final class NoticeRelay {
         leader = replica;
     }
 
+    /** The same, when what is unanswered has probably arrived. It is repeated only once it seems lost. */
+    void continueAt(String replica) {
+        if (leader != null) {
+            sender.countAsSentTo(leader, replica);
+        }
+        sendTo(replica);
+    }
+
     /** The same, when what is unanswered may have been lost. */
     void follow(String replica, long nowNanos) {
         sendTo(replica);

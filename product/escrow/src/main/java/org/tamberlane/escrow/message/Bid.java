@@ -1,5 +1,6 @@
 package org.tamberlane.escrow.message;
 
+import java.util.List;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
@@ -16,6 +17,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param epoch the tag of the books in which its campaign number and lease mean something
  * @param source stands for the exchange and the bidder's region, or is {@link #NO_SOURCE}
  * @param user the keyed hash of the user whose frequency caps its win counts against, or zero
+ * @param otherUsers those of the user's further ids
  */
 public record Bid(
         int shard,
@@ -36,7 +38,8 @@ public record Bid(
         long epoch,
         int source,
         long user,
-        ForeignBid foreign) {
+        ForeignBid foreign,
+        List<Long> otherUsers) {
 
     /** The epoch of books that began before epochs had tags. */
     public static final long UNTAGGED = 0;
@@ -85,7 +88,8 @@ public record Bid(
                 epoch,
                 source,
                 0,
-                ForeignBid.NONE);
+                ForeignBid.NONE,
+                List.of());
     }
 
     /** A bid in the {@link #UNTAGGED} epoch. */
@@ -184,10 +188,11 @@ public record Bid(
         if (out.has(Format.SOURCES)) {
             out.number(bid.source());
         }
-        if (bid.user() != 0 || bid.foreign().exists()) {
+        if (bid.user() != 0 || bid.foreign().exists() || !bid.otherUsers().isEmpty()) {
             out.number(bid.user())
                     .number(bid.foreign().currency())
                     .number(bid.foreign().costNanos());
+            bid.otherUsers().forEach(out::number);
         }
     }
 
@@ -211,6 +216,14 @@ public record Bid(
                 in.more() ? in.number() : Bid.UNTAGGED,
                 in.more() ? in.index() : Bid.NO_SOURCE,
                 in.more() ? in.number() : 0,
-                in.more() ? ForeignBid.of(in.index(), in.amount()) : ForeignBid.NONE);
+                in.more() ? ForeignBid.of(in.index(), in.amount()) : ForeignBid.NONE,
+                in.more() ? readOtherUsers(in) : List.of());
+    }
+
+    private static List<Long> readOtherUsers(WireReader in) {
+        return BidField.OTHER_USERS.stream()
+                .map(_ -> in.more() ? in.number() : 0)
+                .filter(user -> user != 0)
+                .toList();
     }
 }

@@ -1,5 +1,7 @@
 package org.tamberlane.escrow.message;
 
+import java.util.List;
+
 /**
  * The fields of a {@link Bid}, in the order of its record on the wire and in a token. {@link NoticeFields} holds each, so a
  * token and a notice are one flat object. A new field goes last, and is 0 or empty in what an earlier version wrote.
@@ -27,7 +29,13 @@ public enum BidField {
     USER(NoticeFields.USER),
     // Of a ForeignBid.
     CURRENCY(NoticeFields.CURRENCY),
-    FOREIGN_COST(NoticeFields.FOREIGN_COST);
+    FOREIGN_COST(NoticeFields.FOREIGN_COST),
+    /** A record ends before the first of these that is not set. */
+    SECOND_USER(NoticeFields.OTHER_USERS),
+    THIRD_USER(NoticeFields.OTHER_USERS + 1),
+    FOURTH_USER(NoticeFields.OTHER_USERS + 2);
+
+    public static final List<BidField> OTHER_USERS = List.of(SECOND_USER, THIRD_USER, FOURTH_USER);
 
     private static final int TEXT = -1;
 

@@ -10,8 +10,19 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param costNanoUsd what the exchange bills for a win, which may exceed the amount reserved
  * @param timeMillis the wall time at which a bidder took the notice, for the win log only
  * @param billedNanos for a {@link ForeignBid}, what the exchange bills in its own currency
+ * @param statedMillionths the multiplier that the exchange stated, or {@link #NO_MULTIPLIER}. It is zero where the books
+ *     have no use for it, and before {@link Format#STATED_MULTIPLIERS}.
  */
-public record Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis, TakenBy takenBy, long billedNanos) {
+public record Notice(
+        Kind kind,
+        Bid bid,
+        long costNanoUsd,
+        long timeMillis,
+        TakenBy takenBy,
+        long billedNanos,
+        long statedMillionths) {
+    public static final long NO_MULTIPLIER = -1;
+
     private static final Kind[] KINDS = Kind.values();
 
     public Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis) {
@@ -22,8 +33,12 @@ public record Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis, Take
         this(kind, bid, costNanoUsd, timeMillis, takenBy, 0);
     }
 
+    public Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis, TakenBy takenBy, long billedNanos) {
+        this(kind, bid, costNanoUsd, timeMillis, takenBy, billedNanos, 0);
+    }
+
     public Notice in(TakenBy newTakenBy) {
-        return new Notice(kind, bid, costNanoUsd, timeMillis, newTakenBy, billedNanos);
+        return new Notice(kind, bid, costNanoUsd, timeMillis, newTakenBy, billedNanos, statedMillionths);
     }
 
     public enum Kind {
@@ -52,8 +67,11 @@ public record Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis, Take
             TakenBy takenBy = notice.takenBy();
             out.number(takenBy.taker()).number(takenBy.takenStampMillis()).flag(takenBy.forwarded());
         }
-        if (notice.billedNanos() != 0) {
+        if (notice.billedNanos() != 0 || notice.statedMillionths() != 0) {
             out.number(notice.billedNanos());
+        }
+        if (notice.statedMillionths() != 0) {
+            out.number(notice.statedMillionths());
         }
     }
 
@@ -64,6 +82,7 @@ public record Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis, Take
                 in.amount(),
                 in.number(),
                 in.more() ? new TakenBy(in.amount(), in.amount(), in.flag()) : TakenBy.NONE,
-                in.more() ? in.amount() : 0);
+                in.more() ? in.amount() : 0,
+                in.more() ? in.number() : 0);
     }
 }

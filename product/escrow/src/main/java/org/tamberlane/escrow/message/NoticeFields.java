@@ -40,7 +40,13 @@ public class NoticeFields {
     static final int CURRENCY = 20;
     static final int FOREIGN_COST = 21;
     static final int BILLED = 22;
-    static final int NUMBERS = 23;
+
+    /** The first of those that came with {@link Format#OTHER_USERS}. They are set in order. */
+    static final int OTHER_USERS = 23;
+
+    static final int MOST_OTHER_USERS = 3;
+    static final int STATED = OTHER_USERS + MOST_OTHER_USERS;
+    static final int NUMBERS = STATED + 1;
 
     // These are packed in ways of their own.
     static final int CAMPAIGN = NUMBERS;
@@ -102,6 +108,10 @@ public class NoticeFields {
         setBid(bid.lease(), bid.thread(), bid.number(), bid.stampMillis(), bid.source());
         setAmounts(bid.reservedNanoUsd(), bid.quantityMillionths());
         numbers[USER] = bid.user();
+        for (int i = 0; i < MOST_OTHER_USERS; i++) {
+            numbers[OTHER_USERS + i] =
+                    i < bid.otherUsers().size() ? bid.otherUsers().get(i) : 0;
+        }
         numbers[CURRENCY] = bid.foreign().currency();
         numbers[FOREIGN_COST] = bid.foreign().costNanos();
         exchange.set(bid.exchange());
@@ -110,6 +120,7 @@ public class NoticeFields {
         impId.set(bid.impId());
         return setOutcome(notice.kind(), notice.costNanoUsd(), bid.timeMillis(), notice.timeMillis())
                 .setBilled(notice.billedNanos())
+                .setStated(notice.statedMillionths())
                 .setTakenBy(notice.takenBy());
     }
 
@@ -141,6 +152,7 @@ public class NoticeFields {
     public final NoticeFields setOutcome(Notice.Kind kind, long newCostNanoUsd, long bidTimeMillis, long timeMillis) {
         numbers[KIND] = kind.ordinal();
         numbers[BILLED] = 0;
+        numbers[STATED] = 0;
         costNanoUsd = newCostNanoUsd;
         numbers[OTHER_COST] = costNanoUsd == usualCostNanoUsd() ? 0 : 1;
         set(BidField.TIME, bidTimeMillis);
@@ -158,6 +170,20 @@ public class NoticeFields {
     public final NoticeFields setBilled(long nanos) {
         numbers[BILLED] = nanos;
         return this;
+    }
+
+    /** See {@link Notice#statedMillionths}. Call it after {@link #setOutcome}. */
+    public final NoticeFields setStated(long millionths) {
+        numbers[STATED] = millionths;
+        return this;
+    }
+
+    public final long statedMillionths() {
+        return numbers[STATED];
+    }
+
+    public final long billedNanos() {
+        return numbers[BILLED];
     }
 
     public final long get(BidField field) {
@@ -216,18 +242,35 @@ public class NoticeFields {
                 epoch(),
                 source(),
                 numbers[USER],
-                ForeignBid.of((int) numbers[CURRENCY], numbers[FOREIGN_COST]));
+                ForeignBid.of((int) numbers[CURRENCY], numbers[FOREIGN_COST]),
+                otherUsers());
         return new Notice(
                 kind(),
                 bid,
                 costNanoUsd,
                 timeMillis(),
                 new TakenBy(taker(), takenStampMillis(), isForwarded()),
-                numbers[BILLED]);
+                numbers[BILLED],
+                numbers[STATED]);
+    }
+
+    private List<Long> otherUsers() {
+        return numbers[OTHER_USERS] == 0
+                ? List.of()
+                : Arrays.stream(numbers, OTHER_USERS, OTHER_USERS + MOST_OTHER_USERS)
+                        .filter(user -> user != 0)
+                        .boxed()
+                        .toList();
     }
 
     /** The oldest format whose readers drop none of it. */
     public final int leastFormat() {
+        if (numbers[STATED] != 0) {
+            return Format.STATED_MULTIPLIERS;
+        }
+        if (numbers[OTHER_USERS] != 0) {
+            return Format.OTHER_USERS;
+        }
         long added = 0;
         for (int field = RESTART + 1; field < NUMBERS; field++) {
             added |= numbers[field];

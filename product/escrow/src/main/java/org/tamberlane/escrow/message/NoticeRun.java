@@ -26,6 +26,8 @@ public final class NoticeRun {
         limit(-1, NoticeFields.NOTICE_TIME, NoticeFields.BID_TIME, NoticeFields.EPOCH, NoticeFields.USER);
         limit(Integer.MAX_VALUE, NoticeFields.THREAD, NoticeFields.GENERATION, NoticeFields.DAY);
         limit(Integer.MAX_VALUE, NoticeFields.SHARD, NoticeFields.SOURCE, NoticeFields.CURRENCY);
+        BidField.OTHER_USERS.forEach(field -> limit(-1, field.place));
+        limit(-1, NoticeFields.STATED);
         limit(1, OTHER_COST, HAS_TEXTS, NoticeFields.FORWARDED);
         limit(NoticeFields.KINDS.length - 1L, NoticeFields.KIND);
     }

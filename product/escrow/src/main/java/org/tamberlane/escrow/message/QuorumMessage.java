@@ -2,13 +2,22 @@ package org.tamberlane.escrow.message;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
 /** What gives permits and carries edits with no leader in reach. */
 public sealed interface QuorumMessage extends Message {
     /** Broker to every replica, repeated: asks whether its bidders may go on. */
-    record PermitQuery(int shard, long id, FeedPosition applied) implements QuorumMessage {
+    record PermitQuery(
+            int shard,
+            long id,
+            FeedPosition applied,
+            @Nullable LoggedMembers newest) implements QuorumMessage {
+        public PermitQuery(int shard, long id, FeedPosition applied) {
+            this(shard, id, applied, null);
+        }
+
         @Override
         public MessageType type() {
             return MessageType.PERMIT_QUERY;
@@ -18,12 +27,16 @@ public sealed interface QuorumMessage extends Message {
         public void write(WireWriter out, int format) {
             // Without the flag, a replica of format 6 would vote a shorter permit in place of its stops.
             out.number(id).record(applied, FeedPosition::write).flag(true);
+            if (newest != null) {
+                out.optional(newest, LoggedMembers::write);
+            }
         }
 
         static PermitQuery read(WireReader in, int shard) {
-            var query = new PermitQuery(shard, in.number(), in.record(FeedPosition::read));
+            long id = in.number();
+            FeedPosition applied = in.record(FeedPosition::read);
             var _ = in.flag();
-            return query;
+            return new PermitQuery(shard, id, applied, in.more() ? in.optional(LoggedMembers::read) : null);
         }
     }
 
@@ -192,7 +205,9 @@ public sealed interface QuorumMessage extends Message {
 
         @Override
         public void write(WireWriter out, int format) {
-            Wire.write(out.text(broker), message);
+            // Every leader reads packed notices. Repacking them would keep both nodes' votes waiting.
+            boolean isPacked = message instanceof NoticeMessage.Notices;
+            Wire.write(out.text(broker), message, isPacked ? Format.OLDEST_LIVE : Format.RECORDS);
         }
 
         static Forward read(WireReader in, int shard) {

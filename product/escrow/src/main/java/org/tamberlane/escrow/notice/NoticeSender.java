@@ -203,6 +203,13 @@ public final class NoticeSender<T> {
         sentById.values().forEach(sent -> sent.peer = "");
     }
 
+    /** Two ways lead to the same node, so a change between them is no reason to {@link #repeat}. */
+    public void countAsSentTo(String oldPeer, String newPeer) {
+        for (Sent<T> sent : sentById.values()) {
+            sent.peer = sent.peer.equals(oldPeer) ? newPeer : sent.peer;
+        }
+    }
+
     /** Stops waiting for the oldest batch, if whoever sent it first has long given it up, and returns it. */
     public @Nullable T forgetStale(long nowNanos) {
         if (sentById.isEmpty() || nowNanos - sentById.firstEntry().getValue().sinceNanos < LINGER_NANOS) {

@@ -114,6 +114,7 @@ final class PendingWins {
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private final Set<Segment> segments = new LinkedHashSet<>();
     private final SpooledSums sums;
+    private final UnreadWins unread;
     private @Nullable Segment open;
     private long lastSegment;
     private long lastPosition;
@@ -131,6 +132,7 @@ final class PendingWins {
     PendingWins(SpoolDisk disk, UnaryOperator<Notice> asForwarded, int mostRemembered, long nowNanos) {
         this.disk = disk;
         sums = new SpooledSums(disk.counter());
+        unread = new UnreadWins(disk, nowNanos);
         this.asForwarded = asForwarded;
         this.mostRemembered = mostRemembered;
         for (; unreadSegments < disk.inherited(); unreadSegments++) {
@@ -157,6 +159,7 @@ final class PendingWins {
 
     /** {@code onAppended} runs whenever a write has ended, before its senders are answered. */
     void tick(Runnable onAppended, long nowNanos) {
+        unread.tick(nowNanos);
         for (long mended = disk.nextMended(); mended != 0; mended = disk.nextMended()) {
             segments.add(new Segment(mended, Known.NOT_AT_ALL, nowNanos));
             unreadSegments++;
@@ -210,6 +213,16 @@ final class PendingWins {
         return next;
     }
 
+    void keepRefused(Batch batch, long epoch, List<Notice> wins) {
+        if (!wins.isEmpty()) {
+            disk.keepRefused(batch.segment == null ? 0 : batch.segment.number, epoch, wins);
+        }
+    }
+
+    void offerRefusedTo(long epoch) {
+        disk.offerRefusedTo(epoch);
+    }
+
     void committed(Batch batch) {
         forget(batch);
         if (batch.segment != null) {
@@ -230,6 +243,7 @@ final class PendingWins {
 
     void addTo(WaitingWins waiting) {
         waiting.add(sums);
+        unread.addTo(waiting);
         segments.forEach(segment -> segment.batches.forEach(batch -> addTo(waiting, batch)));
         unsaved.forEach(batch -> addTo(waiting, batch));
     }
@@ -243,11 +257,15 @@ final class PendingWins {
         return Math.max(unsavedWins, waitingSenders);
     }
 
-    /** Whether all that earlier processes left has been read, but for what keeps failing, which must not let the others' claims expire. */
+    /** Whether all that earlier processes left can be claimed, but for what keeps failing, which must not let the others' claims expire. */
     boolean knowsInherited() {
         return unreadSegments == 0
-                || segments.stream()
-                        .allMatch(each -> each.known != Known.NOT_AT_ALL || each.failedReads >= MOST_FAILED_READS);
+                || segments.stream().allMatch(each -> !isUncounted(each) || each.failedReads >= MOST_FAILED_READS);
+    }
+
+    /** Whether any money is to be claimed, be it only that of a file that is set aside. */
+    boolean needsClaims() {
+        return !isEmpty() || !unread.isEmpty();
     }
 
     long lastPosition() {
@@ -288,6 +306,10 @@ final class PendingWins {
             }
         }
         return next;
+    }
+
+    private boolean isUncounted(Segment segment) {
+        return segment.known == Known.NOT_AT_ALL && !unread.areClaimed(segment.number);
     }
 
     private boolean isNew(Content content) {
@@ -403,19 +425,21 @@ final class PendingWins {
         }
     }
 
-    /** Reads all that was inherited, so that it can be claimed, and after that each segment whose turn has come. */
+    /** Reads all that was inherited, first what can't be claimed until then, and after that each segment whose turn has come. */
     private void read(long nowNanos) {
+        boolean uncountedFirst = unreadSegments > 0
+                && segments.stream().anyMatch(each -> isUncounted(each) && nowNanos - each.readAfterNanos >= 0);
         boolean othersFirst = false;
         for (var each = segments.iterator(); !reading && each.hasNext() && !(othersFirst && unreadSegments == 0); ) {
             Segment segment = each.next();
             boolean wanted = segment.known == Known.NOT_AT_ALL || (segment.known == Known.BY_SUMS && !othersFirst);
-            if (wanted && nowNanos - segment.readAfterNanos >= 0) {
+            if ((uncountedFirst ? isUncounted(segment) : wanted) && nowNanos - segment.readAfterNanos >= 0) {
                 reading = true;
                 disk.read(segment.number).whenComplete((wins, failure) -> {
                     reading = false;
                     if (failure == null) {
                         load(segment, wins);
-                        // At once: an earlier process's claims can be renewed only when all is read, and they expire.
+                        // At once: an earlier process's claims expire, and a file without sums holds up their renewal.
                         read(nowNanos);
                     } else {
                         segment.failedReads++;
@@ -430,6 +454,7 @@ final class PendingWins {
 
     /** A copy in another batch may not be on disk, so only repeats within the segment are left out. */
     private void load(Segment segment, List<Notice> stored) {
+        unread.update(segment.number);
         Set<Content> distinct = new HashSet<>();
         List<Notice> wins = stored.stream()
                 .map(asForwarded)

@@ -3,6 +3,7 @@ package org.tamberlane.escrow.notice;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 
@@ -23,8 +24,19 @@ public interface SpoolDisk {
 
     CompletableFuture<List<Notice>> read(long segment);
 
+    /** What those wins of an inherited or read segment have reserved that no read has given. Null if that is not known. */
+    default @Nullable WinSums unread(long segment) {
+        return null;
+    }
+
     /** All that was read of it is on record. One that could be read only in part is kept, and may be mended. */
     void remove(long segment);
+
+    /** Keeps wins of a segment, or of none if that is 0, that this epoch's books have refused. It precedes their removal. */
+    default void keepRefused(long segment, long epoch, List<Notice> wins) {}
+
+    /** Has {@link #nextMended} give the wins that the books of other epochs have refused. */
+    default void offerRefusedTo(long epoch) {}
 
     /** A removed segment of which more can now be read, or 0 if there is none. */
     default long nextMended() {

@@ -22,21 +22,20 @@ final class SpooledSums {
     }
 
     void add(List<Notice> wins) {
-        counter.execute(() -> {
-            for (Notice win : wins) {
-                sumsOf(win).merge(AccountId.of(win.bid()), win.bid().reservedNanoUsd(), Claim::sum);
-            }
-        });
+        counter.execute(() -> WinSums.of(wins).forEach(this::raise));
+    }
+
+    void add(WinSums sums) {
+        counter.execute(() -> sums.forEach(this::raise));
     }
 
     /** Each must have been added, or others' money would go unclaimed. */
     void remove(List<Notice> wins) {
-        counter.execute(() -> {
-            for (Notice win : wins) {
-                long nanoUsd = win.bid().reservedNanoUsd();
-                sumsOf(win).computeIfPresent(AccountId.of(win.bid()), (_, sum) -> sum > nanoUsd ? sum - nanoUsd : null);
-            }
-        });
+        counter.execute(() -> WinSums.of(wins).forEach(this::lower));
+    }
+
+    void remove(WinSums sums) {
+        counter.execute(() -> sums.forEach(this::lower));
     }
 
     void clear() {
@@ -48,7 +47,15 @@ final class SpooledSums {
         byTaker.forEach(due::count);
     }
 
-    private Map<AccountId, Long> sumsOf(Notice win) {
-        return byTaker.computeIfAbsent(win.takenBy().taker(), _ -> new HashMap<>());
+    private void raise(WinSums.Owner owner, long nanoUsd) {
+        sumsOf(owner).merge(owner.account(), nanoUsd, Claim::sum);
+    }
+
+    private void lower(WinSums.Owner owner, long nanoUsd) {
+        sumsOf(owner).computeIfPresent(owner.account(), (_, sum) -> sum > nanoUsd ? sum - nanoUsd : null);
+    }
+
+    private Map<AccountId, Long> sumsOf(WinSums.Owner owner) {
+        return byTaker.computeIfAbsent(owner.taker(), _ -> new HashMap<>());
     }
 }

@@ -26,12 +26,14 @@ final class NewestMembers {
     }
 
     private final Map<Long, History> historyByEpoch = new HashMap<>();
+    private @Nullable History lastHeard;
 
     void hear(@Nullable LoggedMembers logged, long nowNanos) {
         if (logged == null || !logged.isFinal()) {
             return;
         }
         History history = historyByEpoch.computeIfAbsent(logged.epoch(), _ -> new History(logged, nowNanos));
+        lastHeard = history;
         if (nowNanos - history.changedNanos >= EmbargoBoard.MEMORY_NANOS) {
             history.obsoleteBelow = history.newest.index();
         }
@@ -42,6 +44,12 @@ final class NewestMembers {
             }
             history.newest = logged;
         }
+    }
+
+    /** Of the ledger that was heard last. */
+    @Nullable
+    LoggedMembers newest() {
+        return lastHeard == null ? null : lastHeard.newest;
     }
 
     /** Whether a replica has missed a change of members, and so can't be the present leader. */

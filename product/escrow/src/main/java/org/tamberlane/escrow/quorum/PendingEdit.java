@@ -108,6 +108,11 @@ public final class PendingEdit {
         }
     }
 
+    /** Whether a cut that was sent now could take hold too late. */
+    public boolean isTooLateToCut(long nowNanos) {
+        return embargo != null && !embargo.isPrompt(nowNanos);
+    }
+
     /** The latest copy of the command met an error. It may still commit. */
     public void failed(long nowNanos) {
         sendNanos = nowNanos + RETRY_NANOS;
@@ -145,6 +150,9 @@ public final class PendingEdit {
     }
 
     public Step next(long nowNanos) {
+        if (endpoint.isFormerSoleMember()) {
+            return Step.NO_MAJORITY;
+        }
         return switch (phase) {
             case PLANNING -> committedAt != null ? Step.PROCEED : whenEmbargoed(nowNanos);
             case COMMITTING -> {

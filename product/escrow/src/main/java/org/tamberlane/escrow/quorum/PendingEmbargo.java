@@ -90,8 +90,12 @@ public final class PendingEmbargo {
         if (!noted && awaitsFirstNotes(nowNanos)) {
             return false;
         }
-        boolean isKept = mayBeLate || (noted && isNotedShortlyBefore(keptNanosByReplica, nowNanos));
+        boolean isKept = mayBeLate || isPrompt(nowNanos);
         return !isKept || !Majorities.agree(memberLists, replica -> mayCommit(replica, nowNanos));
+    }
+
+    boolean isPrompt(long nowNanos) {
+        return noted && isNotedShortlyBefore(keptNanosByReplica, nowNanos);
     }
 
     /**

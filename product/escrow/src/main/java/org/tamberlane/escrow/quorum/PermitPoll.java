@@ -91,7 +91,7 @@ public final class PermitPoll {
         if (askedNanosById.size() > REMEMBERED_QUERIES) {
             askedNanosById.removeFirstLong();
         }
-        return new PermitQuery(shard, nextId++, applied);
+        return new PermitQuery(shard, nextId++, applied, members.newest());
     }
 
     public void hear(String replica, PermitVote vote, long nowNanos) {

@@ -64,6 +64,9 @@ public final class ReplicaEndpoint {
             case PermitQuery query -> {
                 ReplicaView now = view.get();
                 members.hear(now.logged(), nowNanos);
+                if (isSole(now)) {
+                    members.hear(query.newest(), nowNanos);
+                }
                 links.send(peer, board.vote(query, now, route(now), nowNanos));
             }
             case Embargo embargo -> links.send(peer, note(embargo, nowNanos));
@@ -126,6 +129,16 @@ public final class ReplicaEndpoint {
         return pending.lacksMajority(nowNanos)
                 || pending.isUnheard(self, nowNanos)
                 || (pending.isAloneAtDeadline(self, nowNanos) && view.get().leader() != null);
+    }
+
+    /** Whether it takes itself for the only member, though a broker knows of a later list. Its disk is then an old one. */
+    boolean isFormerSoleMember() {
+        ReplicaView now = view.get();
+        return isSole(now) && members.hasSuperseded(now.logged());
+    }
+
+    private boolean isSole(ReplicaView now) {
+        return now.members().equals(List.of(self));
     }
 
     boolean isSelf(@Nullable String replica) {

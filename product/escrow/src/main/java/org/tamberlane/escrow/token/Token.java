@@ -32,6 +32,9 @@ public final class Token extends NoticeFields {
         set(BidField.QUANTITY, 0);
         set(BidField.TIME, 0);
         set(BidField.USER, 0);
+        for (int i = 0; i < BidField.OTHER_USERS.size(); i++) {
+            set(BidField.OTHER_USERS.get(i), 0);
+        }
         set(BidField.CURRENCY, 0);
         set(BidField.FOREIGN_COST, 0);
         exchangeText().set("");

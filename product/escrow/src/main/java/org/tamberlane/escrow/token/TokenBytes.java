@@ -30,7 +30,8 @@ final class TokenBytes {
     int write(Token token, int start) {
         int at = start + 1;
         for (BidField field : FIELDS) {
-            if (field == BidField.USER && token.leastFormat() < Format.ADDED_NUMBERS) {
+            if ((field == BidField.USER && token.leastFormat() < Format.ADDED_NUMBERS)
+                    || (field.compareTo(BidField.SECOND_USER) >= 0 && token.get(field) == 0)) {
                 break;
             }
             at = field.isText() ? put(token.text(field), at) : put(token.get(field), at);

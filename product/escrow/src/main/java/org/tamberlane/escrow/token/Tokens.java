@@ -50,7 +50,9 @@ public final class Tokens {
 
     /** The token, in ASCII that needs no escaping in a URL, JSON or XML. Valid until the next call. */
     public byte[] sign(Purpose purpose, Token token) {
-        int start = plain.put(purpose.ordinal(), plain.put(signingKey.id, plain.put(token.leastFormat(), 0)));
+        // An older bidder had better pass over a user's further ids than refuse the win.
+        int format = Math.min(token.leastFormat(), Format.ADDED_NUMBERS);
+        int start = plain.put(purpose.ordinal(), plain.put(signingKey.id, plain.put(format, 0)));
         int end = plain.write(token, start);
         signingKey.hmac.sign(plain.bytes, end, plain.bytes, end);
         return encode(end + SIGNATURE_BYTES);

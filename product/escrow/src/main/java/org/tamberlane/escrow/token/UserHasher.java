@@ -44,11 +44,16 @@ public final class UserHasher {
         return fingerprint;
     }
 
-    /** What a list files it under, or {@link #NO_USER} if it names nobody. */
+    /** What a list files it under before format 8, or {@link #NO_USER} if it names nobody. */
     public long hash(String text) {
+        return hash(text, false);
+    }
+
+    /** @param foldsHex whether every bidder seeks a hex number in lower case too */
+    public long hash(String text, boolean foldsHex) {
         byte[] bytes = text.getBytes(UTF_8);
         Kind kind = id.read(bytes, 0, bytes.length);
-        return kind == Kind.NOBODY ? NO_USER : hash(filedAs(kind, false));
+        return kind == Kind.NOBODY ? NO_USER : hash(filedAs(kind, foldsHex && kind == Kind.HEX));
     }
 
     /**
@@ -71,6 +76,7 @@ public final class UserHasher {
         if (kind == Kind.UUID || kind == Kind.BARE_UUID) {
             into[count++] = hash(kind == Kind.UUID ? Spelling.BARE : Spelling.HYPHENATED);
         } else if (kind == Kind.HEX || ofDevice) {
+            placeOfWins = ofDevice ? 0 : count;
             into[count++] = hash(ofDevice ? Spelling.AS_SENT : Spelling.LOWER);
             into[count++] = hash(Spelling.UPPER);
             if (kind == Kind.TEXT) {
@@ -92,7 +98,7 @@ public final class UserHasher {
         return Arrays.stream(hashes, 0, spellings(bytes, 0, bytes.length, ofDevice, hashes));
     }
 
-    /** The hashes that an erasure of this id names: those that can be no other user's. None if it names nobody. */
+    /** The hashes of an erased id that can be no other user's. None if it names nobody. */
     public LongStream erasedWith(String text) {
         byte[] bytes = text.getBytes(UTF_8);
         // A URL may end in a slash by mistake, and base64 on purpose.
@@ -115,11 +121,11 @@ public final class UserHasher {
     }
 
     /** A usual spelling keeps the hash that 0.3.0-beta.2 gave it, whose nodes seek no other. */
-    private static Spelling filedAs(Kind kind, boolean ofDevice) {
+    private static Spelling filedAs(Kind kind, boolean folds) {
         return switch (kind) {
             case BARE_UUID -> Spelling.BARE;
             case UUID -> Spelling.HYPHENATED;
-            default -> ofDevice ? Spelling.LOWER : Spelling.AS_SENT;
+            default -> folds ? Spelling.LOWER : Spelling.AS_SENT;
         };
     }
 

@@ -63,6 +63,10 @@ public final class Permit {
         return format >= Format.LONG_WINDOWS;
     }
 
+    public boolean hasOtherUsers() {
+        return format >= Format.OTHER_USERS;
+    }
+
     /** Reads the memory that {@link #reserve} needs, so that its cache misses can overlap the caller's. Returns any number. */
     public long fetch(int campaign) {
         int row = slices.rowOf(campaign, Windows.ORDINARY);

@@ -197,6 +197,12 @@ public final class Format {
     /** A group's budget holds through joinings, time zones and refused wins. */
     public static final int HARD_GROUPS = 8;
 
+    /** A date that a group has ended gets no more money when the group moves west. */
+    public static final int ENDED_DATES = 8;
+
+    /** A notice says which multiplier it stated, and the books keep that and its foreign bill for a correction. */
+    public static final int STATED_MULTIPLIERS = 8;
+
     /** A shard's limits count all the bytes that a command stores or touches. */
     public static final int COUNTED_SIZES = 8;
 
@@ -206,8 +212,17 @@ public final class Format {
     /** The books agree on the user key, end lists by wall time too, and note where that time went back. */
     public static final int STAMPED_USERS = 8;
 
+    /** A bid names all the ids that its request has for the user, and a hex id is filed in lower case. */
+    public static final int OTHER_USERS = 8;
+
+    /** A day with write-offs of a restore keeps the budgets that were stated for its groups. */
+    public static final int KEPT_STATEMENTS = 8;
+
     /** Claims end in the packed names of their wins. */
     public static final int EXACT_CLAIMS = 8;
+
+    /** A step of ledger time says that periods close later while any broker is silent. */
+    public static final int AWAITED_BROKERS = 8;
 
     /** A win with no believable price counts against its budgets for its whole bid, and costs the least that its notices say. */
     public static final int DOUBTED_PRICES = 8;
@@ -224,6 +239,12 @@ public final class Format {
     /** After a boot, a count of the time needs a second witness, and one from before a confirmation is none. */
     public static final int TWO_WITNESSES = 8;
 
+    /** A report says when its clocks were read, and nothing from before an outage holds a count of the time back. */
+    public static final int FRESH_COUNTS = 8;
+
+    /** After a restore that lost a move east, late wins of the later date share today's budget. */
+    public static final int LOST_MOVES = 8;
+
     /** A bid in a long billing window keeps the win window that it was made under. */
     public static final int LONG_BIDS_KEEP_WINDOW = 8;
 
@@ -238,6 +259,9 @@ public final class Format {
 
     /** A turn of a stop switch names who made it, and the books keep the latest turns. */
     public static final int NAMED_TURNS = 8;
+
+    /** A write says which fields of the rest it sets and loosens. */
+    public static final int FIELD_MARKS = 8;
 
     /** Rates keep their age when the time is set, and skipped dates join their month only when they are final. */
     public static final int UNDONE_DATES = 8;
@@ -256,6 +280,18 @@ public final class Format {
 
     /** The newest that this build knows. */
     public static final int NEWEST = 8;
+
+    /** A step of ledger time names a revision, which switches on rules that the format's earlier logs did not have. */
+    public static final int REVISIONS = 8;
+
+    /** The wall time moves by ledger time while no majority's clocks are heard. */
+    public static final int RUNNING_DATE_REVISION = 1;
+
+    /** A refused win of a date that a restore skipped counts against that date's budget. */
+    public static final int SKIPPED_BUDGETS_REVISION = 1;
+
+    /** The newest that this build knows. */
+    public static final int REVISION = 1;
 
     private Format() {}
 

@@ -69,7 +69,7 @@ class PackedMessagesTest {
         List<Message> drawn = drawMessages(new Random(1));
         assertThat(Wire.encode(drawn.getFirst(), Format.RECORDS))
                 .as("notices with fields that it would drop")
-                .startsWith(Format.ADDED_NUMBERS);
+                .startsWith(Format.OTHER_USERS);
         for (Message message :
                 List.of(new NoticeMessage.Notices(0, 1, List.of(usual(new Random(1), true))), drawn.getLast())) {
             assertThat(Wire.encode(message, Format.RECORDS)).startsWith(Format.RECORDS);
@@ -170,6 +170,10 @@ class PackedMessagesTest {
             return random.nextBoolean();
         } else if (type == String.class) {
             return TEXTS.get(random.nextInt(random.nextBoolean() ? 2 : TEXTS.size()));
+        } else if (type == List.class) {
+            return random.longs(random.nextInt(BidField.OTHER_USERS.size() + 1))
+                    .boxed()
+                    .toList();
         } else if (type.isEnum()) {
             return type.getEnumConstants()[random.nextInt(type.getEnumConstants().length)];
         }

@@ -169,6 +169,16 @@ class WireTest {
     }
 
     @Test
+    void aFollowerPassesNoticesOnAsTheyArePacked() {
+        var bid = new Bid(0, 7, 1, 20_000, 9, 0, 1, 5, 1_000, 0, 6, "x", "c", "r", "i");
+        var wins = new NoticeMessage.Notices(0, 1, List.of(new Notice(Notice.Kind.WIN, bid, 1, 0)));
+        var forward = new QuorumMessage.Forward(0, "broker", wins);
+
+        assertThat(Wire.encode(forward)).endsWith(wins.notices().bytes());
+        assertThat(Wire.decode(Wire.encode(forward))).isEqualTo(forward);
+    }
+
+    @Test
     void anotherVersionIsRefusedByName() {
         assertThatThrownBy(() -> Wire.decode(new byte[] {99, 0, 9, 1})).hasMessageContaining("message format 99");
     }

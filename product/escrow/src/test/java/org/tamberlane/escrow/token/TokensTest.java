@@ -88,6 +88,7 @@ class TokensTest {
             byte[] secret = new byte[1 + random.nextInt(100)];
             random.nextBytes(secret);
             LongSupplier any = () -> random.nextLong() >>> (1 + random.nextInt(63));
+            long user = random.nextInt(2) * random.nextLong();
             var bid = new Bid(
                     1,
                     (int) (any.getAsLong() >>> 32),
@@ -106,10 +107,11 @@ class TokensTest {
                     "i".repeat(random.nextInt(2) * 256),
                     random.nextLong(),
                     random.nextInt(1 << 30),
-                    random.nextInt(2) * random.nextLong(),
+                    user,
                     random.nextBoolean()
                             ? ForeignBid.NONE
-                            : new ForeignBid(random.nextInt(1, 1 << 15), random.nextLong(1, Long.MAX_VALUE)));
+                            : new ForeignBid(random.nextInt(1, 1 << 15), random.nextLong(1, Long.MAX_VALUE)),
+                    random.longs(user == 0 ? 0 : i % 4).boxed().toList());
             long least = any.getAsLong();
             var out = new WireWriter()
                     .number(bid.user() == 0 && !bid.foreign().exists() ? Format.RECORDS : Format.ADDED_NUMBERS)

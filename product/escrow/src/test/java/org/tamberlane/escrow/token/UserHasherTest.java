@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.knownissues.KnownIssues;
 
 class UserHasherTest {
     private static final String UUID_ID = "6D92078A-8246-4BA4-AE5B-76104861E7DC";
@@ -91,6 +93,21 @@ class UserHasherTest {
     }
 
     @Test
+    void aDeviceThatIsListedInMixedCaseIsFoundInAnother() {
+        KnownIssues.expectToFail(
+                () -> assertThat(hasher.spellings("tv-x1", true)).contains(hasher.hash("Tv-X1", true)));
+    }
+
+    @Test
+    void beforeTheUpgradeAWinOfAnIdInBracesIsFiledWhereOlderBiddersSeekIt() throws Exception {
+        Mac mac = Mac.getInstance("HmacSHA256");
+        mac.init(new SecretKeySpec("one key".getBytes(UTF_8), "HmacSHA256"));
+        String id = "{" + UUID_ID.toLowerCase(Locale.ROOT) + "}";
+        long sought = ByteBuffer.wrap(mac.doFinal(id.getBytes(UTF_8))).getLong();
+        KnownIssues.expectToFail(() -> assertThat(hasher.spellings(id, true)).startsWith(sought));
+    }
+
+    @Test
     void placeholdersNameNobodyAndOddIdsDo() {
         for (String id :
                 "[IFA] ${DEVICE_ID} {{ifa}} %%IDFA%% __IDFA__ %5BIFA%5D %24%7Bidfa%7D $IFA {ID_MD5} NULL (null) unknown -1 false {0000-0000}"
@@ -112,10 +129,23 @@ class UserHasherTest {
     }
 
     @Test
+    void aNoticeWithSeveralIdsCrossesTheWireWhole() {
+        List<Notice> wins = Stream.of(List.of(-1L, 2L, Long.MIN_VALUE), List.<Long>of(), List.of(9L))
+                .map(others ->
+                        new Bid(0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, "x", "c", "r", "i", 1, 1, 5, ForeignBid.NONE, others))
+                .map(bid -> new Notice(Notice.Kind.WIN, bid, 1, 1))
+                .toList();
+        byte[] bytes = Wire.encode(new NoticeMessage.Notices(0, 0, wins), Format.RECORDS);
+
+        assertThat((int) bytes[0]).isEqualTo(Format.OTHER_USERS);
+        assertThat(((NoticeMessage.Notices) Wire.decode(bytes)).notices()).isEqualTo(wins);
+    }
+
+    @Test
     void aNoticeWithAUserCrossesEveryWireWholeAndNoOlderNodeTakesIt() {
         List<Notice> wins = LongStream.of(-5, 0, Long.MAX_VALUE)
-                .mapToObj(user ->
-                        new Bid(0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, "x", "c", "r", "i", 1, 1, user, ForeignBid.NONE))
+                .mapToObj(user -> new Bid(
+                        0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, "x", "c", "r", "i", 1, 1, user, ForeignBid.NONE, List.of()))
                 .map(bid -> new Notice(Notice.Kind.WIN, bid, 1, 1))
                 .toList();
         byte[] bytes = Wire.encode(new NoticeMessage.Notices(0, 0, wins), Format.RECORDS);

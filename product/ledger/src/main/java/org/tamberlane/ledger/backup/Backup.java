@@ -2,12 +2,14 @@ package org.tamberlane.ledger.backup;
 
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 import org.apache.ratis.thirdparty.com.google.common.hash.Hashing;
@@ -27,7 +30,9 @@ import org.tamberlane.books.report.EpochSpan;
 import org.tamberlane.books.wins.WinRows;
 import org.tamberlane.command.UserError;
 import org.tamberlane.consensus.Replica;
+import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.wire.MalformedException;
+import org.tamberlane.escrow.wire.NewerFormatException;
 import org.tamberlane.ledger.blocks.Block;
 import org.tamberlane.ledger.blocks.BlockLog;
 import org.tamberlane.ledger.blocks.Holds;
@@ -124,25 +129,60 @@ public final class Backup {
         }
     }
 
-    /** Whether both are backups, and their ledgers do not go back to one founding. */
-    public static boolean areOfOtherLedgers(Path one, Path other) {
+    /** Refuses to have a backup replaced by a verified one whose ledger does not descend from it. */
+    public static void requireReplaceable(Path old, Path next) throws IOException {
+        Descent was;
         try {
-            return Collections.disjoint(epochTags(one), epochTags(other));
-        } catch (IOException | MalformedException | IllegalArgumentException _) {
-            return false;
+            was = descentOf(old);
+        } catch (IOException | NewerFormatException e) {
+            throw notReplaced(old, "can't be read (" + e + ")");
+        }
+        if (was.epochs.isEmpty()) {
+            return;
+        }
+        List<List<EpochSpan>> now = descentOf(next).epochs;
+        for (int shard = 0; shard < was.epochs.size(); shard++) {
+            if (shard >= now.size() || Collections.disjoint(tags(was.epochs.get(shard)), tags(now.get(shard)))) {
+                throw notReplaced(old, "is a backup of another ledger, or of this one before it was founded anew");
+            }
+            long tag = was.epochs.get(shard).getLast().tag();
+            long end = shard < was.shards.size() ? was.shards.get(shard).winLogEnd() : 0;
+            // Older restores noted no end.
+            if (now.get(shard).stream().skip(1).noneMatch(span -> span.tag() == Bid.UNTAGGED && tag == Bid.UNTAGGED)
+                    && now.get(shard).stream().noneMatch(span -> span.tag() == tag && span.winLogEnd() >= end)) {
+                throw notReplaced(old, "has history that this ledger lacks, as after the restore of an older backup");
+            }
         }
     }
 
-    private static List<Long> epochTags(Path file) throws IOException {
+    private static UserError notReplaced(Path file, String why) {
+        return new UserError(file + " " + why + ", so it was not replaced. Move it away, or name another file");
+    }
+
+    private static List<Long> tags(List<EpochSpan> epochs) {
+        return epochs.stream().map(EpochSpan::tag).toList();
+    }
+
+    /** Both lists are by shard. */
+    private record Descent(List<List<EpochSpan>> epochs, List<Manifest.Shard> shards) {}
+
+    private static Descent descentOf(Path file) throws IOException {
+        List<List<EpochSpan>> epochs = new ArrayList<>();
         try (ZipInputStream zip = open(file)) {
-            ZipEntry first = zip.getNextEntry();
-            if (first == null || !first.getName().endsWith(BOOKS)) {
-                throw new IOException(file + " is no backup");
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                if (entry.getName().endsWith(BOOKS)) {
+                    epochs.add(Books.epochsOf(new BufferedInputStream(zip, BUFFER_BYTES)));
+                } else if (entry.getName().equals(MANIFEST)) {
+                    return new Descent(
+                            epochs, Manifest.decode(zip.readAllBytes()).shards());
+                }
             }
-            return Books.epochsOf(new BufferedInputStream(zip, BUFFER_BYTES)).stream()
-                    .map(EpochSpan::tag)
-                    .toList();
+        } catch (NewerFormatException e) {
+            throw e;
+        } catch (NoSuchFileException | ZipException | EOFException | MalformedException | IllegalArgumentException _) {
+            // A damaged file is judged by what comes before the damage.
         }
+        return new Descent(epochs, List.of());
     }
 
     /** Prepares an unused data folder to found a cluster that starts from the backup. */

@@ -95,10 +95,7 @@ public final class BackupCommand extends AdminCommand {
                 body.transferTo(out);
             }
             Manifest manifest = Backup.verify(unfinished);
-            if (Backup.areOfOtherLedgers(file, unfinished)) {
-                throw new UserError(file + " is a backup of another ledger, or of this one before it was founded anew,"
-                        + " so it was not replaced. Move it away, or name another file");
-            }
+            Backup.requireReplaceable(file, unfinished);
             Durable.sync(unfinished);
             Files.move(unfinished, file, StandardCopyOption.ATOMIC_MOVE);
             Durable.sync(file.toAbsolutePath().resolveSibling("."));

@@ -31,6 +31,7 @@ public final class RestoreCommand extends FoundingCommand {
                 %s is ready to found a cluster from %s.
                 Lost: every win and edit from %s to %s. Budgets will look that much less spent.
                 The ledger's time counts on from the second of those. If that is wrong, correct the clock and restore again.
+                If the first is the later one, the ledger waits until you run: tamberlane ledger confirm-time --back
                 A campaign that was paused or cut in that time is as it was before, so make those edits again first.
                 Bidding will be stopped until you run: tamberlane bidding start
                 Even then, the backup's campaigns get no money until the restored ledger has run for a win window and 25 s,

@@ -20,6 +20,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.tamberlane.consensus.gate.Origin;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Wire;
@@ -48,12 +49,20 @@ public final class Peers {
     public Peers(Node<LedgerConfig> node, Supplier<Origin> origin) {
         this.origin = origin;
         this.node = node;
-        follow(node.fleet(), _ -> false);
+        follow(node.fleet(), _ -> false, false);
     }
 
-    /** Takes up a fleet file's ledger nodes, on one thread at a time. A member that it no longer lists keeps its link. */
-    public void follow(FleetConfig fleet, Predicate<String> isMember) {
-        listed = fleet.ledgers().stream().map(LedgerConfig::name).toList();
+    /**
+     * Takes up a fleet file's ledger nodes, on one thread at a time. A member that it no longer lists keeps its link.
+     *
+     * @param isCurrent the nodes that were listed so far have shown that this one's disk is no old copy
+     */
+    public void follow(FleetConfig fleet, Predicate<String> isMember, boolean isCurrent) {
+        listed = Stream.concat(
+                        isCurrent ? listed.stream() : Stream.empty(),
+                        fleet.ledgers().stream().map(LedgerConfig::name))
+                .distinct()
+                .toList();
         Set<String> gone = new HashSet<>(dialersByName.keySet());
         gone.removeIf(isMember);
         for (LedgerConfig peer : fleet.ledgers()) {
@@ -68,7 +77,7 @@ public final class Peers {
         gone.forEach(name -> Objects.requireNonNull(dialersByName.remove(name)).forEach(Dialer::close));
     }
 
-    /** The fleet file's ledger nodes, with this one. */
+    /** The fleet file's ledger nodes, with this one, and those that it has dropped while this replica was current. */
     public List<String> listed() {
         return listed;
     }

@@ -4,13 +4,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.CommandType;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
@@ -34,6 +37,14 @@ final class AdminEntries {
 
     /** Of the stored campaigns that one entry copies, or writes to the history, while everything else waits. */
     private static final int MOST_TOUCHED_BYTES = 24 << 20;
+
+    /** A stop and the setting of the time must not wait for the date, and the rest have none. All others do wait. */
+    private static final Set<CommandType> NEVER_HELD = Set.of(
+            CommandType.SWITCH,
+            CommandType.COPY_TURNS,
+            CommandType.CONFIRM_TIME,
+            CommandType.REAFFIRM,
+            CommandType.PIECE);
 
     record Waiting(Command command, int bytes, CompletableFuture<Result> result) {}
 
@@ -72,7 +83,7 @@ final class AdminEntries {
         return waiting.result;
     }
 
-    /** While they are held, edits are neither due nor taken. */
+    /** While they are held, commands that the books may date are neither due nor taken. */
     void holdEdits(boolean hold) {
         holdsEdits = hold;
     }
@@ -137,18 +148,29 @@ final class AdminEntries {
     }
 
     private boolean largeHasRoom() {
-        return isReady(large) && window.hasRoomFor(large.element().bytes, System.nanoTime());
+        Waiting next = firstReady(large);
+        return next != null && window.hasRoomFor(next.bytes, System.nanoTime());
     }
 
     private boolean isReady(Queue<Waiting> queue) {
-        Waiting next = queue.peek();
-        return next != null && !(holdsEdits && next.command instanceof EditCommand.Edit);
+        return firstReady(queue) != null;
+    }
+
+    private @Nullable Waiting firstReady(Queue<Waiting> queue) {
+        if (!holdsEdits) {
+            return queue.peek();
+        }
+        return queue.stream()
+                .filter(each -> NEVER_HELD.contains(each.command.type()))
+                .findFirst()
+                .orElse(null);
     }
 
     private List<Waiting> take(Queue<Waiting> queue, int most) {
         List<Waiting> sound = new ArrayList<>();
         for (long touchedBytes = 0; sound.size() < most && touchedBytes < MOST_TOUCHED_BYTES && isReady(queue); ) {
-            Waiting next = queue.remove();
+            Waiting next = Objects.requireNonNull(firstReady(queue));
+            queue.remove(next);
             touchedBytes += touchedBytes(next.command);
             books.withBooks(now -> CommandCheck.whyRefused(next.command, now.state()))
                     .ifPresentOrElse(reason -> next.result.complete(new Result.Refused(reason)), () -> sound.add(next));

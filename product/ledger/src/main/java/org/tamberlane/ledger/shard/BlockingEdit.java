@@ -40,12 +40,16 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
     private static final class Proposal {
         final Command command;
         final byte[] entry;
+        /** What is sent in its place under a late embargo. */
+        final Command cuttingNothing;
+
         final List<CompletableFuture<Committed>> copies = new ArrayList<>();
 
         long checkedNanos = System.nanoTime();
         volatile @Nullable Result result;
 
-        Proposal(Command command, byte[] entry) {
+        Proposal(Command command, byte[] entry, Command cuttingNothing) {
+            this.cuttingNothing = cuttingNothing;
             this.command = command;
             this.entry = entry;
         }
@@ -72,10 +76,12 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
         Command command = asked instanceof EditCommand.Edit write && write.attempt() == Command.NO_KEY
                 ? write.withAttempt(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
                 : asked;
-        var made = new Proposal(command, books.encode(List.of(command)));
-        record Plan(boolean mayCut, boolean recalls) {}
-        Plan plan = books.withBooksOrRefuse(
-                now -> new Plan(EmbargoPlan.mayCut(command, now.state()), EmbargoPlan.recalls(command, now.state())));
+        record Plan(boolean mayCut, boolean recalls, Command unlessChanged) {}
+        Plan plan = books.withBooksOrRefuse(now -> new Plan(
+                EmbargoPlan.mayCut(command, now.state()),
+                EmbargoPlan.recalls(command, now.state()),
+                EmbargoPlan.unlessChanged(command, now.state())));
+        var made = new Proposal(command, books.encode(List.of(command)), plan.unlessChanged());
         try {
             await(nowNanos -> {
                 proposal = made;
@@ -154,7 +160,9 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
     }
 
     private void send(Proposal sent) {
-        CompletableFuture<Committed> copy = submitter.submitOnce(sent.command, sent.entry);
+        CompletableFuture<Committed> copy = edit.isTooLateToCut(System.nanoTime())
+                ? submitter.submitOnce(sent.cuttingNothing, books.encode(List.of(sent.cuttingNothing)))
+                : submitter.submitOnce(sent.command, sent.entry);
         sent.copies.add(copy);
         int number = sent.copies.size();
         var _ = copy.whenComplete((answer, failure) -> endpoint.run(nowNanos -> {

@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.books.command.TimeCommand.WallTime.Taken;
 import org.tamberlane.escrow.message.KeyPins;
 import org.tamberlane.node.Watcher;
 
@@ -65,14 +66,16 @@ public final class ClockReporter {
             boolean isFirst = shard.books().awaitsFirstClocks();
             long seenMillis = shard.books().wallMillis();
             ClockReading now = clock.read();
+            ClockReading clocks = isFirst ? founding(now) : now;
             shard.report(new TimeCommand.WallTime(
                     self,
-                    isFirst ? founding(now) : now,
+                    clocks,
                     seenMillis,
                     shard.log().status().members(),
                     settings,
                     keyPins,
-                    userKey));
+                    userKey,
+                    now.follows(clocks) ? Taken.NOW : Taken.BEFORE_BOOT));
             // On the second, since midnights are.
             return SECOND_MILLIS - Math.floorMod(System.currentTimeMillis(), SECOND_MILLIS);
         } catch (IOException e) {

@@ -59,6 +59,9 @@ public final class HostedShard implements Shard {
     private static final String AWAITS_TIME =
             "the whole ledger was down, and can't tell for how long; check its clocks and run `ledger confirm-time`";
 
+    private static final String LACKS_CLOCKS =
+            "bidding waits for the time, as too few ledger nodes reach the leader's link_port";
+
     private final String self;
     private final ShardBooks books;
     private final ReplicatedLog<List<Result>> log;
@@ -258,6 +261,19 @@ public final class HostedShard implements Shard {
         }
     }
 
+    /** Whether another ledger node answers the question that `ledger upgrade` puts to each member. */
+    public boolean hears(String peer) {
+        try {
+            peers.call(peer, PeerCall.Kind.FORMATS, 0, new byte[0], STALL);
+            return true;
+        } catch (IOException _) {
+            return false;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new UnavailableException("this node is stopping", e);
+        }
+    }
+
     /** Asks the leader to hand the shard to this node. */
     public void askToLead() throws IOException, InterruptedException {
         byte[] body = new WireWriter().text(self).toBytes();
@@ -309,7 +325,10 @@ public final class HostedShard implements Shard {
                         } else if (System.nanoTime() - caughtUpUntilNanos > 0) {
                             yield "this replica is replaying its log";
                         }
-                        yield books.awaitsTime() ? AWAITS_TIME : null;
+                        if (books.awaitsTime()) {
+                            yield AWAITS_TIME;
+                        }
+                        yield books.lacksClocks() ? LACKS_CLOCKS : null;
                     }
                 });
     }

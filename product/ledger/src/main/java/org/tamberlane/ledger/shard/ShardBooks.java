@@ -73,6 +73,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     private volatile long upgradeMark;
     private volatile long wallMillis;
     private volatile boolean awaitsTime;
+    private volatile boolean lacksClocks;
     private volatile boolean isClockSet;
     private volatile boolean isMigrated;
     private volatile FeedPosition feedPosition = FeedPosition.START;
@@ -321,6 +322,10 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         return awaitsTime;
     }
 
+    boolean lacksClocks() {
+        return lacksClocks;
+    }
+
     CampaignNumbers campaignNumbers() {
         return campaignNumbers;
     }
@@ -374,6 +379,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         wallMillis = books.reports().wallMillis();
         isClockSet = books.state().timeline().wallClock().isSet();
         awaitsTime = books.state().timeline().wallClock().awaitsTime();
+        lacksClocks = books.state().timeline().wallClock().hasFallenBehind();
     }
 
     private void awaitWhole() {

@@ -4,13 +4,10 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -51,7 +48,7 @@ public final class ShardLeader {
     private final LeaderOutbox brokers;
     private final DoubleConsumer commitSeconds;
     private final BlockingQueue<Received> inbox = new ArrayBlockingQueue<>(MOST_MESSAGES_WAITING);
-    private final Map<String, TimeCommand.WallTime> wallTimeByReplica = new ConcurrentHashMap<>();
+    private final ClockReports clockReports = new ClockReports();
     private final Semaphore alarms = new Semaphore(0);
     private final RestoreClock restoreClock = new RestoreClock();
     private volatile Consumer<Throwable> onFailure = _ -> {};
@@ -138,8 +135,23 @@ public final class ShardLeader {
         // The books count majorities by a report's own list, and a replica that lags or refills has an old one.
         List<String> members = log.members();
         if (members.contains(time.replica()) && members.equals(time.members())) {
-            wallTimeByReplica.put(time.replica(), time);
+            clockReports.add(books.awaitsFirstClocks() ? stated(time) : time, log.electedTerm());
         }
+    }
+
+    /** A report that was sent in a backup's format must not set the restored time by that format's rules. */
+    private static TimeCommand.WallTime stated(TimeCommand.WallTime time) {
+        if (time.taken() != TimeCommand.WallTime.Taken.UNSTATED) {
+            return time;
+        }
+        return new TimeCommand.WallTime(
+                time.replica(),
+                time.clocks(),
+                time.seenMillis(),
+                time.members(),
+                time.settings(),
+                time.keyPins(),
+                time.userKey());
     }
 
     private void tick() {
@@ -209,9 +221,7 @@ public final class ShardLeader {
         for (Received next = inbox.poll(); next != null; next = inbox.poll()) {
             leader.receive(next.peer(), next.message());
         }
-        wallTimeByReplica
-                .keySet()
-                .forEach(replica -> leader.report(Objects.requireNonNull(wallTimeByReplica.remove(replica))));
+        clockReports.take(held.term()).forEach(leader::report);
         long nowNanos = System.nanoTime();
         List<Command> entry = leader.poll(nowNanos);
         nextTickNanos = leader.nextPollNanos(nowNanos);
@@ -225,7 +235,6 @@ public final class ShardLeader {
         if (held != null && !term.equals(OptionalLong.of(held.term()))) {
             LOG.info("No longer leading shard {}", books.shard());
             office = null;
-            wallTimeByReplica.clear();
         }
         if (office == null && term.isPresent()) {
             takeOffice(term.getAsLong());
@@ -245,8 +254,8 @@ public final class ShardLeader {
                     new Leader(now, new DemandPacer(now.estimator()), Forwarding.answering(brokers), nowNanos),
                     new DateWait(nowNanos)));
         } else if (!restoring && books.awaitsRestore()) {
-            OptionalLong wallMillis = restoreClock.read(
-                    List.copyOf(wallTimeByReplica.values()), log.members().size());
+            OptionalLong wallMillis =
+                    restoreClock.read(clockReports.of(term), log.members().size());
             if (wallMillis.isEmpty()) {
                 return;
             }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tamberlane.admin.shard.Shard;
@@ -34,7 +35,8 @@ final class CappedWins {
     /** Joining an order that has no cap makes no new revision. */
     private record Known(long revision, List<GroupId> groups, Counters counters) {}
 
-    record Win(long bidMillis, boolean isBeforeTurn, Batch.Impression impression) {}
+    /** @param users all those that its bid names */
+    record Win(List<Long> users, long bidMillis, boolean isBeforeTurn, Batch.Impression impression) {}
 
     record Read(List<Win> wins, long nextRow, boolean reachedEnd) {}
 
@@ -80,22 +82,15 @@ final class CappedWins {
                 if (bid.user() != UserHasher.NO_USER
                         && !win.isCorrection()
                         && win.timing() != WinRow.Timing.UNVERIFIED) {
-                    int serial = Objects.hash(bid.shard(), bid.lease(), bid.thread()) * 1_021 + (int) bid.number();
-                    long tail =
-                            Profile.tail(Math.max(bid.timeMillis(), win.notice().timeMillis()), serial);
-                    for (Counters.Counter counter : counters.computeIfAbsent(
-                                    bid.campaign(), CappedWins.this::countersOf)
-                            .all()) {
-                        wins.add(new Win(
-                                bid.timeMillis(),
-                                win.ledgerMillis() <= turnMillis,
-                                new Batch.Impression(
-                                        bid.user(),
-                                        Profile.head(counter.key(), counter.hours()),
-                                        tail,
-                                        counter.most(),
-                                        bid.epoch() == epoch ? 0 : bid.timeMillis())));
-                    }
+                    List<Long> users = Stream.concat(Stream.of(bid.user()), bid.otherUsers().stream())
+                            .toList();
+                    file(
+                            win,
+                            users,
+                            counters.computeIfAbsent(bid.campaign(), CappedWins.this::countersOf),
+                            bid.epoch() == epoch ? 0 : bid.timeMillis(),
+                            entry -> wins.add(
+                                    new Win(users, bid.timeMillis(), win.ledgerMillis() <= turnMillis, entry)));
                 }
             }
         };
@@ -104,6 +99,28 @@ final class CappedWins {
             return new Read(scan.wins, scan.nextRow, true);
         } catch (Enough _) {
             return new Read(scan.wins, scan.nextRow, false);
+        }
+    }
+
+    private static void file(
+            WinRow win, List<Long> users, Counters counters, long lostFromMillis, Consumer<Batch.Impression> out) {
+        Bid bid = win.bid();
+        int serial = Objects.hash(bid.shard(), bid.lease(), bid.thread()) * 1_021 + (int) bid.number();
+        long millis = Math.max(bid.timeMillis(), win.notice().timeMillis());
+        var widest = new Counters.Counter(0, 0, 0);
+        for (long user : users) {
+            for (Counters.Counter counter : counters.all()) {
+                long head = Profile.head(counter.key(), counter.hours());
+                out.accept(
+                        new Batch.Impression(user, head, Profile.tail(millis, serial), counter.most(), lostFromMillis));
+                widest = widest.widest(counter);
+            }
+            for (long other : users) {
+                if (other != user && widest.hours() > 0) {
+                    long head = Profile.head(Profile.key(other), widest.hours());
+                    out.accept(new Batch.Impression(user, head, Profile.tailOfLink(millis, other), widest.most(), 0));
+                }
+            }
         }
     }
 

@@ -267,8 +267,9 @@ public final class UserFeed {
                 erasures,
                 reads.stream()
                         .flatMap(read -> read.wins().stream())
-                        .filter(win -> !users.erasures()
-                                .coversWin(win.impression().user(), win.bidMillis(), win.isBeforeTurn()))
+                        .filter(win -> win.users().stream()
+                                .noneMatch(
+                                        user -> users.erasures().coversWin(user, win.bidMillis(), win.isBeforeTurn())))
                         .map(CappedWins.Win::impression)
                         .toList(),
                 members,

@@ -7,15 +7,21 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.campaign.Group;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.consensus.ReplicatedLog;
@@ -68,6 +74,34 @@ class AdminEntriesTest {
         }
 
         assertThat(entries.takeSmall(true, 0).size()).isEqualTo(CAMPAIGNS);
+    }
+
+    @Test
+    void whatTheBooksDateWaitsForTheTimeAndKeepsNoStopBack() {
+        Group order = Group.unlimited(GroupId.order("o"), "acme");
+        List<Command> dated = List.of(
+                new GroupCommand.Write(order, Merge.Part.ALL, CampaignWrite.ANY_VERSION, false),
+                new GroupCommand.Copy(List.of(), List.of()),
+                new EditCommand.Delete("dana", "a", 1, Command.NO_KEY, Command.NO_KEY),
+                new EpochCommand.StateBudgets("dana", List.of(), false));
+        entries.holdEdits(true);
+        var results =
+                dated.stream().map(command -> entries.submit(command, 200)).toList();
+        var stop = entries.submit(new EditCommand.CopyTurns(List.of()), 200);
+
+        commitOthers();
+        assertThat(results).noneMatch(CompletableFuture::isDone);
+        assertThat(stop).isDone();
+
+        entries.holdEdits(false);
+        commitOthers();
+        assertThat(results).allMatch(CompletableFuture::isDone);
+    }
+
+    private void commitOthers() {
+        for (var taken = entries.takeLarge(); !taken.isEmpty(); taken = entries.takeLarge()) {
+            AdminEntries.answer(taken, List.of(Result.DONE), null);
+        }
     }
 
     private void storeLarge() throws IOException {

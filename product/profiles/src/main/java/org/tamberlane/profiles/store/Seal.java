@@ -1,6 +1,7 @@
 package org.tamberlane.profiles.store;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,8 +11,16 @@ import org.jspecify.annotations.Nullable;
  * @param catalogDigest names the lists that its profiles are whole for
  * @param wallMillis the books' time when it was made, or zero if they awaited the time or an older release made it
  * @param mayLackErasures a restore may have undone some, so its profiles may only hold bids back
+ * @param madeNanos on its maker's monotonic clock, or zero if an older release made it
  */
-public record Seal(long fingerprint, long catalogDigest, long wallMillis, boolean mayLackErasures) {
+public record Seal(long fingerprint, long catalogDigest, long wallMillis, boolean mayLackErasures, long madeNanos) {
+    /** No profile is believed that could lack a win which was committed longer ago. */
+    public static final Duration LIFE = Duration.ofSeconds(2);
+
+    public Seal(long fingerprint, long catalogDigest, long wallMillis, boolean mayLackErasures) {
+        this(fingerprint, catalogDigest, wallMillis, mayLackErasures, 0);
+    }
+
     /** What holds for the profiles under both. If they differ about lists, it names none. */
     public Seal and(Seal other) {
         Seal earlier = wallMillis <= other.wallMillis ? this : other;
@@ -21,11 +30,12 @@ public record Seal(long fingerprint, long catalogDigest, long wallMillis, boolea
     }
 
     byte[] encode() {
-        return ByteBuffer.allocate(3 * Long.BYTES + 1)
+        return ByteBuffer.allocate(4 * Long.BYTES + 1)
                 .putLong(fingerprint)
                 .putLong(catalogDigest)
                 .putLong(wallMillis)
                 .put((byte) (mayLackErasures ? 1 : 0))
+                .putLong(madeNanos)
                 .array();
     }
 
@@ -37,7 +47,8 @@ public record Seal(long fingerprint, long catalogDigest, long wallMillis, boolea
                         in.getLong(),
                         in.getLong(),
                         in.hasRemaining() ? in.getLong() : 0,
-                        in.hasRemaining() && in.get() != 0)
+                        in.hasRemaining() && in.get() != 0,
+                        in.hasRemaining() ? in.getLong() : 0)
                 : null;
     }
 }

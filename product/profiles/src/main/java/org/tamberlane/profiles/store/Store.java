@@ -16,6 +16,15 @@ public interface Store extends AutoCloseable {
         }
     }
 
+    /** It is another fleet's, and stays so even if it is emptied. */
+    final class ForeignException extends IOException {
+        ForeignException(String feeder) {
+            super(
+                    "the store is fed by another fleet, that of " + feeder
+                            + "; name a store of this fleet's own, or flush this one if that fleet is gone and restart this node");
+        }
+    }
+
     /** What all of it has reached. */
     Progress progress() throws IOException;
 

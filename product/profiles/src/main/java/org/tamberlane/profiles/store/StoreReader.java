@@ -23,6 +23,11 @@ public interface StoreReader extends AutoCloseable {
     /** Its bytes, or none. */
     CompletableFuture<byte[]> catalog();
 
+    /** A profiles node that is the store shows its certificate instead. */
+    default CompletableFuture<Owner> owner() {
+        return CompletableFuture.completedFuture(Owner.NOBODY);
+    }
+
     @Override
     void close();
 }

@@ -57,6 +57,8 @@ public final class Valkey implements StoreReader {
     static final String TOKEN = "token";
     static final String PROGRESS = "fed";
     static final String FEEDER = "feeder";
+    static final String OWNER = "owner";
+    static final String COUNT = "count";
     static final String CATALOG = "lists";
 
     private final DefaultEventLoopGroupProvider loops = new DefaultEventLoopGroupProvider(1);
@@ -119,6 +121,11 @@ public final class Valkey implements StoreReader {
     }
 
     @Override
+    public CompletableFuture<Owner> owner() {
+        return get(0, OWNER).thenApply(Owner::decode);
+    }
+
+    @Override
     public void close() {
         clients.forEach(Valkey::shutDown);
         var _ = resources.shutdown(0, 1, TimeUnit.SECONDS);
@@ -176,7 +183,7 @@ public final class Valkey implements StoreReader {
                         .filter(user -> Arrays.equals(key, key(user)));
     }
 
-    private int bucketOf(long user) {
+    int bucketOf(long user) {
         return (int) user & (buckets() - 1);
     }
 

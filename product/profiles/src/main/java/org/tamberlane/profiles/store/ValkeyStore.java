@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -43,15 +44,21 @@ public final class ValkeyStore implements Store {
     /** So long after its last batch, a node still keeps others from feeding its store. */
     private static final Duration TENURE = Duration.ofSeconds(10);
 
+    /** The second key is the owner's. It answers with the node that has the store, or with nothing if the owner has just changed. */
     private static final String CLAIM = """
+            if (redis.call('GET', KEYS[2]) or '') ~= ARGV[3] then return '' end
             local feeder = redis.call('GET', KEYS[1])
             if feeder and feeder ~= ARGV[1] then return feeder end
             redis.call('DEL', KEYS[1])
             redis.call('SET', KEYS[1], ARGV[1], 'PX', ARGV[2])
+            redis.call('SET', KEYS[2], ARGV[4])
             return ARGV[1]
             """;
 
-    /** A full server refuses a script's first write if that takes memory, and none after a {@code DEL}. */
+    /**
+     * The first keys are the token and the count of profiles. A full server refuses a script's first write if that takes memory, and
+     * none after a {@code DEL}.
+     */
     private static final String WRITE = """
             if (redis.call('GET', KEYS[1]) or '') ~= ARGV[#ARGV] then
               return redis.error_reply('the store was emptied, failed over or written by another node')
@@ -61,8 +68,16 @@ public final class ValkeyStore implements Store {
               redis.call('SET', KEYS[1], ARGV[1])
               if needsRoom then return 0 end
             end
-            for i, key in ipairs(KEYS) do
-              if ARGV[i] == '' then redis.call('DEL', key) else redis.call('SET', key, ARGV[i]) end
+            local gained = 0
+            for i = 3, #KEYS do
+              local key, stays = KEYS[i], ARGV[i] ~= ''
+              if #key == #KEYS[1] - #'token' + 8 then gained = gained + (stays and 1 or 0) - redis.call('EXISTS', key) end
+              if stays then redis.call('SET', key, ARGV[i]) else redis.call('DEL', key) end
+            end
+            if ARGV[2] ~= '' then
+              redis.call('SET', KEYS[2], ARGV[2])
+            elseif gained ~= 0 and redis.call('EXISTS', KEYS[2]) == 1 then
+              redis.call('INCRBY', KEYS[2], gained)
             end
             if #ARGV > #KEYS + 1 then redis.call('PEXPIREAT', KEYS[#KEYS], ARGV[#KEYS + 1]) end
             local now = redis.call('TIME')
@@ -77,6 +92,7 @@ public final class ValkeyStore implements Store {
 
     private final Valkey valkey;
     private final byte[] feeder;
+    private final Owner fleet;
     private final List<Bucket> buckets = new ArrayList<>();
     private ScanCursor cursor = ScanCursor.INITIAL;
     private int nextChecked;
@@ -97,6 +113,17 @@ public final class ValkeyStore implements Store {
 
         /** A value after those of the keys is when the last key expires. */
         CompletableFuture<Void> write(String script, List<byte[]> keys, List<byte[]> values) {
+            return write(script, Valkey.NOTHING, keys, values);
+        }
+
+        CompletableFuture<Void> setCount(long profiles) {
+            return write(
+                    WRITE_ANYWAY, Long.toString(profiles).getBytes(US_ASCII), new ArrayList<>(), new ArrayList<>());
+        }
+
+        private CompletableFuture<Void> write(String script, byte[] count, List<byte[]> keys, List<byte[]> values) {
+            keys.addFirst(valkey.key(number, Valkey.COUNT));
+            values.addFirst(count);
             byte[] next = UUID.randomUUID().toString().getBytes(US_ASCII);
             keys.addFirst(valkey.key(number, Valkey.TOKEN));
             values.addFirst(next);
@@ -120,7 +147,8 @@ public final class ValkeyStore implements Store {
     }
 
     /** @param feeder tells this node from every other, of any fleet */
-    public ValkeyStore(StoreConfig config, String feeder) throws IOException, InterruptedException {
+    public ValkeyStore(StoreConfig config, String feeder, Owner fleet) throws IOException, InterruptedException {
+        this.fleet = fleet;
         this.feeder = feeder.getBytes(UTF_8);
         valkey = new Valkey(config);
         try {
@@ -128,12 +156,15 @@ public final class ValkeyStore implements Store {
             while (isLosingKeys()) {
                 Thread.sleep(QUIET);
             }
+            dropStaleCounts();
+            var _ = isShort();
             for (int number = 0; number < valkey.buckets(); number++) {
                 var bucket = new Bucket(number, await(valkey.get(number, Valkey.TOKEN)));
 
                 await(bucket.write(WRITE_ANYWAY, new ArrayList<>(), new ArrayList<>()));
                 buckets.add(bucket);
             }
+            countProfiles();
         } catch (IOException | InterruptedException | RuntimeException e) {
             valkey.close();
             throw e;
@@ -217,6 +248,9 @@ public final class ValkeyStore implements Store {
             }
             throw new IOException("the store has lost keys, and must be rebuilt");
         }
+        if (isShort()) {
+            throw new IOException("the store has lost keys, and must be rebuilt");
+        }
         KeyScanCursor<byte[]> page =
                 await(valkey.commands.scan(cursor, ScanArgs.Builder.limit(500)).toCompletableFuture());
         cursor = page.isFinished() ? ScanCursor.INITIAL : page;
@@ -230,14 +264,72 @@ public final class ValkeyStore implements Store {
 
     /** The tokens keep two feeders from doing harm, and this from undoing each other's work. */
     private void claim() throws IOException {
-        byte[][] keys = {valkey.key(0, Valkey.FEEDER)};
+        Owner owner = await(valkey.owner());
+        if (!owner.admits(fleet)) {
+            throw new ForeignException(owner.marks().getFirst());
+        }
+        byte[][] keys = {valkey.key(0, Valkey.FEEDER), valkey.key(0, Valkey.OWNER)};
         byte[] millis = Long.toString(TENURE.toMillis()).getBytes(US_ASCII);
         byte[] holder = await(valkey.commands
-                .<byte[]>eval(CLAIM, ScriptOutputType.VALUE, keys, feeder, millis)
+                .<byte[]>eval(CLAIM, ScriptOutputType.VALUE, keys, feeder, millis, owner.encode(), fleet.encode())
                 .toCompletableFuture());
+        if (holder.length == 0) {
+            throw new IOException("the store has just been emptied, or taken by another node");
+        }
         if (!Arrays.equals(holder, feeder)) {
             throw new IOException("the store is fed by " + new String(holder, UTF_8)
                     + "; each region of each fleet needs a store of its own, and one profiles node");
+        }
+    }
+
+    private boolean isShort() throws IOException {
+        return await(IntStream.range(0, valkey.buckets())
+                .mapToObj(number -> LossCheck.isShort(valkey, number))
+                .reduce((one, other) -> one.thenCombine(other, Boolean::logicalOr))
+                .orElseThrow());
+    }
+
+    /** An older release may have fed the store since it was counted. */
+    private void dropStaleCounts() throws IOException {
+        for (int number = 0; number < valkey.buckets(); number++) {
+            if (!isOfCountingFeeder(await(valkey.get(number, Valkey.PROGRESS)))) {
+                var _ = await(
+                        valkey.commands.del(valkey.key(number, Valkey.COUNT)).toCompletableFuture());
+            }
+        }
+    }
+
+    /** Such a feeder ends its progress in a second flag. */
+    private static boolean isOfCountingFeeder(byte[] progress) {
+        if (progress.length == 0) {
+            return false;
+        }
+        var in = new WireReader(progress);
+        var _ = Progress.read(in);
+        if (!in.atEnd()) {
+            var _ = in.flag();
+        }
+        return !in.atEnd();
+    }
+
+    /** For the buckets that are new, have lost some, or were fed by an older release. */
+    private void countProfiles() throws IOException {
+        List<Bucket> uncounted = new ArrayList<>();
+        for (Bucket bucket : buckets) {
+            if (await(valkey.get(bucket.number, Valkey.COUNT)).length == 0) {
+                uncounted.add(bucket);
+            }
+        }
+        var counts = new long[buckets.size()];
+        for (ScanCursor next = ScanCursor.INITIAL; !uncounted.isEmpty() && !next.isFinished(); ) {
+            claim();
+            KeyScanCursor<byte[]> page = await(
+                    valkey.commands.scan(next, ScanArgs.Builder.limit(10_000)).toCompletableFuture());
+            page.getKeys().stream().flatMapToLong(valkey::userOf).forEach(user -> counts[valkey.bucketOf(user)]++);
+            next = page;
+        }
+        for (Bucket bucket : uncounted) {
+            await(bucket.setCount(counts[bucket.number]));
         }
     }
 
@@ -256,7 +348,7 @@ public final class ValkeyStore implements Store {
         var keys = new ArrayList<>(
                 List.of(valkey.key(bucket.number, Valkey.PROGRESS), valkey.key(bucket.number, Valkey.SEAL)));
         var values = new ArrayList<>(List.of(
-                progress.flag(true).toBytes(),
+                progress.flag(true).flag(true).toBytes(),
                 state.seal().encode(),
                 Long.toString(expiryMillis).getBytes(US_ASCII)));
         if (bucket.number == 0 && !state.catalog().equals(written)) {

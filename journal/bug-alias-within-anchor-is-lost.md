@@ -1,0 +1,11 @@
+# An alias within an anchor is lost
+
+Found by an independent tester, a model. It is open.
+
+**Promise.** O2: the fleet file is read as written, or refused.
+
+**How it showed.** In `config_alias_within_anchor_is_lost`, one exchange has `key_files: &both [*old, secrets/new]` and another `key_files: *both`. `config check` passes, and the second exchange refuses the old key.
+
+**Cause.** `Yaml` uses `YAMLAnchorReplayingFactory`, which does not record the aliases that stand within an anchor.
+
+**Relatives.** With `b: &b {<<: *a, j: 1}`, `*b` has only `j`. Some sound YAML is refused: an alias of `{k: *k}`, a key that overrides a merged one, `<<: [*a, *b]`, and the quoted value `"<<"`.

@@ -1,0 +1,11 @@
+# The console approves an ad that a colleague has replaced
+
+Found by an independent tester, a model. It is open.
+
+**Promise.** docs/campaigns.md: a verdict is on one ad.
+
+**How it showed.** In `console_approves_colleagues_new_ad`, a user records an approval while a colleague replaces the markup. The save is refused with a text that names the new markup. A second save asks nothing, and the unreviewed ad makes 40 bids in 40 requests where approval is required.
+
+**Cause.** `rebased` in patches.js merges by field, so the status lands on the new ad, and the write names the current version.
+
+**Relatives.** From reading, a rejection lands on the new ad too.

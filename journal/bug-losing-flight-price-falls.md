@@ -1,0 +1,11 @@
+# A small `lowest_cost` flight that wins nothing lowers its price
+
+**Found by** an independent tester, a model. It is open.
+
+**Promise.** The price rises when a campaign falls behind, its wins stop, or lost bids hold most of its money (P15).
+
+**How it showed.** In `daily_losing_flight_price_falls`, flights of $2 lose every bid on an exchange with `billing_window: 1h`. In 150 s their prices fell from $10 to between $7.58 and $7.70. They stayed at $10 with no billing window, and at b3ad4fd6.
+
+**Cause.** From reading: `Throttle.leadUsed` now counts leased money while a campaign skips matches, weighed by `chargedShare`. In a long window no bid is yet known to be lost, so that share stays high.
+
+**Relatives.** On that exchange an `even` campaign of $5 a day fell from $40 to $32 in 160 s, with no win and no traffic after the first 15 s. That was one run, and b3ad4fd6 did the same.

@@ -1,0 +1,13 @@
+# A late repeat of `ledger settle` undid a later statement
+
+**Found by** a reader, a model: the call took an idempotency key and did not remember it.
+
+**How it showed.** After statements of $100 and then $10, a repeat of the first charged wins up to $100.
+
+**Fix.** The first shard remembers the key of a finished call, as it does for changes of members. A repeat states and charges nothing, and shows the days as they are. A call that was cut short is made again.
+
+**Test.** `GroupSettlementTest.aLateRepeatUndoesNoLaterStatement`.
+
+**Cost.** One more commit.
+
+**`ledger vouch` keeps no key.** A repeat harms only a node that has since restarted on an older disk. That disk would lack the key, and the node has no majority to ask.
