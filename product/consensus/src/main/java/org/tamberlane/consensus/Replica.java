@@ -335,7 +335,6 @@ public final class Replica<R> implements Closeable {
         return machine;
     }
 
-    /** When its applying or its writing thread throws, Ratis has that thread wait for itself to end, and tells nobody. */
     /** A member keeps its old address only until it is removed. */
     private synchronized void followRemovals() {
         if (running && listedAddresses.keySet().stream().anyMatch(name -> !isMember(name) && hasMoved(name))) {
@@ -349,6 +348,7 @@ public final class Replica<R> implements Closeable {
                 .isPresent();
     }
 
+    /** When its applying or its writing thread throws, Ratis has that thread wait for itself to end, and tells nobody. */
     private void watchRaft() {
         try {
             while (logs.stream().allMatch(ReplicatedLog::isAlive)) {
