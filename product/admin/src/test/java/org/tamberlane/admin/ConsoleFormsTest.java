@@ -167,7 +167,11 @@ class ConsoleFormsTest extends BrowserTest {
         click("#save");
         awaitText("#outcome", "Saved.");
 
-        assertThat(api.get("/v1/campaigns/judged").json().at("/creatives/0/exchanges/one/status").asText()).isEqualTo("pending");
+        assertThat(api.get("/v1/campaigns/judged")
+                        .json()
+                        .at("/creatives/0/exchanges/one/status")
+                        .asText())
+                .isEqualTo("pending");
     }
 
     @Test

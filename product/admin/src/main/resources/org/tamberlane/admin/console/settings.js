@@ -24,6 +24,12 @@ function questionsAbout(stored, patch) {
   return revives ? [...raises, `${stored.id} is archived. Let it bid again?`] : raises;
 }
 
+/** @type {(stored: any, entered: any) => boolean} */
+const dropsVerdict = (stored, entered) =>
+  fieldsOf(patchOf(byAd(stored), byAd(entered))).some(
+    ([field, value]) => /^creatives\..*”\.exchanges(\.|$)/.test(field) && [null, "pending"].includes(value),
+  );
+
 /** Reads on from "changed". @type {(changes: [string, any][]) => string} */
 const described = (changes) =>
   changes
@@ -87,7 +93,9 @@ export function settingsPage(root, collection, id) {
     const before = stored;
     const fence = positionOf(before);
     // Only a write that names the version can drop a verdict.
-    const body = JSON.stringify(fence && !patch.creatives ? patch : { ...patch, version: before.version });
+    const body = JSON.stringify(
+      fence && !dropsVerdict(before, entered) ? patch : { ...patch, version: before.version },
+    );
     const request = { method: "PATCH", headers: fence ? { "Tamberlane-Fence": fence } : {}, body };
     // A fence would let in a raise of what was shown that is a cut of what is stored.
     const amounts = Object.keys(LIMITS).filter((field) => field in patch);

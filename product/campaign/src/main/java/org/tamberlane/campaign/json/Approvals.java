@@ -111,9 +111,10 @@ public final class Approvals {
     private Registration onSameAd(@Nullable Registration stored, Registration asked) {
         String mark = stored == null ? "" : stored.resetBy();
         boolean hasRead = isFresh || (!mark.isEmpty() && asked.resetBy().equals(mark));
-        boolean rejectsApproved = stored != null && stored.status() == Approval.APPROVED && asked.status() == Approval.REJECTED;
-        boolean isCarried =
-                (asked.status() == Approval.APPROVED && mark.endsWith(suffix(Approval.APPROVED))) || (isRepeatOf(mark) && !rejectsApproved);
+        boolean rejectsApproved =
+                stored != null && stored.status() == Approval.APPROVED && asked.status() == Approval.REJECTED;
+        boolean isCarried = (asked.status() == Approval.APPROVED && mark.endsWith(suffix(Approval.APPROVED)))
+                || (isRepeatOf(mark) && !rejectsApproved);
         boolean dropsRejection =
                 stored != null && stored.status() == Approval.REJECTED && asked.status() == Approval.PENDING;
         boolean stands = (isCarried && !hasRead) || (dropsRejection && !isFresh);
