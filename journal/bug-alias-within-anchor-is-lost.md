@@ -1,6 +1,6 @@
 # An alias within an anchor is lost
 
-Found by an independent tester, a model. It is open.
+Found by an independent tester, a model.
 
 **Promise.** O2: the fleet file is read as written, or refused.
 
@@ -9,3 +9,9 @@ Found by an independent tester, a model. It is open.
 **Cause.** `Yaml` uses `YAMLAnchorReplayingFactory`, which does not record the aliases that stand within an anchor.
 
 **Relatives.** With `b: &b {<<: *a, j: 1}`, `*b` has only `j`. Some sound YAML is refused: an alias of `{k: *k}`, a key that overrides a merged one, `<<: [*a, *b]`, and the quoted value `"<<"`.
+
+**Fix.** That factory came with our fix of [aliases](bug-alias-read-as-its-name.md), and is gone again. Every alias is refused, with its line.
+
+**Tests.** `FleetConfigTest.anAliasIsRefused`, and the script, which accepts a refusal as O2 does.
+
+**Cost.** Values must be written out.

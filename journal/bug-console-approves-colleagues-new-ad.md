@@ -1,6 +1,6 @@
 # The console approves an ad that a colleague has replaced
 
-Found by an independent tester, a model. It is open.
+Found by an independent tester, a model.
 
 **Promise.** docs/campaigns.md: a verdict is on one ad.
 
@@ -9,3 +9,11 @@ Found by an independent tester, a model. It is open.
 **Cause.** `rebased` in patches.js merges by field, so the status lands on the new ad, and the write names the current version.
 
 **Relatives.** From reading, a rejection lands on the new ad too.
+
+**Fix.** If the colleague changed anything of an ad but its verdicts, the form takes the colleague's verdicts on it.
+
+**Tests.** `ConsoleFormsTest.anApprovalIsNotCarriedOverToAColleaguesNewAd`, and the script, which failed first.
+
+**What failed.** To let the form drop a rejection, we had it name the version in every edit of an ad. A colleague's cut then refused an approval, which `ConsolePagesTest` caught. It now names the version only when it drops a verdict or makes one pending.
+
+**Cost.** The user enters the verdict again, for the new ad.

@@ -1,6 +1,6 @@
 # A new verification macro makes open bids’ base64 prices unreadable
 
-Found by an independent tester, a model. It is open.
+Found by an independent tester, a model.
 
 **Promise.** R34: an advertiser is never charged more than the exchange bills.
 
@@ -9,3 +9,9 @@ Found by an independent tester, a model. It is open.
 **Cause.** `PriceFormat.under` puts the standard macro in place of the one that is set, and `withoutBase64` now goes by the macro.
 
 **Relatives.** From reading, a change of the unit does the same.
+
+**Fix.** It came with our fix of [words read as prices](bug-word-read-as-price.md). `under` now keeps the macro, and only text of under four characters depends on it.
+
+**Tests.** `PriceFormatTest.aShortPriceInBase64IsReadWhereTheMacroAsksForIt`, and the script, which failed first.
+
+**Cost.** None beyond that fix's.
