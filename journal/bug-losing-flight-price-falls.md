@@ -1,11 +1,17 @@
-# A small `lowest_cost` flight that wins nothing lowers its price
+# A small `lowest_cost` flight that wins nothing lowered its price
 
-**Found by** an independent tester, a model. It is open.
+**Found by** an independent tester, a model. It came with [the fix for flights that win](bug-small-flight-keeps-full-price.md).
 
 **Promise.** The price rises when a campaign falls behind, its wins stop, or lost bids hold most of its money (P15).
 
 **How it showed.** In `daily_losing_flight_price_falls`, flights of $2 lose every bid on an exchange with `billing_window: 1h`. In 150 s their prices fell from $10 to between $7.58 and $7.70. They stayed at $10 with no billing window, and at b3ad4fd6.
 
-**Cause.** From reading: `Throttle.leadUsed` now counts leased money while a campaign skips matches, weighed by `chargedShare`. In a long window no bid is yet known to be lost, so that share stays high.
+**Cause.** `Throttle.leadUsed` counted leased money while a campaign skipped matches, weighed by `chargedShare`. In a long window no bid is yet known to be lost, so that share stays high.
+
+**Fix.** Leased money counts only while the campaign has had a win of late. Without one, the share is a caution of the throttle's, and no evidence.
+
+**Tests.** The script, which failed first, now keeps $10. `daily_lowest_cost_keeps_full_price` still falls, to between $9.42 and $9.55 in 103 s.
+
+**Cost.** A small flight's price begins to fall only after its first win is heard.
 
 **Relatives.** On that exchange an `even` campaign of $5 a day fell from $40 to $32 in 160 s, with no win and no traffic after the first 15 s. That was one run, and b3ad4fd6 did the same.

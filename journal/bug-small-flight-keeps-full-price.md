@@ -9,7 +9,7 @@
 **Tried, and undone.** We counted up to two leased bids as lead that is taken. The script and `LowestCostTest` passed. But an independent tester, a model, showed that a small campaign with no traffic then fell from $40 to $28.76 in 200 s, as its standing bids alone filled its lead.
 Counting them only after a recent bid would still lower the price of a campaign that loses all its bids.
 
-**Fix.** Leased money counts as lead that is taken only while a bidder has an urgent want and the throttle has no room for a bid. It is weighed by the share of bid money that is charged, so lost bids count for little.
+**Fix.** Leased money counts as lead that is taken only while a bidder has an urgent want and the throttle has no room for a bid. It is weighed by the share of bid money that is charged, and [counts only after a recent win](bug-losing-flight-price-falls.md).
 
 **Tests.** The script's prices fall to between $9.17 and $9.60, and those of `daily_idle_lowest_cost_price_falls` stay at $40.
 

@@ -41,7 +41,11 @@ public record AwaitedWins(
         return share * paidShare;
     }
 
-    /** The same if at least this share wins, and the further wins are all still to come. */
+    boolean hasRecentWins() {
+        return basis != Basis.NO_WIN && basis != Basis.CHANGED;
+    }
+
+    /** The same estimate if at least this share wins, and the further wins are all still to come. */
     AwaitedWins atLeast(double leastShare) {
         if (leastShare <= share) {
             return this;

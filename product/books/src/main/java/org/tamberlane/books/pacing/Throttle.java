@@ -195,9 +195,9 @@ final class Throttle {
                                 > 2 * (isEve ? lastingLead : lead));
     }
 
-    /** How much of its lead the campaign has taken. Where that makes it skip matches, what is only leased counts too. */
-    double leadUsed(DayMoney money, boolean skipsMatches) {
-        double leased = skipsMatches ? money.awaited().chargedShare() * (double) money.leased() : 0;
+    /** How much of its lead the campaign has taken, with or without what is only leased. */
+    double leadUsed(DayMoney money, boolean countsLeased) {
+        double leased = countsLeased ? money.awaited().chargedShare() * (double) money.leased() : 0;
         return (money.expected() + leased - plannedNow(money)) / gainedLead(money);
     }
 

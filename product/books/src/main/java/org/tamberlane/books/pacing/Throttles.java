@@ -71,8 +71,9 @@ final class Throttles {
         Throttle throttle = book.terms().pacing() == Campaign.Pacing.ASAP
                 ? new Throttle(money, hoursOf(BiddingHours.Schedule.of(book)), null, 0)
                 : throttle(book, money, true);
-        return new Progress(
-                money, throttle.mark().perMilli(), throttle.leadUsed(money, skipsMatches(book, throttle, money)));
+        // With no win of late, open bids count as won only out of caution, and a lower price would win less still.
+        boolean countsLeased = money.awaited().hasRecentWins() && skipsMatches(book, throttle, money);
+        return new Progress(money, throttle.mark().perMilli(), throttle.leadUsed(money, countsLeased));
     }
 
     /** Whether a bidder has run out of its money, and the throttle lets out none. */
