@@ -25,3 +25,17 @@ We had thought that the second needs notes at the bidders. It does not, since th
 **Tests.** Three cases in `MovedDayTest`, which failed first.
 
 **Cost.** A flag in `Restore` and in snapshots, `LOST_MOVES`. Lost bids of a false date that is one day ahead look the same, and stop their campaign until midnight too.
+
+## Orders and advertisers
+
+The rules above went by each campaign's own days, so a group's daily budget still opened twice, through its other members.
+
+| Form | Of an order's $10 | Fix |
+|---|---|---|
+| One member's wins of the later date come in time. Another has none. | $7 was charged, and $10 more granted | A group with a daily budget gets no money while any member waits for such a date. |
+| The other member is on another shard. | $7, and $5 more | The shard reports that as a wait for lost bids, which rounds already tell the others. |
+| The wins come late, when another member has spent $6. | $13 was charged | Such a win is charged only if its shard's share of the earlier date covers both dates. |
+
+**Tests.** Three in `GroupTest`, which failed first with those figures. No script shows these forms, and the simulator does not check them.
+
+**Cost.** The whole group stops until its midnight. On several shards, a late win may be written off as `restore` though another shard's share is unspent, and `ledger settle` then charges it. The rule for late wins is part of `LOST_MOVES`.

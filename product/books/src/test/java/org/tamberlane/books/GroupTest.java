@@ -3,6 +3,8 @@ package org.tamberlane.books;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.books.Story.DOLLAR;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,7 @@ import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
+import org.tamberlane.books.history.MemoryHistoryLog;
 import org.tamberlane.books.leader.EmbargoPlan;
 import org.tamberlane.books.shares.ShareRound;
 import org.tamberlane.books.shares.ShareSurvey;
@@ -342,6 +345,81 @@ class GroupTest {
         write(story, group(ORDER, 7L, null).withTimes(AUCKLAND, null, null), false);
         write(story, group(ORDER, 9L, null), false);
         assertThat(budgetOn(monday)).isEqualTo(9 * DOLLAR);
+    }
+
+    @Test
+    void noMemberGetsAnEarlierDatesBudgetBesideTheWinsOfAMoveThatARestoreLost() throws IOException {
+        List<Bid> open = loseMoveEast(List.of(story));
+        open.forEach(bid -> story.win(bid, 1));
+        story.pass(Story.UNTIL_RETURNED);
+        assertThat(story.grant()).isZero();
+        story.restart();
+        assertThat(story.grant()).isZero();
+
+        story.confirm("2027-01-06T00:01:00Z");
+        story.pass(Story.UNTIL_RETURNED);
+        assertThat(story.grant()).isEqualTo(3);
+    }
+
+    @Test
+    void norDoesAMemberOnAnotherShard() throws IOException {
+        List<Story> shards = List.of(new Story(), story);
+        loseMoveEast(shards).forEach(bid -> shards.getFirst().win(bid, 1));
+        for (int round = 0; round < 2; round++) {
+            runRound(shards);
+            shards.forEach(shard -> shard.pass(Story.UNTIL_RETURNED));
+        }
+        runRound(shards);
+        assertThat(story.grant()).isZero();
+
+        shards.forEach(shard -> shard.confirm("2027-01-06T00:01:00Z"));
+        runRound(shards);
+        assertThat(story.grant()).isBetween(1L, 3L);
+    }
+
+    @Test
+    void lateWinsOfALostMoveAreChargedWhatTheGroupsRealDayHasLeft() throws IOException {
+        List<Bid> open = loseMoveEast(List.of(story));
+        story.pass(Story.UNTIL_RETURNED);
+        Holder other = story.holder().want(6);
+        Stream.generate(other::bid).limit(6).forEach(bid -> story.win(bid, 1));
+        open.forEach(bid -> story.win(bid, 1));
+
+        assertThat(story.wins.stream().mapToLong(WinRow::chargedNanoUsd).sum()).isEqualTo(10 * DOLLAR);
+    }
+
+    /**
+     * An order of $10 a day has the member "a" on the first shard, and the story's own on the last. Returns seven bids
+     * of "a" that are open at the restore, and are of the next date.
+     */
+    private List<Bid> loseMoveEast(List<Story> shards) throws IOException {
+        boolean shared = shards.size() > 1;
+        Story first = shards.getFirst();
+        shards.forEach(shard -> write(shard, group(ORDER, 10L, null), shared));
+        first.put(campaign("a", "spring"));
+        story.put(campaign(Story.ID, "spring"));
+        List<byte[]> backups =
+                shards.stream().map(shard -> Story.bytes(shard.books.capture())).toList();
+
+        shards.forEach(shard -> write(shard, group(ORDER, null, 50L), shared));
+        first.put(Story.campaign("a", 100, null, AUCKLAND, null, null).withOrder("spring"));
+        shards.forEach(shard -> shard.confirm("2027-01-05T12:00:00Z"));
+        if (shared) {
+            runRound(shards);
+        }
+        List<Bid> open =
+                Stream.generate(first.holder("a", 0).want(7)::bid).limit(7).toList();
+        assertThat(open.getFirst().day()).isEqualTo(balance(first).today() + 1);
+
+        for (int i = 0; i < shards.size(); i++) {
+            Story shard = shards.get(i);
+            shard.books = Books.read(new ByteArrayInputStream(backups.get(i)), new MemoryHistoryLog());
+            shard.apply(new EpochCommand.Restore(
+                    Instant.parse("2027-01-05T12:00:00Z").toEpochMilli(), 0, 7));
+            shard.wall("2027-01-05T12:00:00Z");
+            shard.pass(10_000);
+        }
+        return open;
     }
 
     private long budgetOn(int epochDay) {

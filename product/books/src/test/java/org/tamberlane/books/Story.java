@@ -241,7 +241,7 @@ final class Story {
     long grant() {
         var pacer = new DemandPacer(books.estimator());
         long lease = holder().lease;
-        var want = new Report(0, book().listing().generation(), 0, 0, 100 * DOLLAR, true, 0);
+        var want = new Report(book().number(), book().listing().generation(), 0, 0, 100 * DOLLAR, true, 0);
         for (int sequence = 1; sequence <= 20; sequence++) {
             pass(100);
             ShardState state = books.state();

@@ -68,7 +68,7 @@ public final class Budget {
         return sums.freeNanoUsd(row, day.row());
     }
 
-    /** What its own budgets leave today, whatever its groups do. */
+    /** What its own budgets leave today, whatever its groups' do. */
     public long ownFreeNanoUsd() {
         return isLimitedByOtherDates()
                 ? 0
@@ -80,11 +80,16 @@ public final class Budget {
         return isLimitedByOtherDates() ? 0 : freeNanoUsd(book.today());
     }
 
+    /** Whether this real day's budget, its own or a group's, is that of a date which it has yet to reach. */
+    public boolean isLimitedByOtherDates() {
+        return wasOnLaterDate() || book.membership.isLimitedByOtherDates();
+    }
+
     /**
      * Whether the books that a restore lost had the campaign on a later date. They had moved it east, and that date's
      * budget is the one of this real day. Only their wins give a day bills and no bids.
      */
-    public boolean isLimitedByOtherDates() {
+    boolean wasOnLaterDate() {
         Day last = book.days.last();
         return mayBeRealDay(last) && last.hasBills();
     }
@@ -97,15 +102,17 @@ public final class Budget {
                         || book.zone().startMillis(day.date()) <= timeline.wallMillis());
     }
 
-    /** What today leaves for the lost bids of a later date, if the two are one real day. */
+    /** What today leaves, in its groups too, for the lost bids of a later date, if the two are one real day. */
     long leftByRealDayNanoUsd(Day day) {
-        return mayBeRealDay(day)
-                ? Math.max(
-                        0,
-                        day.budgetNanoUsd()
-                                - day.committedNanoUsd()
-                                - book.today().committedNanoUsd())
-                : Long.MAX_VALUE;
+        if (!mayBeRealDay(day)) {
+            return Long.MAX_VALUE;
+        }
+        Day today = book.today();
+        long left = Math.max(0, day.budgetNanoUsd() - day.committedNanoUsd() - today.committedNanoUsd());
+        for (GroupBook group : book.groups()) {
+            left = Math.min(left, group.leftByBothNanoUsd(today.epochDay(), day.epochDay()));
+        }
+        return left;
     }
 
     long uncommittedNanoUsd(Day day) {

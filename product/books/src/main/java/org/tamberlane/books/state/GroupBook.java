@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -53,6 +54,9 @@ public final class GroupBook extends Page {
 
     final int number;
     final List<CampaignBook> members = new ArrayList<>();
+
+    /** The members that have had bills for a date which they had yet to reach, so that no grant scans the others. */
+    final Set<CampaignBook> billedAhead = new HashSet<>();
 
     private final Timeline timeline;
     private final Zones zones;
@@ -530,6 +534,22 @@ public final class GroupBook extends Page {
         return hadWaitingMember;
     }
 
+    /** Whether a restore lost a member's move east, so that this real day's daily budget is a later date's. */
+    boolean isLimitedByOtherDates() {
+        if (billedAhead.isEmpty() || group.dailyBudget() == null) {
+            return false;
+        }
+        billedAhead.removeIf(member -> !member.days.last().awaited);
+        int today = today();
+        return billedAhead.stream()
+                .anyMatch(member -> member.days.last().epochDay() > today && member.budget.wasOnLaterDate());
+    }
+
+    /** What one date's share leaves if a later date's money counts against it too. */
+    long leftByBothNanoUsd(int epochDay, int laterDay) {
+        return Sums.left(shareNanoUsd(epochDay), committedNanoUsd(epochDay) + committedNanoUsd(laterDay));
+    }
+
     private Demand demand() {
         int open = 0;
         long held = 0;
@@ -555,8 +575,8 @@ public final class GroupBook extends Page {
                 }
             }
         }
-        return new Demand(
-                open, held, unmet, unmet == 0 ? 0 : leastUseful, hasWaitingMember(), !deferredBySpan.isEmpty(), leased);
+        boolean waits = hasWaitingMember() || isLimitedByOtherDates();
+        return new Demand(open, held, unmet, unmet == 0 ? 0 : leastUseful, waits, !deferredBySpan.isEmpty(), leased);
     }
 
     private void copyTo(int span, GroupSum sum) {

@@ -87,6 +87,9 @@ final class Membership {
         count(GroupBalance.LIFETIME, budget.lifetimeCommittedNanoUsd(), budget.lifetimeLateWriteOffsNanoUsd());
         for (Day day : book.days.all()) {
             count(day.epochDay(), day.committedNanoUsd(), budget.lateWriteOffsNanoUsd(day));
+            if (day.awaited && day.usedNanoUsd() == 0 && day.chargedNanoUsd() + budget.lateWriteOffsNanoUsd(day) > 0) {
+                groups.forEach(group -> group.billedAhead.add(book));
+            }
         }
     }
 
@@ -104,6 +107,15 @@ final class Membership {
             free = Math.min(free, group.freeNanoUsd(epochDay));
         }
         return free;
+    }
+
+    boolean isLimitedByOtherDates() {
+        for (GroupBook group : groups) {
+            if (group.isLimitedByOtherDates()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** What they leave of one budget beside charged and held money. */
