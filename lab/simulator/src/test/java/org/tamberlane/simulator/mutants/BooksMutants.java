@@ -31,7 +31,10 @@ final class BooksMutants {
                         .in(Scenario.ODD_MIDNIGHT),
                 new Mutant(
                                 "a win opens a day that the backup never had",
-                                new Edit("books/state/Epochs", "return !restores.isEmpty()", "return false"))
+                                new Edit(
+                                        "books/state/Epochs",
+                                        "!restores.isEmpty() && notice.epoch()",
+                                        "false && notice.epoch()"))
                         .in(Scenario.ODD_MIDNIGHT),
                 new Mutant(
                         "late write-offs count against their day", new Edit(SUMS, "+ lateWriteOffsNanoUsd(day)", "")),

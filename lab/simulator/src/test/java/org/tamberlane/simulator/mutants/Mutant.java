@@ -44,15 +44,9 @@ public record Mutant(String rule, List<Edit> edits, Scenario scenario, List<Faul
 
     /** Compiles the edited copies into a folder, and loads them ahead of the real classes. */
     public URLClassLoader load(Path folder) throws IOException {
-        Map<Path, String> sources = new LinkedHashMap<>();
-        for (Edit edit : edits) {
-            String module = edit.source.substring(0, edit.source.indexOf('/'));
-            Path file = Path.of("../../product", module, "src/main/java/org/tamberlane", edit.source + ".java");
-            sources.put(file, apply(edit, sources.containsKey(file) ? sources.get(file) : Files.readString(file)));
-        }
         String classPath = System.getProperty("java.class.path");
         List<String> arguments = new ArrayList<>(List.of("-proc:none", "-cp", classPath, "-d", folder.toString()));
-        for (Map.Entry<Path, String> source : sources.entrySet()) {
+        for (Map.Entry<Path, String> source : editedSources().entrySet()) {
             arguments.add(Files.writeString(folder.resolve(source.getKey().getFileName()), source.getValue())
                     .toString());
         }
@@ -64,6 +58,16 @@ public record Mutant(String rule, List<Edit> edits, Scenario scenario, List<Faul
             urls.add(Path.of(entry).toUri().toURL());
         }
         return new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
+    }
+
+    Map<Path, String> editedSources() throws IOException {
+        Map<Path, String> sources = new LinkedHashMap<>();
+        for (Edit edit : edits) {
+            String module = edit.source.substring(0, edit.source.indexOf('/'));
+            Path file = Path.of("../../product", module, "src/main/java/org/tamberlane", edit.source + ".java");
+            sources.put(file, apply(edit, sources.containsKey(file) ? sources.get(file) : Files.readString(file)));
+        }
+        return sources;
     }
 
     private static String apply(Edit edit, String source) {
