@@ -95,7 +95,22 @@ final class FleetReader {
         }
         root.get("user_key_file")
                 .require(fleet.profiles().isEmpty() || fleet.userKey() != null, "is required with profiles");
+        requireOwnSecrets(fleet.adminTokens());
         return fleet;
+    }
+
+    /** A request is known only by its secret, so it would get the name and rights of the first. */
+    private void requireOwnSecrets(List<AdminToken> tokens) {
+        for (int at = 0; at < tokens.size(); at++) {
+            AdminToken later = tokens.get(at);
+            for (AdminToken earlier : tokens.subList(0, at)) {
+                if (earlier.secret().holdsSameAs(later.secret())) {
+                    throw root.get("admin_tokens")
+                            .error("'%s' and '%s' hold the same secret; give each its own"
+                                    .formatted(earlier.name(), later.name()));
+                }
+            }
+        }
     }
 
     private static TlsFiles tls(Setting tls) {

@@ -68,6 +68,11 @@ public final class Secret {
         return MessageDigest.isEqual(text().getBytes(UTF_8), offered.getBytes(UTF_8));
     }
 
+    /** False unless both files were read, and are long enough. */
+    boolean holdsSameAs(Secret other) {
+        return text != null && text.length() >= leastLength && text.equals(other.text);
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof Secret secret && file.equals(secret.file) && Objects.equals(text, secret.text);

@@ -42,6 +42,17 @@ class FleetConfigTest {
     }
 
     @Test
+    void twoAdminTokensCannotShareASecret() throws IOException {
+        Path secrets = Files.createDirectories(file.resolveSibling("secrets"));
+        Files.writeString(secrets.resolve("token-finance"), "the same sixteen letters");
+        Files.writeString(secrets.resolve("token-on-call"), "the same sixteen letters\n");
+
+        assertThatThrownBy(() -> FleetConfig.read(file))
+                .hasMessageContainingAll("finance", "on-call", "same secret")
+                .hasMessageNotContaining("sixteen");
+    }
+
+    @Test
     void aSecondDocumentIsRefusedUnlessItIsEmpty() throws IOException {
         Files.writeString(file, Files.readString(file) + "\n---\n");
         assertThatNoException().isThrownBy(() -> FleetConfig.read(file));
