@@ -21,6 +21,7 @@ import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
+import org.tamberlane.knownissues.KnownIssues;
 
 /** The notices of a bid that reserved a dollar for 100 impressions. */
 class MultiplierTest {
@@ -75,6 +76,33 @@ class MultiplierTest {
         story.notify(notice(WIN, 70 * CENT, 80 * ONE, 0));
         assertThat(story.spend().totals()).isEqualTo(new Totals(70 * CENT, 0, 0, 0, 1, 0));
         assertThat(story.held()).isZero();
+    }
+
+    @Test
+    void aLaterZeroGivesOnlyItsMultiplier() {
+        story.notify(notice(WIN_WITHOUT_MULTIPLIER, 40 * CENT, 0, 0));
+        story.notify(notice(WIN_WITHOUT_MULTIPLIER, 0, 50 * ONE, 0));
+
+        assertThat(story.spend().totals()).isEqualTo(new Totals(20 * CENT, 0, 0, 0, 1, 0));
+    }
+
+    @Test
+    void anUnpricedWinKeepsALaterAndLargerMultiplier() {
+        story.notify(notice(UNPRICED_WIN, DOLLAR, 0, 0));
+        story.notify(notice(UNPRICED_WIN, 2 * DOLLAR, 200 * ONE, 0));
+        story.restart();
+        story.notify(notice(WIN_WITHOUT_MULTIPLIER, 40 * CENT, 0, 0));
+
+        assertThat(story.spend().totals()).isEqualTo(new Totals(80 * CENT, 0, 0, 0, 1, 0));
+    }
+
+    @Test
+    void aDoubtedPriceIsForALaterMultiplier() {
+        story.notify(notice(UNPRICED_WIN, CENT / 10, 0, 0));
+        story.notify(notice(UNPRICED_WIN, 50 * CENT, 50 * ONE, 0));
+
+        long charged = story.spend().totals().chargedNanoUsd();
+        KnownIssues.expectToFail(() -> assertThat(charged).isEqualTo(CENT / 20));
     }
 
     @Test

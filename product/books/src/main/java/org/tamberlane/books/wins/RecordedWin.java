@@ -88,7 +88,8 @@ public record RecordedWin(
         if (stated.millionths() > 0 && notice.statedMillionths() <= 0) {
             return multiplied(notice, notice.kind(), notice.costNanoUsd(), notice.billedNanos(), stated.millionths());
         }
-        if (notice.kind() == Notice.Kind.UNPRICED_WIN && getsMultiplierFrom(notice)) {
+        boolean addsNoPrice = notice.kind() == Notice.Kind.UNPRICED_WIN || notice.costNanoUsd() == 0;
+        if (addsNoPrice && lacksMultiplier() && getsMultiplierFrom(notice)) {
             return multiplied(notice, basis, costNanoUsd, stated.billedNanos(), notice.statedMillionths());
         }
         return notice;
@@ -107,7 +108,11 @@ public record RecordedWin(
     }
 
     private boolean getsMultiplierFrom(NoticeFields notice) {
-        return lacksMultiplier() && stated.millionths() == 0 && notice.statedMillionths() > 0;
+        // Another cost may hold a multiplier that was not kept, from before the upgrade.
+        boolean isAtWholeBid = unpriced()
+                && costNanoUsd == notice.reservedNanoUsd()
+                && notice.statedMillionths() != notice.quantityMillionths();
+        return (lacksMultiplier() || isAtWholeBid) && stated.millionths() == 0 && notice.statedMillionths() > 0;
     }
 
     /** Whether a notice says more of its cost. A price does so after a zero, even if neither has a multiplier. */
