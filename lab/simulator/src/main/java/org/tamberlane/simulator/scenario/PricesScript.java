@@ -55,6 +55,8 @@ final class PricesScript extends Script implements Observer {
                         Campaign.Pacing.EVEN,
                         plain.version());
         world.observe(this);
+        // The price is read off one bid, whose listing must have gone through its bytes.
+        world.network().encodeEvery(1);
     }
 
     @Override
