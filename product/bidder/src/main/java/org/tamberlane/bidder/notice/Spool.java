@@ -105,8 +105,9 @@ final class Spool {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
-    private static final String SUFFIX = ".spool";
-    private static final String COPY_SUFFIX = ".copy";
+    static final String FOLDER_PREFIX = "notices-";
+    static final String SUFFIX = ".spool";
+    static final String COPY_SUFFIX = ".copy";
     private static final String SUMS_SUFFIX = ".sums";
     private static final String PAGE_SUFFIX = ".recent";
     private static final Pattern SET_ASIDE = Pattern.compile("\\.(\\d{1,18})-(\\d{1,18})\\.damaged$");
@@ -115,15 +116,13 @@ final class Spool {
     private static final int BLOCK_BYTES = 4096;
     private static final int PROBE_BYTES = 16 * BLOCK_BYTES;
 
-    /** More than any append needs. */
-    private static final long ROOM_BYTES = 32 << 20;
-
     /** A block is passed over when its file has failed this often. */
     static final int MOST_FAILED_READS = 3;
 
     private final int shard;
     private final Reader reader;
     private final Path folder;
+    private final SpoolRoom room;
     private final int inherited;
 
     /** Their numbers count from 1, whatever their files are called. */
@@ -140,7 +139,8 @@ final class Spool {
     Spool(int shard, Path dataDir, Reader reader) throws IOException {
         this.reader = reader;
         this.shard = shard;
-        folder = Files.createDirectories(dataDir.resolve("notices-" + shard));
+        folder = Files.createDirectories(dataDir.resolve(FOLDER_PREFIX + shard));
+        room = new SpoolRoom(dataDir, folder.toFile()::getUsableSpace);
         sync(dataDir);
         List<Path> pages = new ArrayList<>();
         Set<Path> strays = new LinkedHashSet<>();
@@ -207,7 +207,7 @@ final class Spool {
             write(file, records, segment.length);
             file.force(false);
         } catch (IOException e) {
-            makeRoom();
+            room.make();
             throw e;
         }
         try {
@@ -215,7 +215,7 @@ final class Spool {
         } catch (IOException e) {
             LOG.debug("The next start must read {} before it can claim its money", segment.file, e);
         }
-        try (FileChannel copy = FileChannel.open(segment.copy, CREATE, WRITE)) {
+        try (FileChannel copy = openCopy(segment)) {
             boolean isNew = copy.size() == 0;
             write(copy, records, new AtomicLong(from));
             copy.force(false);
@@ -243,20 +243,9 @@ final class Spool {
         copyFailed = true;
     }
 
-    /** On a full disk, a win that is only in memory needs the room more than a copy does. */
-    private void makeRoom() {
-        try {
-            for (Segment segment : segments.values()) {
-                if (Files.getFileStore(folder).getUsableSpace() >= ROOM_BYTES) {
-                    return;
-                }
-                if (Files.exists(segment.copy) && Files.mismatch(segment.file, segment.copy) < 0) {
-                    Files.delete(segment.copy);
-                }
-            }
-        } catch (IOException e) {
-            LOG.debug("Cannot make room in the notice spool", e);
-        }
+    private FileChannel openCopy(Segment segment) throws IOException {
+        room.requireRoomForCopies();
+        return FileChannel.open(segment.copy, CREATE, WRITE);
     }
 
     /** Appends to a file that is named after the epoch. Only the thread that removes segments may call it. */
@@ -311,8 +300,13 @@ final class Spool {
     /** Packed as they already are, which costs only a copy. */
     void write(FileChannel page, PackedNotices wins) throws IOException {
         ByteBuffer record = record(wins, Format.JOINED_RUNS);
-        while (record.hasRemaining()) {
-            page.write(record);
+        try {
+            while (record.hasRemaining()) {
+                page.write(record);
+            }
+        } catch (IOException e) {
+            room.make();
+            throw e;
         }
     }
 
@@ -367,7 +361,7 @@ final class Spool {
                     failure.toString());
         } else if (copy.bytes.limit() == 0) {
             // A page has none yet, nor has an older build's file.
-            try (FileChannel newCopy = FileChannel.open(segment.copy, CREATE, WRITE)) {
+            try (FileChannel newCopy = openCopy(segment)) {
                 write(newCopy, List.of(blocks.bytes), new AtomicLong());
             } catch (IOException e) {
                 noteFailedCopy(segment, e);
