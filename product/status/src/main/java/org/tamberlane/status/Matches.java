@@ -24,9 +24,7 @@ public record Matches(
 
     void write(WireWriter out) {
         out.number(shard).number(campaign).number(bid).number(outbid).number(unfunded);
-        if ((capped | unknownUser | noProfile) != 0) {
-            out.number(capped).number(unknownUser).number(noProfile);
-        }
+        out.number(capped).number(unknownUser).number(noProfile);
     }
 
     static Matches read(WireReader in) {

@@ -32,7 +32,7 @@ final class NextVersion {
     private record Insertion(String className, String code, String before) {}
 
     private static final List<Insertion> INSERTIONS = List.of(
-            new Insertion("Format", "1 + ", Format.NEWEST + ";\n\n    private Format()"),
+            new Insertion("Format", "NEWEST = %d, FORMER_".formatted(FORMAT), "NEWEST = "),
             new Insertion("WireWriter", "var out = this; " + WRITE_FIELD, "int length = size - start;"),
             new Insertion("WireReader", """
                     if (more() && !(text().equals("%s") && atEnd())) {

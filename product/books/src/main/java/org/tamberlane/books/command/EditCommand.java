@@ -300,7 +300,7 @@ public sealed interface EditCommand extends Command {
             if (out.has(Format.FENCED_EDITS)) {
                 out.optional(fence, EditPosition::write);
             }
-            if (out.has(Format.NAMED_TURNS) && !actor.isEmpty()) {
+            if (out.has(Format.NAMED_TURNS)) {
                 out.text(actor);
             }
         }

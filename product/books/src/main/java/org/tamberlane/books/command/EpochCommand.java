@@ -39,11 +39,11 @@ public sealed interface EpochCommand extends Command {
         @Override
         public void write(WireWriter out) {
             out.number(wallMillis).number(winLogEnd);
-            if (nonce != NO_NONCE) {
+            if (out.fills() || nonce != NO_NONCE) {
                 out.number(nonce);
-                if (joinsDates && out.has(Format.LOST_MOVES)) {
-                    out.flag(true);
-                }
+            }
+            if (out.has(Format.LOST_MOVES)) {
+                out.flag(joinsDates);
             }
         }
 
@@ -93,7 +93,7 @@ public sealed interface EpochCommand extends Command {
         @Override
         public void write(WireWriter out) {
             out.text(actor).records(statements, Statement::write).flag(closes);
-            if (!groups.isEmpty() && out.has(Format.KEPT_STATEMENTS)) {
+            if (out.has(Format.KEPT_STATEMENTS)) {
                 out.records(groups, GroupCommand.Amounts::write);
             }
         }
@@ -171,7 +171,7 @@ public sealed interface EpochCommand extends Command {
         @Override
         public void write(WireWriter out) {
             out.number(format);
-            if (mark != 0) {
+            if (out.fills() || mark != 0) {
                 out.number(mark);
             }
         }

@@ -51,7 +51,7 @@ public record PlanMark(
         out.number(mark.wallMillis).number(mark.plannedNanoUsd).number(mark.perSecondNanoUsd);
         out.number(mark.aheadNanoUsd).number(mark.firstBidMillis);
         out.number(mark.delaySeconds);
-        if (mark.savedNanoUsd > 0) {
+        if (out.fills() || mark.savedNanoUsd > 0) {
             out.number(mark.savedNanoUsd);
         }
     }

@@ -29,10 +29,16 @@ public final class ResultCodec {
     private ResultCodec() {}
 
     public static byte[] encode(List<Result> results) {
-        return new WireWriter()
-                .number(Format.RECORDS)
-                .records(results, ResultCodec::write)
-                .toBytes();
+        return encode(new WireWriter(), results);
+    }
+
+    /** For the books to keep: the same bytes in every build. */
+    public static byte[] encodeKept(Result result) {
+        return encode(new WireWriter().forRows().inFormat(Format.NAMED_TURNS), List.of(result));
+    }
+
+    private static byte[] encode(WireWriter out, List<Result> results) {
+        return out.number(Format.RECORDS).records(results, ResultCodec::write).toBytes();
     }
 
     public static List<Result> decode(byte[] bytes) {

@@ -41,10 +41,11 @@ public sealed interface TimeCommand extends Command {
         public void write(WireWriter out) {
             out.number(fromMillis).number(byMillis);
             out.flag(afterGap);
-            if (revision > 0 && out.has(Format.REVISIONS)) {
-                out.flag(awaitsBrokers).number(revision);
-            } else if (awaitsBrokers && out.has(Format.AWAITED_BROKERS)) {
-                out.flag(true);
+            if (out.has(Format.AWAITED_BROKERS)) {
+                out.flag(awaitsBrokers);
+            }
+            if (out.has(Format.REVISIONS)) {
+                out.number(revision);
             }
         }
 
@@ -145,7 +146,7 @@ public sealed interface TimeCommand extends Command {
             if (out.has(Format.STAMPED_USERS)) {
                 out.number(userKey);
             }
-            if (out.has(Format.FRESH_COUNTS) && taken != Taken.UNSTATED) {
+            if (out.has(Format.FRESH_COUNTS)) {
                 out.choice(taken);
             }
         }

@@ -121,7 +121,7 @@ public record CampaignChange(
                     .choice(settings.pacing)
                     .bytes(settings.offer)
                     .flag(settings.hasDetails);
-            if (settings.order != null || !settings.naming.equals(Naming.NONE)) {
+            if (out.fills() || settings.order != null || !settings.naming.equals(Naming.NONE)) {
                 out.optional(settings.order, WireWriter::text).bytes(GroupCodec.encode(settings.naming));
             }
         }
@@ -149,18 +149,33 @@ public record CampaignChange(
 
     /** All but the day. */
     void write(WireWriter out) {
+        writeEdit(out);
+        if (stated != null) {
+            out.record(stated, Statement::write);
+        } else if (out.fills()) {
+            out.bytes(new byte[0]);
+        }
+    }
+
+    /** All but the day and the statement, which no change of budgets has. */
+    void writeEdit(WireWriter out) {
         out.number(version).text(actor).number(wallMillis).flag(budgetsBefore != null);
         if (budgetsBefore != null) {
             budgetsBefore.write(out);
         }
         budgets.write(out);
         out.records(others, Settings::write);
-        if (stated != null) {
-            out.record(stated, Statement::write);
-        }
     }
 
     static CampaignChange read(LocalDate day, WireReader in) {
+        return read(day, in, true);
+    }
+
+    static CampaignChange readEdit(LocalDate day, WireReader in) {
+        return read(day, in, false);
+    }
+
+    private static CampaignChange read(LocalDate day, WireReader in, boolean mayBeStated) {
         return new CampaignChange(
                 in.amount(),
                 in.text(),
@@ -169,6 +184,10 @@ public record CampaignChange(
                 in.flag() ? Budgets.read(in) : null,
                 Budgets.read(in),
                 in.records(Settings::read),
-                in.more() ? in.record(Statement::read) : null);
+                mayBeStated && in.more() ? readStatement(in.bytes()) : null);
+    }
+
+    private static @Nullable Statement readStatement(byte[] record) {
+        return record.length == 0 ? null : Statement.read(new WireReader(record));
     }
 }

@@ -79,7 +79,8 @@ public final class CampaignRecords {
         Chain.write(out, replaced);
         out.flag(lastBudgetChange != null);
         if (lastBudgetChange != null) {
-            out.number(lastBudgetChange.day().toEpochDay()).record(lastBudgetChange, (item, each) -> each.write(item));
+            out.number(lastBudgetChange.day().toEpochDay())
+                    .record(lastBudgetChange, (item, each) -> each.writeEdit(item));
         }
         out.flag(released != null);
         if (released != null) {
@@ -98,7 +99,7 @@ public final class CampaignRecords {
         replaced = Chain.read(in);
         if (in.flag()) {
             LocalDate day = LocalDate.ofEpochDay(in.number());
-            lastBudgetChange = in.record(item -> CampaignChange.read(day, item));
+            lastBudgetChange = in.record(item -> CampaignChange.readEdit(day, item));
         }
         released = in.flag() ? ReleasedHistory.read(in) : null;
     }

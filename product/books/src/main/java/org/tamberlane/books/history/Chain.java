@@ -57,7 +57,7 @@ record Chain(long last, long lastRun, long beforeRun) {
         long address = history.end();
         long run = kind.runOf(date.toEpochDay());
         var longer = new Chain(address, run, run == lastRun ? beforeRun : last);
-        WireWriter out = new WireWriter().header(format);
+        WireWriter out = new WireWriter().forRows().header(format);
         out.choice(kind).number(campaign).number(date.toEpochDay());
         out.number(last == NONE ? 0 : address - last).number(longer.beforeRun == NONE ? 0 : address - longer.beforeRun);
         history.append(

@@ -20,7 +20,7 @@ public record FinalDay(
         long emptyDaysAfter) {
     void write(WireWriter out) {
         Totals.writeByExchange(out.number(budgetNanoUsd).number(emptyDaysAfter), totalsByExchange);
-        if (!refused.equals(Refused.NONE)) {
+        if (out.fills() || !refused.equals(Refused.NONE)) {
             refused.write(out);
         }
     }

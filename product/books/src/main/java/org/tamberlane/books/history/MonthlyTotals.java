@@ -90,6 +90,7 @@ public final class MonthlyTotals {
                     : new Packed(
                             month,
                             new WireWriter()
+                                    .forRows()
                                     .records(rows.values(), MonthSpend::write)
                                     .toBytes());
         }

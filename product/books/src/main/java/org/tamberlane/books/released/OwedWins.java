@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.message.TakenBy;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -41,7 +42,7 @@ public final class OwedWins {
 
     public void add(NoticeFields notice, int shards) {
         if (bytes < MOST_BYTES / Math.max(1, shards)) {
-            var out = new WireWriter();
+            var out = new WireWriter().inFormat(Format.RESTORE_WAITS);
             Notice.write(out, notice.notice().in(TakenBy.NONE));
             add(notice, out.toBytes());
         }

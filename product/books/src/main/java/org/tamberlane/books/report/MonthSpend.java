@@ -80,7 +80,7 @@ public record MonthSpend(
         out.wideAmount(spend.uncharged.restoreNanoUsd())
                 .wideAmount(spend.refused)
                 .wideAmount(spend.refusedEarlier);
-        if (!spend.ofOrder.equals(GroupDays.NONE) || !spend.ofAdvertiser.equals(GroupDays.NONE)) {
+        if (out.fills() || !spend.ofOrder.equals(GroupDays.NONE) || !spend.ofAdvertiser.equals(GroupDays.NONE)) {
             spend.ofOrder.write(out);
             spend.ofAdvertiser.write(out);
         }

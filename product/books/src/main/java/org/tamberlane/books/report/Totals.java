@@ -115,9 +115,9 @@ public record Totals(
         return totalsByExchange;
     }
 
-    /** Must end its record. It takes no bytes unless it is set, so older formats keep theirs. */
+    /** Must end its record. */
     public void writeRestore(WireWriter out) {
-        if (restoreNanoUsd.signum() != 0) {
+        if (out.fills() || restoreNanoUsd.signum() != 0) {
             out.wideAmount(restoreNanoUsd);
         }
     }

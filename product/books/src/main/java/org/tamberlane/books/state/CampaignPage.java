@@ -8,6 +8,8 @@ import org.tamberlane.escrow.wire.WireWriter;
 
 /** The bytes of a {@link CampaignBook} in a snapshot. */
 final class CampaignPage {
+    private static final CampaignBook.Skip NO_SKIP = new CampaignBook.Skip(Integer.MAX_VALUE, 0);
+
     private CampaignPage() {}
 
     /** The page's start, and most of its size. */
@@ -27,27 +29,12 @@ final class CampaignPage {
         out.record(book.days, (item, all) -> all.writeOrder(item))
                 .number(book.listedWallMillis)
                 .number(budget.lifetimeCarries);
-        boolean hasEnd = book.deleted || book.firstDayInOrder != 0 || book.skip != null;
-        boolean hasMore =
-                book.leftZoneName != null || book.sharedDays.recalledDay != 0 || !budget.unspent.isEmpty() || hasEnd;
-        if (budget.finalLateWriteOffsNanoUsd > 0 || hasMore) {
-            out.number(budget.finalLateWriteOffsNanoUsd);
-        }
-        if (hasMore) {
-            out.number(book.sharedDays.recalledDay).text(Objects.requireNonNullElse(book.leftZoneName, ""));
-        }
-        if (!budget.unspent.isEmpty() || hasEnd) {
-            out.record(budget.unspent, (item, each) -> each.write(item));
-        }
-        if (hasEnd) {
-            out.flag(book.deleted);
-        }
-        if (book.firstDayInOrder != 0 || book.skip != null) {
-            out.number(book.firstDayInOrder);
-        }
-        if (book.skip != null) {
-            out.number(book.skip.afterEpochDay()).number(book.skip.budgetNanoUsd());
-        }
+        out.number(budget.finalLateWriteOffsNanoUsd);
+        out.number(book.sharedDays.recalledDay).text(Objects.requireNonNullElse(book.leftZoneName, ""));
+        budget.unspent.writeRecord(out);
+        CampaignBook.Skip skip = Objects.requireNonNullElse(book.skip, NO_SKIP);
+        out.flag(book.deleted).number(book.firstDayInOrder);
+        out.number(skip.afterEpochDay()).number(skip.budgetNanoUsd());
     }
 
     static CampaignBook read(WireReader in, Timeline timeline, Zones zones, Accounts table, Leases leases) {
@@ -82,7 +69,8 @@ final class CampaignPage {
         }
         book.deleted = in.more() && in.flag();
         book.firstDayInOrder = in.more() ? in.index() : 0;
-        book.skip = in.more() ? new CampaignBook.Skip(in.index(), in.amount()) : null;
+        CampaignBook.Skip skip = in.more() ? new CampaignBook.Skip(in.index(), in.amount()) : NO_SKIP;
+        book.skip = skip.equals(NO_SKIP) ? null : skip;
         return book;
     }
 }

@@ -117,9 +117,7 @@ public record CampaignTerms(
         out.number(dailyNanoUsd).number(totalNanoUsd).number(bidNanoUsd);
         out.text(zoneName).number(startMillis).number(endMillis);
         out.number(isPriceSteered() ? leastBidNanoUsd : 0);
-        if (order != null || !naming.equals(Naming.NONE)) {
-            out.optional(order, WireWriter::text).bytes(GroupCodec.encode(naming));
-        }
+        out.optional(order, WireWriter::text).bytes(GroupCodec.encode(naming));
     }
 
     static CampaignTerms read(WireReader in) {

@@ -229,8 +229,6 @@ final class Claimants {
             writeStamps(item, claimant.stampByClosing);
             if (timeline.format() >= Format.LONG_CLAIMS) {
                 item.number(claimant.windowMillis);
-            }
-            if (!claimant.stampBySecondClosing.isEmpty()) {
                 writeStamps(item, claimant.stampBySecondClosing);
             }
         });

@@ -294,15 +294,10 @@ public final class Day {
         Totals.writeByExchange(out, totals.toMap());
         out.flag(awaited).number(sharedNanoUsd).number(sharedUntilStampMillis);
         out.optional(planMark, PlanMark::write);
-        boolean hasMore = unsettled != null || lastLongStampMillis > 0 || doubtedNanoUsd > 0;
-        if (credits.size() > 0 || !refused.equals(Refused.NONE) || hasMore) {
-            Totals.writeByExchange(out, credits.toMap());
-            refused.write(out);
-        }
-        if (hasMore) {
-            out.number(0).number(0).optional(unsettled, (item, each) -> each.write(item));
-            out.number(lastLongStampMillis).number(keptLongNanoUsd).number(doubtedNanoUsd);
-        }
+        Totals.writeByExchange(out, credits.toMap());
+        refused.write(out);
+        out.number(0).number(0).optional(unsettled, (item, each) -> each.write(item));
+        out.number(lastLongStampMillis).number(keptLongNanoUsd).number(doubtedNanoUsd);
     }
 
     static Day read(WireReader in, Sums sums) {

@@ -45,10 +45,6 @@ final class EndedDates {
         byDay.tailMap(epochDay).forEach((day, end) -> action.accept(day, end.budgetNanoUsd));
     }
 
-    boolean hasMoved() {
-        return movedMillis != 0;
-    }
-
     void write(WireWriter out) {
         out.number(movedMillis)
                 .records(

@@ -122,9 +122,7 @@ final class Epochs {
         out.records(restores, (item, restore) -> {
             item.number(restore.firstLease()).number(restore.campaigns()).number(restore.tag());
             item.number(restore.winLogEnd()).number(restore.foreignFromLease());
-            if (Bid.isRandomEpoch(restore.tag())) {
-                item.number(restore.wallMillis());
-            }
+            item.number(restore.wallMillis());
         });
     }
 

@@ -463,12 +463,8 @@ public final class GroupBook extends Page {
         GroupCommand.writeGroup(out, group);
         out.flag(shared).record(rounds, Rounds::write).record(changes, GroupChanges::write);
         storedAmounts().forEach(amounts -> Amounts.writeBySpan(out, amounts));
-        if (soundFromVersion != group.version() || heldFromMillis != NOT_HELD || ended.hasMoved()) {
-            out.number(soundFromVersion).number(heldFromMillis).number(heldUntilMillis);
-        }
-        if (ended.hasMoved()) {
-            ended.write(out);
-        }
+        out.number(soundFromVersion).number(heldFromMillis).number(heldUntilMillis);
+        ended.write(out);
     }
 
     static GroupBook read(WireReader in, int number, Timeline timeline, Zones zones) {

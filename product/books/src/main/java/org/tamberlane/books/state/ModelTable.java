@@ -79,9 +79,7 @@ public final class ModelTable {
         @Override
         protected void write(WireWriter out) {
             out.number(version).number(mark).records(pieces, ModelPiece::write);
-            if (keptMark > 0) {
-                out.number(keptMark);
-            }
+            out.number(keptMark);
         }
 
         private static ModelCodec.@Nullable Header headerOf(byte[] start) {

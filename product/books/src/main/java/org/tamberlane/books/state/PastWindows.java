@@ -112,16 +112,12 @@ final class PastWindows {
         return untilMillis;
     }
 
-    void write(WireWriter out, boolean moreFollows) {
+    void write(WireWriter out) {
         out.number(presentFromMillis).records(past, (item, each) -> {
             item.number(each.windowMillis).number(each.firstStampMillis).number(each.lastStampMillis);
-            if (each.bidUntilMillis > 0) {
-                item.number(each.bidUntilMillis);
-            }
+            item.number(each.bidUntilMillis);
         });
-        if (orderedBelowPeriod > 0 || moreFollows) {
-            out.number(orderedBelowPeriod);
-        }
+        out.number(orderedBelowPeriod);
     }
 
     void read(WireReader in) {

@@ -1,7 +1,6 @@
 package org.tamberlane.books.state;
 
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -49,7 +48,7 @@ final class RecentEdits {
                         && edited.outcomes().stream().noneMatch(WriteOutcome::stored));
         long keptAs = refused ? attempt : key;
         if (keptAs != Command.NO_KEY) {
-            byte[] encoded = ResultCodec.encode(List.of(withoutCampaigns(result)));
+            byte[] encoded = ResultCodec.encodeKept(withoutCampaigns(result));
             appliedByKey.put(keptAs, new Applied(keptAs, timeline.ledgerMillis(), encoded));
         }
         return result;

@@ -268,18 +268,20 @@ final class RestoreWait {
         out.choice(stage).number(campaigns).number(firstLease).number(openFromMillis);
         out.number(lastStampMillis).number(startMillis).number(windowMillis).bytes(claimed.toByteArray());
         limitsBeforeCut.write(out.number(firstStartMillis));
-        if (hadNonce) {
+        // A build of format 7 takes any further field to mean that there was a nonce.
+        boolean writesAll = timeline.format() >= Format.LOST_MOVES;
+        if (writesAll || hadNonce) {
             owed.write(out);
         }
-        if (awaitsStatements) {
-            out.flag(true)
+        if (writesAll || awaitsStatements) {
+            out.flag(awaitsStatements)
                     .list(
                             waitingByWindow.entrySet(),
                             (item, each) -> item.number(each.getKey())
                                     .bytes(each.getValue().toByteArray()));
         }
-        if (joinsDates) {
-            out.flag(true);
+        if (writesAll) {
+            out.flag(joinsDates).flag(hadNonce);
         }
     }
 
@@ -303,6 +305,7 @@ final class RestoreWait {
             waitingByWindow.put(in.index(), BitSet.valueOf(in.bytes()));
         }
         joinsDates = in.more() && in.flag();
+        hadNonce = in.more() ? in.flag() : hadNonce;
     }
 
     // The rest acts only after a restore at format 6.

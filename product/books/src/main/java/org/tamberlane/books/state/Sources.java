@@ -186,11 +186,8 @@ final class Sources {
             if (timeline.format() >= Format.DATED_COUNTS) {
                 since.runs.write(item);
             }
-            if (!since.openByWindow.isEmpty()) {
-                item.list(
-                        since.openByWindow.entrySet(),
-                        (pair, open) -> write(pair.number(open.getKey()), open.getValue()));
-            }
+            item.list(
+                    since.openByWindow.entrySet(), (pair, open) -> write(pair.number(open.getKey()), open.getValue()));
         });
     }
 

@@ -75,9 +75,7 @@ public record Unsettled(Stage stage, long fromRow, @Nullable Budgets stated, Lis
 
     void write(WireWriter out) {
         out.choice(stage).number(fromRow).optional(stated, (item, budgets) -> budgets.write(item));
-        if (!groupsStated.isEmpty()) {
-            out.records(groupsStated, Amounts::write);
-        }
+        out.records(groupsStated, Amounts::write);
     }
 
     static Unsettled read(WireReader in) {

@@ -57,7 +57,16 @@ final class UnspentBudgets {
         return nanoUsdByAge.length == 0;
     }
 
-    void write(WireWriter out) {
+    void writeRecord(WireWriter out) {
+        if (isEmpty()) {
+            // Its length says that it is empty, so no later version may append to it.
+            out.bytes(new byte[] {0});
+        } else {
+            out.record(this, (item, each) -> each.write(item));
+        }
+    }
+
+    private void write(WireWriter out) {
         out.number(newestDay);
         for (long nanoUsd : nanoUsdByAge) {
             out.flag(nanoUsd != UNKNOWN).number(nanoUsd == UNKNOWN ? 0 : nanoUsd);

@@ -74,9 +74,7 @@ public record Audience(
                 .number(uploadedWallMillis)
                 .number(expiresMillis)
                 .number(fingerprint);
-        if (endsWallMillis != 0 || version != serial) {
-            out.number(endsWallMillis).flag(hasEnded).number(version);
-        }
+        out.number(endsWallMillis).flag(hasEnded).number(version);
     }
 
     static Audience read(WireReader in) {

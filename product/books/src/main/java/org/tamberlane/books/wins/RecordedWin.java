@@ -162,7 +162,7 @@ public record RecordedWin(
     public static void write(WireWriter out, RecordedWin win) {
         out.number(win.day).number(win.costNanoUsd).number(win.chargedNanoUsd).number(win.aboveBidNanoUsd);
         out.choice(win.timing).flag(win.unpriced()).flag(win.lacksMultiplier());
-        if (win.stated.isAnything()) {
+        if (out.fills() || win.stated.isAnything()) {
             win.stated.write(out);
         }
     }

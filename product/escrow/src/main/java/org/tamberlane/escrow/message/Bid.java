@@ -188,11 +188,17 @@ public record Bid(
         if (out.has(Format.SOURCES)) {
             out.number(bid.source());
         }
-        if (bid.user() != 0 || bid.foreign().exists() || !bid.otherUsers().isEmpty()) {
+        if (out.fills()
+                || bid.user() != 0
+                || bid.foreign().exists()
+                || !bid.otherUsers().isEmpty()) {
             out.number(bid.user())
                     .number(bid.foreign().currency())
                     .number(bid.foreign().costNanos());
             bid.otherUsers().forEach(out::number);
+            for (int i = bid.otherUsers().size(); out.fills() && i < BidField.OTHER_USERS.size(); i++) {
+                out.number(0);
+            }
         }
     }
 

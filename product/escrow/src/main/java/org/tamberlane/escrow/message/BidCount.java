@@ -12,7 +12,7 @@ public record BidCount(int source, long bids, int window) {
 
     static void write(WireWriter out, BidCount count) {
         out.number(count.source()).number(count.bids());
-        if (count.window() != Windows.ORDINARY) {
+        if (out.fills() || count.window() != Windows.ORDINARY) {
             out.number(count.window());
         }
     }

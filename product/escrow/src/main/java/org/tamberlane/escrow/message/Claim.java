@@ -29,7 +29,7 @@ public record Claim(AccountId account, long nanoUsd, long fromStampMillis) {
                 .number(account.campaign())
                 .number(account.generation())
                 .number(claim.nanoUsd());
-        if (claim.fromStampMillis() > 0) {
+        if (out.fills() || claim.fromStampMillis() > 0) {
             out.number(claim.fromStampMillis());
         }
     }

@@ -12,7 +12,7 @@ public record Definition(long sequence, int campaign, byte[] offer, String adver
 
     public static void write(WireWriter out, Definition definition) {
         out.number(definition.sequence()).number(definition.campaign()).bytes(definition.offer());
-        if (!definition.advertiser().isEmpty()) {
+        if (out.fills() || !definition.advertiser().isEmpty()) {
             out.text(definition.advertiser());
         }
     }

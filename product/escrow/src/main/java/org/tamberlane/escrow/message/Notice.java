@@ -67,10 +67,10 @@ public record Notice(
             TakenBy takenBy = notice.takenBy();
             out.number(takenBy.taker()).number(takenBy.takenStampMillis()).flag(takenBy.forwarded());
         }
-        if (notice.billedNanos() != 0 || notice.statedMillionths() != 0) {
+        if (out.fills() || notice.billedNanos() != 0 || notice.statedMillionths() != 0) {
             out.number(notice.billedNanos());
         }
-        if (notice.statedMillionths() != 0) {
+        if (out.fills() || notice.statedMillionths() != 0) {
             out.number(notice.statedMillionths());
         }
     }

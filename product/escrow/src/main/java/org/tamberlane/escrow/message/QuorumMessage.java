@@ -27,9 +27,7 @@ public sealed interface QuorumMessage extends Message {
         public void write(WireWriter out, int format) {
             // Without the flag, a replica of format 6 would vote a shorter permit in place of its stops.
             out.number(id).record(applied, FeedPosition::write).flag(true);
-            if (newest != null) {
-                out.optional(newest, LoggedMembers::write);
-            }
+            out.optional(newest, LoggedMembers::write);
         }
 
         static PermitQuery read(WireReader in, int shard) {

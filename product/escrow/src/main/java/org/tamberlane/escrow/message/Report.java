@@ -91,11 +91,11 @@ public record Report(
         out.number(report.forfeitedNanoUsd());
         out.number(report.delaySeconds());
         out.number(report.forfeitAgeMillis());
-        boolean isMarked = out.has(Format.EXCHANGE_MARKS) && report.exchangeMark() != NO_MARK;
-        if (isMarked || !report.large().isNone()) {
+        boolean hasMark = out.fills() || (out.has(Format.EXCHANGE_MARKS) && report.exchangeMark() != NO_MARK);
+        if (hasMark || !report.large().isNone()) {
             LargeWant.write(out, report.large());
         }
-        if (isMarked) {
+        if (hasMark) {
             out.number(report.exchangeMark());
         }
     }

@@ -18,9 +18,13 @@ public final class WireWriter {
     /** So that the few fields after a large one don't double the buffer. */
     private static final int SPARE_BYTES = 64;
 
+    /** The first format in which fields that are not set are written too. */
+    private static final int FILLED = 8;
+
     private byte[] buffer = new byte[256];
     private int size;
     private int format = Format.NEWEST;
+    private int fillsFrom = FILLED;
 
     /** Writes a format's number, and what follows in that format. */
     public WireWriter header(int newFormat) {
@@ -41,6 +45,17 @@ public final class WireWriter {
     /** Whether to write the fields that this format added. */
     public boolean has(int addedIn) {
         return format >= addedIn;
+    }
+
+    /** Whether to write a field that is not set. If it were left out, a later version's field would be read in its place. */
+    public boolean fills() {
+        return has(fillsFrom);
+    }
+
+    /** For bytes that all replicas must store alike. Format 8's first build left the fields that are not set out of those. */
+    public WireWriter forRows() {
+        fillsFrom = FILLED + 1;
+        return this;
     }
 
     public WireWriter number(long value) {

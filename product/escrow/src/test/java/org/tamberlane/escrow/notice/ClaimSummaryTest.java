@@ -38,7 +38,7 @@ class ClaimSummaryTest {
         assertThat(claimed.keySet()).isEqualTo(due.nanoUsdByAccount().keySet());
         claimed.forEach((account, nanoUsd) -> assertThat(nanoUsd)
                 .isGreaterThanOrEqualTo(due.nanoUsdByAccount().get(account)));
-        assertThat(Wire.encode(claims)).hasSizeLessThan(500 + campaigns / 4);
+        assertThat(Wire.encode(claims)).hasSizeLessThan(500 + MOST_LISTED + campaigns / 4);
     }
 
     @Test

@@ -114,6 +114,7 @@ class TokensTest {
                     random.longs(user == 0 ? 0 : i % 4).boxed().toList());
             long least = any.getAsLong();
             var out = new WireWriter()
+                    .forRows()
                     .number(bid.user() == 0 && !bid.foreign().exists() ? Format.RECORDS : Format.ADDED_NUMBERS)
                     .text("k")
                     .choice(WIN);
