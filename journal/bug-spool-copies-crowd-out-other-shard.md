@@ -1,0 +1,15 @@
+# One shard's spool copies keep another shard's wins off a full disk
+
+**Found by** an independent tester, a model. It is open. It came with the copies, and b3ad4fd6 passes the script.
+
+**Promise.** R19, R20: a notice that can't be committed is kept on local disk. `docs/bidder.md`: "A full disk gives up copies to make room for wins."
+
+**How it showed.** A bidder with two shards had a disk of 4 MB, and its broker was frozen. It took 14,000 wins of one shard, and then 12,000 of the other, which need 2.8 MB in all.
+The first shard's copies kept 1.5 MB, so most of the second's wins stayed in memory. A kill lost 2,208 of them. With all wins in one shard, none was lost.
+
+**Cause.** Each shard has a `Spool` of its own, and `Spool.makeRoom` deletes only that one's copies. A shard that appends no more never gives any up.
+
+**Relatives,** by reading. `makeRoom` keeps a copy that a full disk cut short, as it differs from its file. A failed write of a page of recent wins makes no room, so the first write is missing until an append fails 2.5 s later.
+`Spool.read` writes the deleted copies again after a restart, however full the disk is.
+
+**Script.** `spool_copies_crowd_out_other_shard`. It mounts a small tmpfs in a mount namespace of its own.
