@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""R36: wins are taken and counted while a fleet rolls from b3ad4fd6, which has format 8 too.
+"""R36: a fleet of b3ad4fd6, which has format 8 too, takes and counts wins when it is rolled by mistake.
 
-The bidder is upgraded first, and wins for a user with two `eids` ids. With --control that user has one.
+The bidder is upgraded first, and wins for a user with two `eids` ids. With --control the fleet is stopped whole and
+upgraded before that win, as the changelog says.
 """
 
 import time
@@ -19,11 +20,18 @@ def check() -> str:
         fleet = s.fleet
         exchange = {"name": "default", "key_files": ["secrets/exchange"], "eid_sources": [SOURCE]}
         s.lay_out(release=old_release(fleet.dir, "b3ad4fd6"), exchanges=[exchange])
-        fleet.bidders[0].release = THIS_RELEASE
+        if not CONTROL:
+            fleet.bidders[0].release = THIS_RELEASE
         fleet.prepare(fleet.ledgers[0], "init")
         fleet.start(*fleet.nodes)
         fleet.create(capped("once"), campaign("plain"))
-        uids = [{"id": new_id()} for _ in range(1 if CONTROL else 2)]
+        if CONTROL:
+            fleet.stop(s.profiles)
+            fleet.stop_all()
+            for node in fleet.nodes:
+                node.release = THIS_RELEASE
+            fleet.start(*fleet.nodes)
+        uids = [{"id": new_id()} for _ in range(2)]
         bids = [s.bid("once", {"user": {"eids": [{"source": SOURCE, "uids": uids}]}}), *fleet.bids("plain", 5)]
         answers = []
         for bid in bids:
