@@ -292,25 +292,14 @@ class GivenUpEditsTest extends ApiTest {
         assertThat(stored()).isEqualTo("5.00 paused");
     }
 
+    /** Expected to fail. */
     @Test
-    void norDoesOneThatCommitsAtOnce() {
-        assertThat(leaveAtTheThirdTry(0)).isEqualTo(503);
-        assertThat(stored()).isEqualTo("5.00 paused");
-    }
-
-    /** Expected to fail. It has a grace, without which a stream of edits would keep its own cut out. */
-    @Test
-    void norDoesOneThatAlsoCuts() {
-        assertThat(leaveAtTheThirdTry(0, "{\"daily_budget\": 900, \"bid_cpm\": 0.5}"))
-                .isIn(200, 503);
+    void norDoesOneThatCommitsWithinItsGrace() {
+        assertThat(leaveAtTheThirdTry(0)).isIn(200, 503);
         expectToFail(() -> assertThat(stored()).isEqualTo("5.00 paused"));
     }
 
     private int leaveAtTheThirdTry(int heldUpSeconds) {
-        return leaveAtTheThirdTry(heldUpSeconds, "{\"daily_budget\": 900}");
-    }
-
-    private int leaveAtTheThirdTry(int heldUpSeconds, String body) {
         var tries = new AtomicInteger();
         var sent = new CompletableFuture<Socket>();
         shard.beforeSubmit = _ -> {
@@ -320,7 +309,7 @@ class GivenUpEditsTest extends ApiTest {
             }
             elsewhere(CUT);
         };
-        try (Socket socket = send(patch(body))) {
+        try (Socket socket = send(patch("{\"daily_budget\": 900}"))) {
             sent.complete(socket);
             return status(socket);
         } catch (IOException e) {
@@ -329,16 +318,14 @@ class GivenUpEditsTest extends ApiTest {
     }
 
     @Test
-    void aRaiseWhoseSenderWaitsIsMadeInTheFirstGapBetweenCuts() {
-        var cuts = new AtomicInteger();
+    void noStreamOfCutsKeepsOutOneWhoseSenderWaits() {
         shard.beforeSubmit = _ -> {
-            if (cuts.incrementAndGet() <= 100) {
-                elsewhere(CUT);
-            }
+            passLedgerSeconds(1);
+            elsewhere(CUT);
+            shard.catchUp();
         };
 
         api.patch("a", "{\"daily_budget\": 900}").expect(200);
-        assertThat(cuts).hasValue(101);
     }
 
     @ParameterizedTest
@@ -348,44 +335,38 @@ class GivenUpEditsTest extends ApiTest {
             campaigns | {"name": "Spring", "status": "active"} | {"name": "Over", "status": "paused"}
             campaigns | {"labels": ["red"]}                    | {"targeting": {"countries": ["FRA"]}}
             campaigns | {"targeting": {"segments": ["cars"]}}  | {"targeting": {"countries": ["FRA"]}}
+            campaigns | {"targeting": {"countries": []}}       | {"targeting": {"countries": ["FRA"]}}
             campaigns | {"pacing": "asap", "bid_cpm": 3}       | {"time_zone": "Europe/Paris", "bid_cpm": 1}
             campaigns | {"bid_cpm": 1}                         | {"bid_cpm": 2, "status": "paused"}
+            campaigns | {"status": "paused"}                   | {"status": "active"}
             orders    | {"total_budget": 5}                    | {"total_budget": 9, "status": "paused"}
+            orders    | {"total_budget": 5}                    | {"total_budget": 9}
             orders    | {"name": "Spring"}                     | {"name": "Over", "status": "paused"}
             orders    | {"end_time": "2090-01-01T00:00:00Z"}   | {"end_time": "2020-01-01T00:00:00Z"}
             orders    | {"end_time": "2090-01-01T00:00:00Z"}   | {"time_zone": "Europe/Paris"}
             """)
-    void noStreamKeepsOutAWriteThatLoosensNoneOfItsFields(String kind, String stream, String write) {
+    void norDoesAStreamOfOtherEdits(String kind, String stream, String write) {
         String path = pathOf(kind);
         beforeEachTry(_ -> patchAt(path, stream));
 
         patchAt(path, write);
     }
 
+    /** Expected to fail. The books merge a patch of the rest only onto the rest that it was worked out from. */
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            campaigns | {"end_time": "2020-01-01T00:00:00Z"}  | {"end_time": "2090-01-01T00:00:00Z"}
-            campaigns | {"end_time": "2020-01-01T00:00:00Z"}  | {"end_time": null}
-            campaigns | {"targeting": {"countries": ["FRA"]}} | {"targeting": null}
-            orders    | {"status": "paused"}                  | {"status": "active"}
-            orders    | {"end_time": "2020-01-01T00:00:00Z"}  | {"end_time": null}
-            """)
-    void noWriteWhoseSenderLeftAtItsThirdTryUndoesAStop(String kind, String stop, String write) throws IOException {
+    @ValueSource(strings = {"campaigns", "orders"})
+    void norDoesAStreamOfNewNames(String kind) {
         String path = pathOf(kind);
-        patchAt(path, stop);
-        api.shards.forEach(Shard::catchUp);
-        var sent = new CompletableFuture<Socket>();
+        var renames = new AtomicInteger();
         beforeEachTry(number -> {
-            if (number == 3) {
-                shutOutput(sent.join());
+            if (number <= 40) {
+                patchAt(path, "{\"name\": \"Spring %d\"}".formatted(renames.incrementAndGet()));
             }
-            patchAt(path, stop);
         });
 
-        try (Socket socket = send(new Request("PATCH " + path, "application/json", write))) {
-            sent.complete(socket);
-            assertThat(status(socket)).isEqualTo(503);
-        }
+        patchAt(path, "{\"end_time\": \"2020-01-01T00:00:00Z\"}");
+
+        expectToFail(() -> assertThat(renames).hasValueLessThan(40));
     }
 
     private String pathOf(String kind) {
@@ -419,18 +400,6 @@ class GivenUpEditsTest extends ApiTest {
         }
     }
 
-    @Test
-    void beforeFieldMarksNoStreamOfCutsKeepsOutOneWhoseSenderWaits() throws IOException {
-        goBackBefore(Format.FIELD_MARKS);
-        shard.beforeSubmit = _ -> {
-            passLedgerSeconds(1);
-            elsewhere(CUT);
-            shard.catchUp();
-        };
-
-        api.patch("a", "{\"daily_budget\": 900}").expect(200);
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void beforeFencesAResumeThatIsHeldUpUndoesNoPauseThatChangedNothing(boolean byAnElection) throws IOException {
@@ -449,12 +418,8 @@ class GivenUpEditsTest extends ApiTest {
     }
 
     private void goBackBeforeFences() throws IOException {
-        goBackBefore(Format.FENCED_EDITS);
-    }
-
-    private void goBackBefore(int format) throws IOException {
         api.close();
-        api = new TestApi(dir, new Admission(), TestApi.FLEET, format - 1);
+        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.FENCED_EDITS - 1);
         create();
     }
 

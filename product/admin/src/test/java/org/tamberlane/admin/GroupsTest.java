@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -347,15 +346,10 @@ class GroupsTest {
     }
 
     @Test
-    void aWaitingCallersRaiseIsMadeInTheFirstGapBetweenCuts() {
+    void noStreamOfCutsKeepsAWaitingCallersRaiseOut() {
         MemoryShard first = api.shards.getFirst();
         var same = new GroupCommand.Write(stored(first), Merge.Part.ALL, CampaignWrite.ANY_VERSION, true);
-        var cuts = new AtomicInteger();
-        first.beforeSubmit = _ -> {
-            if (cuts.incrementAndGet() <= 40) {
-                first.commit(same);
-            }
-        };
+        first.beforeSubmit = _ -> first.commit(same);
 
         assertThat(patch("{'daily_budget': 60}").expect(200).text("daily_budget"))
                 .isEqualTo("60.00");

@@ -1,9 +1,7 @@
 package org.tamberlane.admin.campaigns;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
@@ -11,7 +9,6 @@ import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Guard;
 import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.Merge;
-import org.tamberlane.books.command.RestFields;
 import org.tamberlane.books.report.Usage;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.CampaignJson;
@@ -21,7 +18,6 @@ import org.tamberlane.campaign.json.Json;
  * A valid edit, not yet committed.
  *
  * @param named the parts that its request sets
- * @param namedFields as in {@link RestFields}
  * @param pinned the parts that must stay as in {@code before} until it is
  */
 record Change(
@@ -29,7 +25,6 @@ record Change(
         PackedCampaign after,
         CampaignWrite write,
         Set<Merge.Part> named,
-        @Nullable Set<Integer> namedFields,
         Set<Merge.Part> pinned) {
     static final long OUTLINES_BYTES = 800;
 
@@ -47,16 +42,16 @@ record Change(
             "end_time");
 
     /** One that sets these parts to the values that they have, which the books must still mark. */
-    static Change none(PackedCampaign stored, Set<Merge.Part> named, @Nullable Set<Integer> namedFields) {
+    static Change none(PackedCampaign stored, Set<Merge.Part> named) {
         // Most are never logged, so the digest of the rest waits until one is.
         CampaignWrite write = named.contains(Merge.Part.REST)
                 ? new CampaignWrite(stored, stored.version())
                 : Merge.write(named, stored, stored);
-        return new Change(stored, stored, write, named, namedFields, named);
+        return new Change(stored, stored, write, named, named);
     }
 
     Change pinning(Set<Merge.Part> parts) {
-        return new Change(before, after, write, named, namedFields, parts);
+        return new Change(before, after, write, named, parts);
     }
 
     /** In the order in which a bulk edit commits them. */
@@ -84,21 +79,8 @@ record Change(
                 && !Merge.loosened(parts, before, after).isEmpty();
     }
 
-    List<Difference> differences() {
-        if (before == null) {
-            return List.of();
-        }
-        return Arrays.equals(before.offer(), after.offer())
-                ? Difference.between(before.outline(), after.outline())
-                : Difference.between(before.unpack(), after.unpack());
-    }
-
-    boolean cutsAndLoosens() {
-        return before != null && FieldSets.cutsAndLoosens(Limits.of(before), Limits.of(after), differences());
-    }
-
     /** @param yields as for a {@link Guard} */
-    CampaignWrite guarded(boolean refusesSteep, boolean yields, RestFields fields) {
+    CampaignWrite guarded(boolean refusesSteep, boolean yields) {
         if (before == null) {
             return write;
         }
@@ -112,7 +94,7 @@ record Change(
         if (made.guard() != null) {
             kept.addAll(made.guard().pinned());
         }
-        return made.with(new Guard(Limits.of(before), named, kept, refusesSteep, yields, fields));
+        return made.with(new Guard(Limits.of(before), named, kept, refusesSteep, yields));
     }
 
     /** Its size in the log, to within a few bytes. */

@@ -64,7 +64,7 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion, A
                     .about("targeting");
         }
         if (stored != null && wanted.sameSettings(stored)) {
-            return Change.none(stored, named(), namedFields());
+            return Change.none(stored, named());
         }
         long version = stored == null ? CampaignWrite.ABSENT : stored.version();
         // A new campaign has no edits to undo, and its version may come from the row or the fleet it was copied from.
@@ -80,7 +80,7 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion, A
         if (wanted.offer().length > MAX_CAMPAIGN_MIB << 20) {
             throw new Problem(Status.TOO_LARGE, "the campaign is larger than " + MAX_CAMPAIGN_MIB + " MiB");
         }
-        return new Change(stored, wanted, write(stored, wanted), named(), namedFields(), Set.of());
+        return new Change(stored, wanted, write(stored, wanted), named(), Set.of());
     }
 
     private static Stream<String> texts(@Nullable PackedCampaign campaign) {
@@ -105,10 +105,6 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion, A
 
     private boolean names(long version) {
         return allowsVersion != null && allowsVersion.test(version) && !allowsVersion.test(version + 1);
-    }
-
-    private @Nullable Set<Integer> namedFields() {
-        return mode == Mode.MERGE ? FieldSets.namedBy(json) : null;
     }
 
     private Set<Merge.Part> named() {

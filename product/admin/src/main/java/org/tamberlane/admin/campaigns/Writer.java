@@ -16,15 +16,13 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Merge;
-import org.tamberlane.books.command.RestFields;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.campaign.codec.PackedCampaign;
-import org.tamberlane.escrow.wire.Format;
 
 /** Takes one call's changes to the log, under its fence. */
 record Writer(Shards shards, Call call, Fence fence, Map<Shard, BulkGate> gates, boolean refusesSteep) {
-    /** A write that also cuts then gets a grace, so that no stream of edits keeps it out. Without field marks, any does. */
+    /** After so many refusals a write gets a grace, so that no stream of edits keeps a waiting caller's out. */
     private static final int REFUSALS_BEFORE_GRACE = 2;
 
     /** In ledger time. It doubles with each refusal, so it ends at under twice the least that lets the write through. */
@@ -57,23 +55,14 @@ record Writer(Shards shards, Call call, Fence fence, Map<Shard, BulkGate> gates,
             boolean overtaken,
             boolean inPieces) {
         boolean yields = !fence.isEnforced() && (!overtaken || !fence.isWaiting());
-        boolean marksFields = shard.read(books -> books.state().timeline().format()) >= Format.FIELD_MARKS;
         List<CampaignWrite> writes = changes.stream()
-                .map(change -> change.guarded(
-                        refusesSteep,
-                        yields,
-                        new RestFields(
-                                changes.size() == 1 ? change.namedFields() : null,
-                                marksFields && overtaken && fence.refusals() > 0
-                                        ? FieldSets.loosenedBy(change.differences())
-                                        : null)))
+                .map(change -> change.guarded(refusesSteep, yields))
                 .map(write -> inPieces ? gate(shard).upload(write) : write)
                 .toList();
         var edit = new EditCommand.Edit(call.actor(), writes).withKey(key).withFence(fence.at(shard));
         int doublings = fence.refusals() - REFUSALS_BEFORE_GRACE;
         boolean needsGrace = fence.isEnforced()
                 ? doublings >= 0
-                        && (!marksFields || (overtaken && changes.stream().anyMatch(Change::cutsAndLoosens)))
                 : !yields || changes.stream().anyMatch(change -> change.loosensAnyOf(Merge.Part.ALL));
         List<WriteOutcome> outcomes = outcomes(
                 shard,

@@ -7,8 +7,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.admin.campaigns.Difference;
-import org.tamberlane.admin.campaigns.FieldSets;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.EditKeys;
 import org.tamberlane.admin.http.Fence;
@@ -18,8 +16,6 @@ import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.GroupCommand;
-import org.tamberlane.books.command.Limits;
-import org.tamberlane.books.command.RestFields;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.report.Usage;
@@ -96,9 +92,6 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
                 isRead = write.parts().isEmpty();
                 GroupJson.requireReadable(
                         texts(write.group()), texts(stored), () -> shards.haveFormat(Format.LONG_NAMES));
-                write = write.with(new RestFields(
-                        edit.isPatch() ? FieldSets.namedBy(edit.json()) : null,
-                        fence.refusals() > 0 ? FieldSets.loosenedBy(Difference.between(stored, write.group())) : null));
                 requireRoom(stored, write.group(), attempt > 0);
                 requireMembersInZone(stored, write, attempt > 0);
             } catch (Problem | InvalidFieldException refusal) {
@@ -109,7 +102,7 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
                 write = new GroupCommand.Write(
                         Group.unlimited(id, id.name()), Set.of(), CampaignWrite.ANY_VERSION, true);
             }
-            var written = (Result.GroupWritten) submit(stored, write.with(key, fence.at(first), EditKeys.fresh()));
+            var written = (Result.GroupWritten) submit(write.with(key, fence.at(first), EditKeys.fresh()));
             call.seen().note(first, written.position());
             stored = written.group();
             if (written.kind().isStored() || isRead) {
@@ -143,9 +136,9 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
         }
     }
 
-    /** A write that its fence keeps refusing overrides the others, just after its caller was seen to wait. */
-    private Result submit(@Nullable Group stored, GroupCommand.Write write) {
-        if (fence.refusals() < REFUSALS_BEFORE_GRACE || !needsGrace(stored, write)) {
+    /** A write that its fence keeps refusing overrides the others, if it commits soon after its caller was seen to wait. */
+    private Result submit(GroupCommand.Write write) {
+        if (fence.refusals() < REFUSALS_BEFORE_GRACE) {
             return at(first).submit(write.by(call.actor(), GroupCommand.Write.NO_GRACE));
         }
         long seenMillis = first.read(books -> books.state().timeline().ledgerMillis());
@@ -154,15 +147,6 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
                 .submit(
                         write.by(call.actor(), seenMillis + GRACE_MILLIS_PER_REFUSAL * fence.refusals()),
                         fence::requireWaiting);
-    }
-
-    private boolean needsGrace(@Nullable Group stored, GroupCommand.Write write) {
-        return first.read(books -> books.state().timeline().format()) < Format.FIELD_MARKS
-                || (stored != null
-                        && FieldSets.cutsAndLoosens(
-                                Limits.of(stored),
-                                Limits.of(write.group()),
-                                Difference.between(stored, write.group())));
     }
 
     /** The first shard's books judge only their own members. */

@@ -68,10 +68,6 @@ public record CampaignWrite(
         return guard == null ? Merge.Part.ALL : guard.named();
     }
 
-    public RestFields fields() {
-        return guard == null ? RestFields.ALL : guard.fields();
-    }
-
     public boolean isRead() {
         return basedOnVersion == NO_SUCH_VERSION
                 || (merge != null && merge.parts().isEmpty());

@@ -40,7 +40,6 @@ public sealed interface GroupCommand extends Command {
             long attempt,
             String actor,
             long graceUntilMillis,
-            RestFields fields,
             boolean keepsDates)
             implements GroupCommand {
         public static final long NO_GRACE = -1;
@@ -58,7 +57,6 @@ public sealed interface GroupCommand extends Command {
                     NO_KEY,
                     "",
                     NO_GRACE,
-                    RestFields.ALL,
                     true);
         }
 
@@ -74,7 +72,6 @@ public sealed interface GroupCommand extends Command {
                     newAttempt,
                     actor,
                     graceUntilMillis,
-                    fields,
                     keepsDates);
         }
 
@@ -90,40 +87,12 @@ public sealed interface GroupCommand extends Command {
                     attempt,
                     newActor,
                     newGraceUntilMillis,
-                    fields,
-                    keepsDates);
-        }
-
-        public Write with(RestFields newFields) {
-            return new Write(
-                    group,
-                    parts,
-                    basedOnVersion,
-                    shared,
-                    zones,
-                    key,
-                    fence,
-                    attempt,
-                    actor,
-                    graceUntilMillis,
-                    newFields,
                     keepsDates);
         }
 
         public Write basedOn(long version) {
             return new Write(
-                    group,
-                    parts,
-                    version,
-                    shared,
-                    zones,
-                    key,
-                    fence,
-                    attempt,
-                    actor,
-                    graceUntilMillis,
-                    fields,
-                    keepsDates);
+                    group, parts, version, shared, zones, key, fence, attempt, actor, graceUntilMillis, keepsDates);
         }
 
         /** What it makes of the stored group. */
@@ -151,7 +120,6 @@ public sealed interface GroupCommand extends Command {
                     .number(attempt)
                     .text(actor)
                     .number(graceUntilMillis);
-            fields.write(out);
             writeKeepsDates(out, keepsDates);
         }
 
@@ -167,7 +135,6 @@ public sealed interface GroupCommand extends Command {
                     in.number(),
                     in.text(),
                     in.number(),
-                    RestFields.read(in),
                     in.more() && in.flag());
         }
     }

@@ -19,16 +19,11 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param refusesSteep it raises no amount steeply
  * @param yields in format 6, it loosens nothing that may have been set since it was planned
  */
-public record Guard(
-        Limits seen, Set<Part> named, Set<Part> pinned, boolean refusesSteep, boolean yields, RestFields fields) {
-    public Guard(Limits seen, Set<Part> named, Set<Part> pinned, boolean refusesSteep, boolean yields) {
-        this(seen, named, pinned, refusesSteep, yields, RestFields.ALL);
-    }
-
+public record Guard(Limits seen, Set<Part> named, Set<Part> pinned, boolean refusesSteep, boolean yields) {
     public Guard pinning(Set<Part> more) {
         Set<Part> all = new HashSet<>(pinned);
         all.addAll(more);
-        return new Guard(seen, named, all, refusesSteep, yields, fields);
+        return new Guard(seen, named, all, refusesSteep, yields);
     }
 
     public boolean allows(PackedCampaign stored, PackedCampaign wanted) {
@@ -43,7 +38,6 @@ public record Guard(
         if (out.has(Format.FENCED_EDITS)) {
             Part.write(out, guard.named);
         }
-        guard.fields.write(out);
     }
 
     static Guard read(WireReader in) {
@@ -51,6 +45,6 @@ public record Guard(
         Set<Part> pinned = Part.read(in);
         boolean yields = in.flag();
         boolean refusesSteep = in.flag();
-        return new Guard(seen, in.more() ? Part.read(in) : Part.ALL, pinned, refusesSteep, yields, RestFields.read(in));
+        return new Guard(seen, in.more() ? Part.read(in) : Part.ALL, pinned, refusesSteep, yields);
     }
 }

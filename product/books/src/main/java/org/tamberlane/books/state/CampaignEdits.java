@@ -2,8 +2,6 @@ package org.tamberlane.books.state;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EditPosition;
@@ -28,7 +26,7 @@ record CampaignEdits(
             written.add(
                     write == null
                             ? new WriteOutcome(WriteOutcome.Kind.STALE, CampaignWrite.ABSENT)
-                            : writeAndMark(edit, write));
+                            : marked(write, write(edit, write)));
         }
         if (written.size() > 1) {
             // Only a single write's answer shows the campaign. A batch's could come to gigabytes.
@@ -104,11 +102,10 @@ record CampaignEdits(
         boolean isCurrent = merge != null
                 || write.basedOnVersion() == CampaignWrite.ANY_VERSION
                 || write.basedOnVersion() == before.version();
-        boolean isAsPlanned = merge != null || write.basedOnVersion() == before.version();
         EditPosition fence = edit.fenceAt(timeline.ledgerMillis());
         if (isCurrent
                 && fence != null
-                && !Merge.loosened(marks.setSince(book.number(), fence, write.fields(), isAsPlanned), before, wanted)
+                && !Merge.loosened(marks.setSince(book.number(), fence), before, wanted)
                         .isEmpty()) {
             return new WriteOutcome(WriteOutcome.Kind.FENCED, before.version(), before);
         }
@@ -119,31 +116,11 @@ record CampaignEdits(
         return write.basedOnVersion() == before.version() ? outcome : outcome.with(book.packed());
     }
 
-    private WriteOutcome writeAndMark(EditCommand.Edit edit, CampaignWrite write) {
-        Set<Integer> restated = restatedBy(write);
-        WriteOutcome outcome = write(edit, write);
+    private WriteOutcome marked(CampaignWrite write, WriteOutcome outcome) {
         CampaignBook book = campaigns.byId().get(write.campaign().id());
         if (book != null && outcome.stored()) {
-            marks.set(book.number(), write.named(), outcome.kind() != WriteOutcome.Kind.UNCHANGED, restated);
+            marks.set(book.number(), write.named(), outcome.kind() != WriteOutcome.Kind.UNCHANGED);
         }
         return outcome;
-    }
-
-    private @Nullable Set<Integer> restatedBy(CampaignWrite write) {
-        Set<Integer> named = write.fields().named();
-        if (named == null || !write.named().contains(Merge.Part.REST)) {
-            return null;
-        }
-        CampaignBook book = campaigns.byId().get(write.campaign().id());
-        if (book == null || book.isDeleted()) {
-            return null;
-        }
-        PackedCampaign stored = book.packed();
-        PackedCampaign renamed = stored.withOutline(
-                stored.outline().withNaming(write.campaign().outline().naming()));
-        return Merge.loosened(Set.of(Merge.Part.REST), renamed, write.campaign())
-                        .isEmpty()
-                ? named
-                : null;
     }
 }

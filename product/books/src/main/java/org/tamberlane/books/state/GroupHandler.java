@@ -71,9 +71,6 @@ final class GroupHandler {
         if (!kind.isStored()) {
             return kind;
         }
-        boolean restates = book != null
-                && !Merge.loosened(book.group().withNaming(write.group().naming()), write.group())
-                        .contains(Merge.Part.REST);
         if (kind != WriteOutcome.Kind.UNCHANGED) {
             Group wanted = book == null ? write.group() : write.onto(book.group());
             if (groups.whyRefused(wanted, write.zones()).isPresent()) {
@@ -98,8 +95,7 @@ final class GroupHandler {
         marks.set(
                 Objects.requireNonNull(groups.get(write.group().id())).number,
                 write.parts(),
-                kind != WriteOutcome.Kind.UNCHANGED,
-                restates ? write.fields().named() : null);
+                kind != WriteOutcome.Kind.UNCHANGED);
         return kind;
     }
 
@@ -126,10 +122,7 @@ final class GroupHandler {
         }
         boolean isFenced = write.fence() != null
                 && timeline.ledgerMillis() > write.graceUntilMillis()
-                && !Collections.disjoint(
-                        marks.setSince(
-                                book.number, write.fence(), write.fields(), write.basedOnVersion() == stored.version()),
-                        Merge.loosened(stored, wanted));
+                && !Collections.disjoint(marks.setSince(book.number, write.fence()), Merge.loosened(stored, wanted));
         return isFenced ? WriteOutcome.Kind.FENCED : WriteOutcome.Kind.UPDATED;
     }
 

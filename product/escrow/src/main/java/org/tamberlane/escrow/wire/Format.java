@@ -260,9 +260,6 @@ public final class Format {
     /** A turn of a stop switch names who made it, and the books keep the latest turns. */
     public static final int NAMED_TURNS = 8;
 
-    /** A write says which fields of the rest it sets and loosens. */
-    public static final int FIELD_MARKS = 8;
-
     /** Rates keep their age when the time is set, and skipped dates join their month only when they are final. */
     public static final int UNDONE_DATES = 8;
 
