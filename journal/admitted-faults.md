@@ -5,7 +5,7 @@ Readers, which were models, went through 996f03a2. They numbered the faults that
 | Rows | State | Evidence, or what is left |
 |---|---|---|
 | J1 | Partly fixed | A lower price or changed offer is prompt or refused. `OrderedEditsTest` shows a lagging replica's case |
-| J2, D6 | In part | [Fixed](bug-twice-refused-write-undoes-cut.md) for a write that only loosens. One that also cuts keeps its grace (`GivenUpEditsTest`) |
+| J2, D6 | Open | `GivenUpEditsTest`. [Two fixes](bug-twice-refused-write-undoes-cut.md) let a stream of edits keep a write out, and were undone |
 | J3, D29 | Fixed | Erasures survive a restore, in two checksummed files at each profiles node |
 | J4 | Fixed | [bug-32](bug-32-bad-sector-in-spool.md#a-sector-that-never-returns) |
 | J5 | Fixed | [bug-silent-links-write-off-timely-win](bug-silent-links-write-off-timely-win.md) |
