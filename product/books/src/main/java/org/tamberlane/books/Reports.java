@@ -17,7 +17,6 @@ import org.tamberlane.books.report.OrderOfDays;
 import org.tamberlane.books.report.Refusals;
 import org.tamberlane.books.report.Standing;
 import org.tamberlane.books.report.Totals;
-import org.tamberlane.books.report.UnsettledDay;
 import org.tamberlane.books.report.Usage;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.Day;

@@ -1,7 +1,8 @@
-package org.tamberlane.books.report;
+package org.tamberlane.books;
 
 import java.util.List;
 import org.tamberlane.books.command.GroupCommand.Amounts;
+import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.campaign.GroupId;
 
 /**
