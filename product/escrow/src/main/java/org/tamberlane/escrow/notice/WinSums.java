@@ -7,6 +7,7 @@ import java.util.function.ObjLongConsumer;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.PackedNotices;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -24,7 +25,7 @@ public final class WinSums {
 
     public static WinSums of(List<Notice> wins) {
         Map<Owner, Long> sums = new LinkedHashMap<>();
-        for (Notice win : wins) {
+        for (Notice win : wins instanceof PackedNotices packed ? packed.unpack() : wins) {
             sums.merge(
                     new Owner(win.takenBy().taker(), AccountId.of(win.bid())),
                     win.bid().reservedNanoUsd(),

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
+import org.tamberlane.escrow.notice.WinSums;
 import org.tamberlane.escrow.wire.Format;
 
 class PackedNoticesTest {
@@ -44,6 +45,19 @@ class PackedNoticesTest {
                                 .orElse(Long.MAX_VALUE));
             }
         }
+    }
+
+    /** A spool remembers 200,000 wins of each shard, which fit its heap only while they stay packed. */
+    @Test
+    void summingABatchLeavesItPacked() {
+        List<Notice> batch =
+                Stream.generate(this::batch).limit(5).flatMap(List::stream).toList();
+        Object packed = PackedNotices.of(batch);
+
+        assertThat(WinSums.of((PackedNotices) packed).bytes())
+                .isNotEmpty()
+                .isEqualTo(WinSums.of(batch).bytes());
+        assertThat(packed).extracting("unpacked").isNull();
     }
 
     @Test
