@@ -55,7 +55,7 @@ class UsersTest {
         assertThat(upload("a", "bob").text("members")).isEqualTo("1");
 
         home.commit(new UserCommand.AddMembers(new Members(1, aheadMillis + 5, 0, new long[] {BOB})));
-        home.commit(new UserCommand.SetAudience("a", 1, 1, 0, 0));
+        home.commit(new UserCommand.SetAudience("a", 1, 1, 0, new UserHasher(TestUsers.KEY).fingerprint()));
         erase().expect(200);
         assertThat(members()).isEqualTo("0");
     }
