@@ -87,6 +87,23 @@ class ReplicaTest {
     }
 
     @Test
+    void disksThatWereCopiedWithoutEmptyFoldersOpenAtNewAddresses() throws Exception {
+        cluster.found().start(ALL);
+        cluster.commit(10, 4);
+        cluster.stop(ALL);
+        for (String name : ALL) {
+            Files.delete(new ShardFolder(cluster.disk(name), 0).snapshots());
+            cluster.addMember(name);
+        }
+
+        cluster.start(ALL);
+
+        assertThat(ALL).noneMatch(name -> Files.exists(cluster.disk(name).resolveSibling("damaged")));
+        cluster.commit(1, 4);
+        cluster.assertNothingLost();
+    }
+
+    @Test
     void aFollowerThatNeedsADamagedLogFileCatchesUp() throws Exception {
         cluster.found().start(ALL);
         cluster.commit(1, 4);

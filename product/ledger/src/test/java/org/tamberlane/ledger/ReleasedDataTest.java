@@ -117,6 +117,11 @@ class ReleasedDataTest {
         fleet.start(ALL);
         Stream.of(ALL).forEach(this::awaitDoubtOfTheTime);
         compare();
+
+        fleet.through(ALL[0], "confirm-time", "--back");
+        fleet.awaitReady(ALL);
+        // Going back dates the rates anew, and gives the day that a campaign returns to its present budget.
+        compareReports("campaigns", "wins", "budget-changes");
     }
 
     private void startAndCompare() throws Exception {
@@ -137,7 +142,19 @@ class ReleasedDataTest {
     }
 
     private void compare() throws Exception {
-        for (String report : List.of("campaigns", "spend", "wins", "budget-changes")) {
+        compareReports("campaigns", "spend", "wins", "budget-changes");
+        compareObjects();
+        List<JsonNode> wins = released("wins");
+        int middle = wins.size() / 2;
+        String rest = "/v1/wins?format=jsonl" + days + "&after="
+                + wins.get(middle).path("cursor").asText();
+        assertThat(fleet.json(ALL[0], "GET", rest, ""))
+                .map(this::lasting)
+                .containsExactlyElementsOf(wins.subList(middle + 1, wins.size()));
+    }
+
+    private void compareReports(String... reports) throws Exception {
+        for (String report : reports) {
             List<JsonNode> released = released(report);
             for (String name : ALL) {
                 assertThat(fleet.json(
@@ -151,14 +168,6 @@ class ReleasedDataTest {
                         .containsExactlyElementsOf(released);
             }
         }
-        compareObjects();
-        List<JsonNode> wins = released("wins");
-        int middle = wins.size() / 2;
-        String rest = "/v1/wins?format=jsonl" + days + "&after="
-                + wins.get(middle).path("cursor").asText();
-        assertThat(fleet.json(ALL[0], "GET", rest, ""))
-                .map(this::lasting)
-                .containsExactlyElementsOf(wins.subList(middle + 1, wins.size()));
     }
 
     /** Each stored field of the objects that the API showed at these paths. Releases before format 7 have none. */

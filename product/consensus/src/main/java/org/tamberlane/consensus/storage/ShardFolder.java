@@ -52,6 +52,13 @@ public final class ShardFolder implements Gate.Disk {
         return root.resolve("sm");
     }
 
+    /** Whether the log begins with entry 0, and so needs no snapshot. */
+    boolean logIsUntrimmed() {
+        String[] first =
+                root.resolve("current").toFile().list((_, name) -> name.matches(OPEN_SEGMENT + "0|log_0-\\d+"));
+        return first != null && first.length > 0;
+    }
+
     /** Where Ratis gathers a snapshot that it receives. */
     public Path incoming() {
         return root.resolve("tmp");

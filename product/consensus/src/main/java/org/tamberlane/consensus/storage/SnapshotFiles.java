@@ -50,6 +50,10 @@ public final class SnapshotFiles extends SimpleStateMachineStorage {
 
     @Override
     public void init(RaftStorage storage) throws IOException {
+        if (folder.logIsUntrimmed()) {
+            // A copy of the disk may have left out the empty folder.
+            Files.createDirectories(folder.snapshots());
+        }
         setAsideUnchecked();
         super.init(storage);
     }
