@@ -56,7 +56,7 @@ public final class HostedShard implements Shard {
 
     private static final String NO_MEMBER = "this node is not a member of the ledger";
 
-    private static final String AWAITS_TIME =
+    public static final String AWAITS_TIME =
             "the whole ledger was down, and can't tell for how long; check its clocks and run `ledger confirm-time`";
 
     private static final String LACKS_CLOCKS =
