@@ -406,7 +406,9 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
             books.state().timeline().terms().requireFit(shards);
             noteTime();
             isMigrated = books.state().timeline().format() >= Format.OLDEST_LIVE;
-            formatToWrite = books.state().timeline().formatToWrite();
+            // A restore moves to the newest format, and the reports of clocks that lead to it need that one's fields.
+            formatToWrite =
+                    awaitsRestore ? Format.NEWEST : books.state().timeline().formatToWrite();
             upgradeMark = books.state().upgradeMark();
             noteEpoch();
             noteOwner();

@@ -135,23 +135,8 @@ public final class ShardLeader {
         // The books count majorities by a report's own list, and a replica that lags or refills has an old one.
         List<String> members = log.members();
         if (members.contains(time.replica()) && members.equals(time.members())) {
-            clockReports.add(books.awaitsFirstClocks() ? stated(time) : time, log.electedTerm());
+            clockReports.add(time, log.electedTerm());
         }
-    }
-
-    /** A report that was sent in a backup's format must not set the restored time by that format's rules. */
-    private static TimeCommand.WallTime stated(TimeCommand.WallTime time) {
-        if (time.taken() != TimeCommand.WallTime.Taken.UNSTATED) {
-            return time;
-        }
-        return new TimeCommand.WallTime(
-                time.replica(),
-                time.clocks(),
-                time.seenMillis(),
-                time.members(),
-                time.settings(),
-                time.keyPins(),
-                time.userKey());
     }
 
     private void tick() {

@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -15,10 +16,31 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.Books;
+import org.tamberlane.books.command.ClockReading;
+import org.tamberlane.books.command.CommandCodec;
+import org.tamberlane.books.command.LogEntry;
+import org.tamberlane.books.command.TimeCommand.WallTime;
+import org.tamberlane.escrow.message.KeyPins;
+import org.tamberlane.escrow.wire.Format;
 
 class ShardBooksTest {
     @TempDir
     private Path folder;
+
+    @Test
+    void aNodeThatAwaitsItsRestoreSaysThatItsClocksAreFromBeforeABoot() throws IOException {
+        var shard = AdminEntriesTest.emptyBooks(folder);
+        shard.withBooks(books -> books.apply(new LogEntry(Format.STEADY_TIME, List.of()), _ -> {}));
+        var backup = new ByteArrayOutputStream();
+        ShardBooks.writeHeader(backup, 0, true);
+        shard.capture().books().writeTo(backup);
+        shard.restore(new ByteArrayInputStream(backup.toByteArray()));
+        var report = new WallTime(
+                "a", new ClockReading(1_000, 1, 1), 0, List.of("a"), null, KeyPins.NONE, 0, WallTime.Taken.BEFORE_BOOT);
+
+        assertThat(CommandCodec.decode(shard.encode(List.of(report))).commands())
+                .containsExactly(report);
+    }
 
     @Test
     @Timeout(120)
