@@ -248,16 +248,14 @@ final class Spool {
         return FileChannel.open(segment.copy, CREATE, WRITE);
     }
 
-    /** Appends to a file that is named after the epoch. Only the thread that removes segments may call it. */
-    void keepRefused(long number, long epoch, List<Notice> wins) {
-        Path path = refusedFile == null
-                ? folder.resolve(prefixOf(epoch) + UUID.randomUUID() + REFUSED_SUFFIX)
-                : refusedFile;
+    /** Only the thread that removes segments may call it. */
+    void keepRefused(long number, List<Notice> wins) {
+        Path path = refusedFile == null ? folder.resolve(UUID.randomUUID() + REFUSED_SUFFIX) : refusedFile;
         refusedFile = null;
         try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
             if (file.size() == 0) {
                 sync(folder);
-                LOG.warn("The ledger refuses spooled wins. {} keeps them for the next restore", path);
+                LOG.warn("The ledger refuses spooled wins. {} keeps them for the next start", path);
             }
             write(file, List.of(record(wins, Format.RECORDS)), new AtomicLong(file.size()));
             file.force(false);
@@ -271,25 +269,19 @@ final class Spool {
         }
     }
 
-    /** Makes a segment of each file of wins that another epoch has refused. Returns their numbers, which are negative. */
-    List<Long> adoptRefused(long epoch) {
+    /** Makes a segment of each file of refused wins, before any more are kept. Returns their numbers, which are negative. */
+    List<Long> adoptRefused() {
         List<Long> numbers = new ArrayList<>();
         try (var files = Files.newDirectoryStream(folder, "*" + REFUSED_SUFFIX)) {
             for (Path file : files) {
-                if (!file.getFileName().toString().startsWith(prefixOf(epoch))) {
-                    long number = -1L - numbers.size();
-                    segments.put(number, new Segment(file, Files.size(file)));
-                    numbers.add(number);
-                }
+                long number = -1L - numbers.size();
+                segments.put(number, new Segment(file, Files.size(file)));
+                numbers.add(number);
             }
         } catch (IOException e) {
             LOG.error("Cannot list {}, so refused wins wait for the next start: {}", folder, e.toString());
         }
         return numbers;
-    }
-
-    private static String prefixOf(long epoch) {
-        return "epoch-" + epoch + "-";
     }
 
     /** Makes a page of recent wins. */

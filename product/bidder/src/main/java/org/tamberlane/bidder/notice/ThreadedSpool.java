@@ -60,6 +60,7 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
         this.spool = spool;
         this.control = control;
         recent = new RecentPages(spool);
+        mended.addAll(spool.adoptRefused());
     }
 
     public long bytes() {
@@ -143,13 +144,8 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     }
 
     @Override
-    public void keepRefused(long segment, long epoch, List<Notice> wins) {
-        deleter.execute(() -> spool.keepRefused(segment, epoch, wins));
-    }
-
-    @Override
-    public void offerRefusedTo(long epoch) {
-        deleter.execute(() -> mended.addAll(spool.adoptRefused(epoch)));
+    public void keepRefused(long segment, List<Notice> wins) {
+        deleter.execute(() -> spool.keepRefused(segment, wins));
     }
 
     private void rereadAfter(long millis, long segment) {

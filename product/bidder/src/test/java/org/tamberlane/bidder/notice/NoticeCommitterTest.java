@@ -10,10 +10,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -34,6 +36,7 @@ import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.escrow.notice.NoticeOutcome;
+import org.tamberlane.escrow.wire.Format;
 
 @Timeout(60)
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -113,6 +116,35 @@ class NoticeCommitterTest {
             assertThat(made.largest().getFirst().nanoUsd())
                     .isEqualTo(win(1).bid().reservedNanoUsd());
         });
+    }
+
+    @ParameterizedTest(name = "taken {0} ms after its bid")
+    @ValueSource(longs = {1_000, 600_000})
+    void aSpooledWinThatIsRefusedIsForwardedAgainAtTheNextStart(long millis) throws Exception {
+        var terms = new LedgerTerms(Format.NEWEST, 1, 300_000, 0, win(1).bid().epoch(), 0, 0, List.of());
+        close();
+        var takenBy = new TakenBy(7, win(1).bid().stampMillis() + millis, true);
+        new Spool(0, dataDir).append(1, List.of(List.of(win(1).in(takenBy))));
+
+        for (Receipt receipt : List.of(Receipt.GONE, Receipt.GONE, Receipt.SAVED)) {
+            sent.clear();
+            open();
+            List<Path> offered = files();
+            assertThat(offered).isNotEmpty();
+            while (sent.isEmpty()) {
+                committer.tick("a", 0, terms, nowNanos);
+                Optional.ofNullable(controlTasks.poll(10, TimeUnit.MILLISECONDS))
+                        .ifPresent(Runnable::run);
+            }
+            assertThat(lastForwarded()).containsExactly(win(1));
+            acknowledge(receipt);
+            while (!Collections.disjoint(files(), offered)) {
+                Thread.sleep(5);
+            }
+            close();
+        }
+
+        assertThat(files()).isEmpty();
     }
 
     @Test

@@ -1,6 +1,5 @@
 package org.tamberlane.escrow.notice;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -87,9 +86,6 @@ public final class NoticeCommitter {
     private int mostListed = Claims.MOST_LISTED;
     private boolean hurried;
     private long tickNanos;
-    private LedgerTerms books = LedgerTerms.UNKNOWN;
-    /** Refusals that came before it was known whose they are. */
-    private final List<Runnable> awaitingBooks = new ArrayList<>();
 
     public NoticeCommitter(int shard, SpoolDisk disk, Outbox outbox, RandomGenerator random, long nowNanos) {
         long firstId = random.nextLong(1L << 48);
@@ -133,7 +129,6 @@ public final class NoticeCommitter {
     /** {@code stampMillis} is the newest that the bidder has heard, and {@code terms} came with it. */
     public void tick(String broker, long stampMillis, LedgerTerms terms, long nowNanos) {
         tickNanos = nowNanos;
-        learnBooks(terms);
         throttle.sawStamp(stampMillis, nowNanos);
         bidShare = throttle.update(wins.size(), !pending.isEmpty(), nowNanos);
         boolean overdue = wins.hasWaited(ClaimSender.OVERDUE_NANOS, nowNanos) || pending.needsClaims();
@@ -185,11 +180,7 @@ public final class NoticeCommitter {
             for (PendingWins.Batch batch : forwarded) {
                 List<Receipt> own = receipts.receipts().subList(from, from + batch.wins.size());
                 from += own.size();
-                if (own.contains(Receipt.GONE) && !areKnown(books)) {
-                    awaitingBooks.add(() -> settle(batch, own, tickNanos));
-                } else {
-                    settle(batch, own, nowNanos);
-                }
+                settle(batch, own, nowNanos);
             }
         }
         recount();
@@ -238,29 +229,15 @@ public final class NoticeCommitter {
         return inMemory.get() >= SPOOL_WINS_AT;
     }
 
-    private static boolean areKnown(LedgerTerms terms) {
-        return terms.winWindowMillis() > 0;
-    }
-
-    /** A process knows only one epoch. */
-    private void learnBooks(LedgerTerms terms) {
-        if (!areKnown(books) && areKnown(terms)) {
-            books = terms;
-            pending.offerRefusedTo(terms.epoch());
-            awaitingBooks.forEach(Runnable::run);
-            awaitingBooks.clear();
-        }
-    }
-
+    /** A receipt does not say whose books gave it, so a refused win is kept: they may be the wrong ones. */
     private void settle(PendingWins.Batch batch, List<Receipt> receipts, long nowNanos) {
         if (receipts.contains(Receipt.GONE)) {
             List<Notice> sent = batch.wins.unpack();
             List<Notice> refused = IntStream.range(0, sent.size())
                     .filter(place -> receipts.get(place) == Receipt.GONE)
                     .mapToObj(sent::get)
-                    .filter(this::otherBooksMayTake)
                     .toList();
-            pending.keepRefused(batch, books.epoch(), refused);
+            pending.keepRefused(batch, refused);
         }
         if (receipts.contains(Receipt.DEFERRED)) {
             pending.keepOnly(batch, batch.wins.deferredBy(receipts));
@@ -268,12 +245,6 @@ public final class NoticeCommitter {
         } else {
             pending.committed(batch);
         }
-    }
-
-    /** Its own books refuse no timely win, so that receipt is from new ones, which this process has yet to hear of. */
-    private boolean otherBooksMayTake(Notice refused) {
-        return refused.bid().epoch() != books.epoch()
-                || refused.takenBy().takenStampMillis() - refused.bid().stampMillis() <= books.winWindowMillis();
     }
 
     private void takeNew(TakenBy takenBy, boolean hurry) {

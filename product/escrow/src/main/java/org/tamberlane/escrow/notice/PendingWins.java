@@ -213,14 +213,8 @@ final class PendingWins {
         return next;
     }
 
-    void keepRefused(Batch batch, long epoch, List<Notice> wins) {
-        if (!wins.isEmpty()) {
-            disk.keepRefused(batch.segment == null ? 0 : batch.segment.number, epoch, wins);
-        }
-    }
-
-    void offerRefusedTo(long epoch) {
-        disk.offerRefusedTo(epoch);
+    void keepRefused(Batch batch, List<Notice> wins) {
+        disk.keepRefused(batch.segment == null ? 0 : batch.segment.number, wins);
     }
 
     void committed(Batch batch) {

@@ -32,11 +32,11 @@ public interface SpoolDisk {
     /** All that was read of it is on record. One that could be read only in part is kept, and may be mended. */
     void remove(long segment);
 
-    /** Keeps wins of a segment, or of none if that is 0, that this epoch's books have refused. It precedes their removal. */
-    default void keepRefused(long segment, long epoch, List<Notice> wins) {}
-
-    /** Has {@link #nextMended} give the wins that the books of other epochs have refused. */
-    default void offerRefusedTo(long epoch) {}
+    /**
+     * Keeps refused wins of a segment, or of none if that is 0, for {@link #nextMended} to give after the next start. It
+     * precedes their removal.
+     */
+    default void keepRefused(long segment, List<Notice> wins) {}
 
     /** A removed segment of which more can now be read, or 0 if there is none. */
     default long nextMended() {
