@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -24,6 +25,7 @@ import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.consensus.gate.Origin;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.ledger.backup.Backup;
 import org.tamberlane.ledger.folder.DataDir;
 import org.tamberlane.ledger.link.PeerCall;
 import org.tamberlane.ledger.shard.HostedShard;
@@ -111,6 +113,40 @@ class LedgerTest {
             assertThat(get("a", "/v1/campaigns/c" + i)).containsExactly(answer);
         }
         assertWins(2_000, ALL);
+    }
+
+    @Test
+    void aBackupIsReplacedOnlyByOneThatHasItsWinsAndEdits() throws Exception {
+        Path early = backUp("early");
+        deliver(0, 10);
+        Path restored = backUp("restored");
+        // The books' time moves once a second.
+        Thread.sleep(3_000);
+        fleet.json("a", "PUT", "/v1/advertisers/edited", "{}");
+        Path edited = backUp("edited");
+        fleet.stop(ALL);
+        fleet.wipe(ALL);
+        for (String name : ALL) {
+            fleet.onDisk(name, "restore", restored.toString());
+        }
+        fleet.start(ALL);
+        fleet.awaitReady(ALL);
+        Path next = backUp("next");
+
+        Backup.requireReplaceable(early, next);
+        Backup.requireReplaceable(restored, next);
+        SoftAssertions.assertSoftly(softly -> {
+            softly.assertThatThrownBy(() -> Backup.requireReplaceable(edited, next))
+                    .hasMessageContaining("history that this ledger lacks");
+            softly.assertThatThrownBy(() -> Backup.requireReplaceable(restored, early))
+                    .hasMessageContaining("history that this ledger lacks");
+        });
+    }
+
+    private Path backUp(String name) throws Exception {
+        Path file = folder.resolve(name + ".backup");
+        fleet.through("a", "backup", file.toString());
+        return file;
     }
 
     @Test

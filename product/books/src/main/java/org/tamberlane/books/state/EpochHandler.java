@@ -115,7 +115,7 @@ final class EpochHandler {
         int known = campaigns.all().size();
         int epoch;
         if (timeline.format() >= Format.RECORDS) {
-            long foreignFrom = Math.max(leases.nextId(), backupMillis * LEASE_IDS_PER_SECOND / 1000);
+            long foreignFrom = leaseBound(leases, timeline);
             boolean clockIsBehind = leaseFloor <= foreignFrom;
             long firstLease =
                     leases.expireAll(clockIsBehind ? foreignFrom + leasesToSkip(restore, foreignFrom) : leaseFloor);
@@ -149,6 +149,10 @@ final class EpochHandler {
             users.afterRestore(timeline.restoreWait.leastVersion());
         }
         return new Result.Restored(epoch, backupMillis, restoreMillis);
+    }
+
+    static long leaseBound(Leases leases, Timeline timeline) {
+        return Math.max(leases.nextId(), timeline.wallMillis() * LEASE_IDS_PER_SECOND / 1000);
     }
 
     /** Only chance can part two such restores. Each takes a small share of the ids that are left, so they never run out. */

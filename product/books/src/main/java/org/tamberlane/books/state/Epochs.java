@@ -107,14 +107,14 @@ final class Epochs {
     }
 
     /** Oldest first. */
-    List<EpochSpan> spans() {
+    List<EpochSpan> spans(long leaseBound) {
         List<EpochSpan> spans = new ArrayList<>();
         long tag = foundingTag;
         for (Restore next : restores) {
-            spans.add(new EpochSpan(tag, next.winLogEnd()));
+            spans.add(new EpochSpan(tag, next.winLogEnd(), next.foreignFromLease()));
             tag = next.tag();
         }
-        spans.add(new EpochSpan(tag, Long.MAX_VALUE));
+        spans.add(new EpochSpan(tag, Long.MAX_VALUE, leaseBound));
         return spans;
     }
 

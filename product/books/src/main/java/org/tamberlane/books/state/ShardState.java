@@ -212,7 +212,7 @@ public final class ShardState {
 
     /** Oldest first. */
     public List<EpochSpan> epochs() {
-        return epochs.spans();
+        return epochs.spans(EpochHandler.leaseBound(leases, timeline));
     }
 
     /** How far a broker has come once it has applied a reply given now. */

@@ -140,19 +140,33 @@ public final class Backup {
         if (was.epochs.isEmpty()) {
             return;
         }
-        List<List<EpochSpan>> now = descentOf(next).epochs;
+        Descent is = descentOf(next);
+        List<List<EpochSpan>> now = is.epochs;
         for (int shard = 0; shard < was.epochs.size(); shard++) {
             if (shard >= now.size() || Collections.disjoint(tags(was.epochs.get(shard)), tags(now.get(shard)))) {
                 throw notReplaced(old, "is a backup of another ledger, or of this one before it was founded anew");
             }
-            long tag = was.epochs.get(shard).getLast().tag();
             long end = shard < was.shards.size() ? was.shards.get(shard).winLogEnd() : 0;
-            // Older restores noted no end.
-            if (now.get(shard).stream().skip(1).noneMatch(span -> span.tag() == Bid.UNTAGGED && tag == Bid.UNTAGGED)
-                    && now.get(shard).stream().noneMatch(span -> span.tag() == tag && span.winLogEnd() >= end)) {
-                throw notReplaced(old, "has history that this ledger lacks, as after the restore of an older backup");
+            if (is.shards.get(shard).winLogEnd() < end
+                    || !reaches(now.get(shard), was.epochs.get(shard).getLast(), end)) {
+                throw notReplaced(
+                        old, "has history that this ledger lacks, as after going back to an older backup or disk");
             }
         }
+    }
+
+    /** Whether these epochs have all of a backup's last one, whose win log ends there. */
+    private static boolean reaches(List<EpochSpan> epochs, EpochSpan last, long winLogEnd) {
+        // Older restores noted no end.
+        if (last.tag() == Bid.UNTAGGED && epochs.stream().skip(1).anyMatch(span -> span.tag() == Bid.UNTAGGED)) {
+            return true;
+        }
+        // The running epoch is not judged by its time, which an operator may have taken back.
+        return epochs.getLast().tag() == last.tag()
+                || epochs.stream()
+                        .anyMatch(span -> span.tag() == last.tag()
+                                && span.winLogEnd() >= winLogEnd
+                                && span.leaseBound() >= last.leaseBound());
     }
 
     private static UserError notReplaced(Path file, String why) {
