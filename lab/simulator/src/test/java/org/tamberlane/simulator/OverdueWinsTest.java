@@ -10,10 +10,12 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.report.DaySpend;
@@ -200,6 +202,52 @@ class OverdueWinsTest {
         assertItIsCharged();
     }
 
+    /** The ledger hears the broker between its two silences, but the bidder's link is still down then. */
+    @ParameterizedTest
+    @ValueSource(longs = {1_000, 2_500, 3_000, 4_000})
+    void soItIsIfItsBrokerWasAlsoSilentWhileItsOwnLinkWas(long firstSilentAfterMillis) {
+        bidLateInAPeriodAndCut();
+        Node broker = itsBroker;
+        Filter bidderIsCut = (from, to, _) -> from.equals(bidder) || to.equals(bidder);
+        Filter brokerIsCut = (from, to, _) -> from.equals(broker) && to instanceof LedgerNode;
+        world.network().add((from, to) -> from.equals(bidder) && !to.equals(broker));
+        run(Duration.ofMillis(9_900));
+
+        world.network().addFilter(bidderIsCut);
+        bidder.take(new Notice(Notice.Kind.WIN, won, DOLLAR, 0), _ -> {});
+        run(Duration.ofMillis(firstSilentAfterMillis));
+        world.network().addFilter(brokerIsCut);
+        run(Duration.ofMillis(8_000 - firstSilentAfterMillis));
+        world.network().removeFilter(brokerIsCut);
+        run(Duration.ofMillis(1_300));
+        world.network().removeFilter(bidderIsCut);
+        world.network().addFilter(brokerIsCut);
+        run(Duration.ofMillis(9_300));
+        world.network().removeFilter(brokerIsCut);
+        run(ofSeconds(5));
+
+        assertItIsCharged();
+    }
+
+    /** Both times run from the end of the window of a period's first bid, whose money waits longest. */
+    @ParameterizedTest
+    @CsvSource({"bidder, 12, 21500", "broker, 0, 21500", "broker, 11, 21500", "broker, 15, 25500", "broker, 17, 27500"})
+    void lostMoneyWaitsForAnotherNodeOnlyUntilABrokersLeaseExpires(String role, int diesAtSeconds, long freeAtMillis) {
+        bidAndCutAt(stamp -> stamp % 5_000 >= 100 && stamp % 5_000 < 500);
+        run(ofSeconds(10 + diesAtSeconds));
+        List<? extends Node> nodes = role.equals("bidder") ? world.bidders() : world.brokers();
+        nodes.stream()
+                .filter(node -> !node.equals(itsBroker))
+                .findFirst()
+                .orElseThrow()
+                .crash();
+        assertThat(spend().heldNanoUsd()).isPositive();
+
+        run(Duration.ofMillis(freeAtMillis).minusSeconds(diesAtSeconds));
+
+        assertThat(spend().heldNanoUsd()).isZero();
+    }
+
     /** The slow reading stands for a spool of millions. */
     @ParameterizedTest
     @ValueSource(longs = {2, 60_000})
@@ -327,11 +375,15 @@ class OverdueWinsTest {
     }
 
     private void bidLateInAPeriodAndCut() {
+        bidAndCutAt(stamp -> stamp % 5_000 >= 4_500);
+    }
+
+    private void bidAndCutAt(LongPredicate isStamp) {
         setBudget(100);
         run(ofSeconds(5));
         do {
             run(Duration.ofMillis(100));
-        } while (bidder.newestStampMillis(0) % 5_000 < 4_500);
+        } while (!isStamp.test(bidder.newestStampMillis(0)));
         won = bidder.bid(ID);
         setBudget(0);
     }

@@ -2,6 +2,7 @@ package org.tamberlane.books.state;
 
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Collection;
 import java.util.function.IntUnaryOperator;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.Windows;
@@ -94,7 +95,13 @@ final class SilentLeases {
     }
 
     /** Whether a broker that still counts as connected is silent or catching up. Its bidders may have any lease's wins. */
-    boolean anyMayBringWins() {
+    boolean anyMayBringWins(Collection<BrokerLease> leases) {
+        // The record of a broker that keeps falling silent ends in the middle of a silence.
+        for (BrokerLease lease : leases) {
+            if (!lease.ended && timeline.ledgerMillis() - lease.renewedMillis >= SILENCE_MILLIS) {
+                return true;
+            }
+        }
         return any() && byLease.values().stream().anyMatch(each -> each.caughtUpMillis != EXPIRED);
     }
 

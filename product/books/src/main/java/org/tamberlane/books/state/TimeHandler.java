@@ -99,7 +99,7 @@ final class TimeHandler {
                 timeline.medianClock.step(millis, timeline.format());
             }
             boolean awaits = step.awaitsBrokers() && timeline.format() >= Format.AWAITED_BROKERS;
-            advance(millis, awaits && claimants.silent.anyMayBringWins());
+            advance(millis, awaits && claimants.silent.anyMayBringWins(leases.all()));
             users.expire(timeline.ledgerMillis());
             campaigns.calendar.advance(Math.min(millis, MOST_CALENDAR_MILLIS) * Calendar.CAMPAIGNS_PER_MILLI);
             if (timeline.format() >= Format.RECORDS) {
