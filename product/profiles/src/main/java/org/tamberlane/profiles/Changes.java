@@ -71,6 +71,9 @@ final class Changes {
                         .add(each);
             }
         }
+        for (Batch.ErasedEntry each : batch.erased()) {
+            erasedTailsOf(each.user()).add(each.tail());
+        }
         for (Members page : batch.members()) {
             var entry = new Entry(page.list(), Profile.tail(page.wallMillis(), 0));
             LongStream.of(page.users()).forEach(user -> touch(user).add(entry));
@@ -103,8 +106,7 @@ final class Changes {
         }
         others.remove(0L);
         for (long other : others) {
-            touch(other);
-            erasedTailsByUser.computeIfAbsent(other, _ -> new HashSet<>()).addAll(tails);
+            erasedTailsOf(other).addAll(tails);
         }
     }
 
@@ -205,6 +207,11 @@ final class Changes {
         return hours == 0
                 ? entry.head != Profile.ERASED && !isListInUse.test(entry.head)
                 : Profile.wallMillis(entry.tail) + TimeUnit.HOURS.toMillis(hours) < wallMillis;
+    }
+
+    private Set<Long> erasedTailsOf(long user) {
+        touch(user);
+        return erasedTailsByUser.computeIfAbsent(user, _ -> new HashSet<>());
     }
 
     private List<Entry> touch(long user) {

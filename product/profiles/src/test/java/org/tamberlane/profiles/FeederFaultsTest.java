@@ -112,6 +112,25 @@ class FeederFaultsTest implements Feeder.Source, Store {
         KnownIssues.expectToFail(() -> assertThat(head).isEqualTo(WIN.getFirst().head()));
     }
 
+    @Test
+    void anErasedWinLeavesItsOtherIdThoughTheErasedIdsProfileWasLost() throws Exception {
+        long erased = 0x9E3779B97F4A7C15L;
+        Batch.Impression shared = WIN.getFirst();
+        var link =
+                new Batch.Impression(1, Profile.head(Profile.key(erased), 24), Profile.tailOfLink(NOW, erased), 16, 0);
+        var own = new Batch.Impression(1, shared.head(), Profile.tail(NOW, 1), 16, 0);
+        next = new Batch(
+                0, "", at(2), true, NOW, 0, Catalog.EMPTY, List.of(), List.of(shared, link, own), List.of(), false);
+        feeder.feed();
+
+        var gone = List.of(new Batch.ErasedEntry(1, shared.tail()), new Batch.ErasedEntry(1, link.tail()));
+        next = new Batch(
+                0, "", at(1), true, NOW, 0, null, List.of(new Erasure(erased, NOW)), List.of(), List.of(), false, gone);
+        feeder.feed();
+        assertThat(profiles.get(1L)).hasSize(Profile.ENTRY_BYTES);
+        assertThat(Profile.tailAt(profiles.get(1L), 0)).isEqualTo(own.tail());
+    }
+
     private long firstHeadAfterAWinAndAnErasureOf(long wallMillis) throws Exception {
         var win = new Batch.Impression(1, WIN.getFirst().head(), Profile.tail(NOW + 10, 0), 16, 0);
         next = new Batch(0, "", at(1), true, NOW, 0, Catalog.EMPTY, List.of(), List.of(win), List.of(), false);

@@ -3,9 +3,11 @@ package org.tamberlane.ledger.users;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.tamberlane.admin.shard.Shard;
@@ -254,6 +256,17 @@ public final class UserFeed {
         var catalog = new Catalog(audiences.stream()
                 .map(each -> new Catalog.Item(each.key(), each.listInForce(), each.serial(), each.endsWallMillis()))
                 .toList());
+        List<Batch.Impression> impressions = new ArrayList<>();
+        Set<Batch.ErasedEntry> erased = new LinkedHashSet<>();
+        reads.stream().flatMap(read -> read.wins().stream()).forEach(win -> {
+            Batch.Impression entry = win.impression();
+            if (win.users().stream()
+                    .noneMatch(user -> users.erasures().coversWin(user, win.bidMillis(), win.isBeforeTurn()))) {
+                impressions.add(entry);
+            } else if (win.users().size() > 1) { // A store that is fed again may have it under the other ids.
+                erased.add(new Batch.ErasedEntry(entry.user(), entry.tail()));
+            }
+        });
         return new Batch(
                 ask.id(),
                 "",
@@ -265,14 +278,9 @@ public final class UserFeed {
                 fingerprint,
                 catalog.digest() == ask.catalogDigest() ? null : catalog,
                 erasures,
-                reads.stream()
-                        .flatMap(read -> read.wins().stream())
-                        .filter(win -> win.users().stream()
-                                .noneMatch(
-                                        user -> users.erasures().coversWin(user, win.bidMillis(), win.isBeforeTurn())))
-                        .map(CappedWins.Win::impression)
-                        .toList(),
+                impressions,
                 members,
-                users.copies().areAwaited());
+                users.copies().areAwaited(),
+                List.copyOf(erased));
     }
 }

@@ -18,6 +18,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param fingerprint of the key under which that node hashes ids
  * @param catalog null if the sender has it
  * @param mayLackErasures the books were restored, and some profiles node has yet to hand in its copy
+ * @param erased the entries of those wins in it that had several ids, and that an erasure covers
  */
 public record Batch(
         long id,
@@ -30,7 +31,35 @@ public record Batch(
         List<Erasure> erasures,
         List<Impression> impressions,
         List<Members> members,
-        boolean mayLackErasures) {
+        boolean mayLackErasures,
+        List<ErasedEntry> erased) {
+
+    public Batch(
+            long id,
+            String refusal,
+            Progress next,
+            boolean hasAllWins,
+            long wallMillis,
+            long fingerprint,
+            @Nullable Catalog catalog,
+            List<Erasure> erasures,
+            List<Impression> impressions,
+            List<Members> members,
+            boolean mayLackErasures) {
+        this(
+                id,
+                refusal,
+                next,
+                hasAllWins,
+                wallMillis,
+                fingerprint,
+                catalog,
+                erasures,
+                impressions,
+                members,
+                mayLackErasures,
+                List.of());
+    }
 
     /**
      * A win as an entry of a profile.
@@ -39,6 +68,9 @@ public record Batch(
      * @param lostFromMillis its bid's time if books that a restore lost may have fed it too, with another notice's date. Else zero
      */
     public record Impression(long user, long head, long tail, int most, long lostFromMillis) {}
+
+    /** A win or a link that a store may have from before, with no link left that leads to it from the erased id. */
+    public record ErasedEntry(long user, long tail) {}
 
     public static Batch refusing(long id, String reason) {
         return new Batch(id, reason, Progress.NONE, false, 0, 0, null, List.of(), List.of(), List.of(), false);
@@ -61,7 +93,8 @@ public record Batch(
                 erasures,
                 List.of(),
                 List.of(),
-                mayLackErasures);
+                mayLackErasures,
+                erased);
     }
 
     public byte[] encode() {
@@ -84,6 +117,7 @@ public record Batch(
                 .list(members, Members::write)
                 .list(impressions, (out, each) -> out.number(each.lostFromMillis))
                 .flag(mayLackErasures)
+                .list(erased, (out, each) -> out.number(each.user).number(each.tail))
                 .toBytes();
     }
 
@@ -102,15 +136,19 @@ public record Batch(
                 in.list(item -> new Impression(item.number(), item.number(), item.number(), item.index(), 0)),
                 in.list(Members::read),
                 false);
-        return in.atEnd() ? batch : batch.withAdded(in.list(WireReader::amount), !in.atEnd() && in.flag());
+        return in.atEnd() ? batch : batch.withAdded(in);
     }
 
-    private Batch withAdded(List<Long> millis, boolean lacks) {
+    private Batch withAdded(WireReader in) {
+        List<Long> millis = in.list(WireReader::amount);
+        boolean lacks = !in.atEnd() && in.flag();
+        List<ErasedEntry> gone =
+                in.atEnd() ? List.of() : in.list(item -> new ErasedEntry(item.number(), item.number()));
         List<Impression> dated = new ArrayList<>();
         for (Impression each : impressions) {
             dated.add(new Impression(each.user, each.head, each.tail, each.most, millis.get(dated.size())));
         }
         return new Batch(
-                id, refusal, next, hasAllWins, wallMillis, fingerprint, catalog, erasures, dated, members, lacks);
+                id, refusal, next, hasAllWins, wallMillis, fingerprint, catalog, erasures, dated, members, lacks, gone);
     }
 }
