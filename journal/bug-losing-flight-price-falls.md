@@ -12,6 +12,6 @@
 
 **Tests.** The script, which failed first, now keeps $10. `daily_lowest_cost_keeps_full_price` still falls, to between $9.42 and $9.55 in 103 s.
 
-**Cost.** A small flight's price begins to fall only after its first win is heard.
+**A relative,** which b3ad4fd6 has too. In `daily_unwon_bids_lower_price`, `even` campaigns of $5 a day bid for 15 s on that exchange, and win nothing. With no more traffic, two of three fell from $40 to about $31. Their open bids alone took their lead. So `PriceController` now lowers no price without a recent win. That script failed first, and `LowestCostTest` still passes.
 
-**Relatives.** On that exchange an `even` campaign of $5 a day fell from $40 to $32 in 160 s, with no win and no traffic after the first 15 s. That was one run, and b3ad4fd6 did the same.
+**Cost.** A price begins to fall only once a win is heard, which is late on an exchange that bills late.

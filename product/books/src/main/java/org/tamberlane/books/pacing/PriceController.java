@@ -72,6 +72,8 @@ final class PriceController {
         double byHold = HELD_SPEED * Math.log((double) (money.awaiting() + 1) / unspent / MOST_HELD);
         double surprise = excess * excess / variance / (TELLING_ERRORS * TELLING_ERRORS);
         double share = Math.clamp(Math.max(surprise, throttled), CALM_SHARE, 1);
-        return Math.clamp(Math.max(share * byPlan, byHold), -MOST_SPEED, MOST_SPEED);
+        // Only wins show that a price is high enough. Without any, the lead is taken by bids that may all have lost.
+        double least = money.awaited().hasRecentWins() ? -MOST_SPEED : 0;
+        return Math.clamp(Math.max(share * byPlan, byHold), least, MOST_SPEED);
     }
 }
