@@ -259,8 +259,8 @@ public sealed interface GroupCommand extends Command {
     }
 
     private static void writeKeepsDates(WireWriter out, boolean keepsDates) {
-        if (keepsDates && out.has(Format.ENDED_DATES)) {
-            out.flag(true);
+        if (out.has(Format.ENDED_DATES)) {
+            out.flag(keepsDates);
         }
     }
 
