@@ -18,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.CommandCodec;
@@ -385,6 +386,25 @@ class OpenBidsAtRestoreTest {
         open.forEach(bid -> story.win(bid, 1));
         assertThat(story.wins).hasSize(1);
         assertThat(story.spend().refused()).isEqualTo(new Refused(2 * DOLLAR, 0));
+    }
+
+    @ParameterizedTest(name = "{0} ms old at the backup, under revision {1}")
+    @CsvSource({"250000, 1, SAVED", "3000000, 1, SAVED", "250000, 0, GONE"})
+    void aLostWinIsChargedForAHorizonAfterTheRestoreHoweverOldItsBidWas(long ageMillis, int revision, Receipt receipt)
+            throws IOException {
+        List<Bid> lost = bids(story.holder().want(2), 2);
+        story.pass(ageMillis);
+
+        restore(backUp(), NOON + ageMillis);
+        story.apply(new TimeCommand.Step(story.books.state().timeline().ledgerMillis(), 1, false, true, revision));
+        story.pass(HOUR - 5_000);
+        reload();
+
+        assertThat(Stream.of(lost.getFirst(), lost.getFirst()).map(bid -> story.win(bid, 1)))
+                .containsOnly(receipt);
+        story.pass(5_000);
+        assertThat(story.win(lost.getLast(), 1)).isEqualTo(Receipt.GONE);
+        assertThat(story.charged()).isEqualTo(receipt == Receipt.SAVED ? 1 : 0);
     }
 
     @Test

@@ -261,6 +261,12 @@ final class RestoreWait {
 
     /** The horizon may not pass this stamp. */
     long horizonLimitMillis() {
+        if (stage != Stage.NO_RESTORE
+                && timeline.revision >= Format.RENEWED_HORIZON_REVISION
+                && timeline.ledgerMillis() - startMillis < timeline.settings().horizonMillis()) {
+            // Any win that the backup would have taken may be lost, and has a whole horizon in which to come again.
+            return timeline.oldestStampMillis();
+        }
         return stage == Stage.WINDOW ? openFromMillis : Long.MAX_VALUE;
     }
 

@@ -287,6 +287,9 @@ public final class Format {
     /** A refused win of a date that a restore skipped counts against that date's budget. */
     public static final int SKIPPED_BUDGETS_REVISION = 1;
 
+    /** The horizon stands still for its own length after a restore. */
+    public static final int RENEWED_HORIZON_REVISION = 1;
+
     /** The newest that this build knows. */
     public static final int REVISION = 1;
 
