@@ -37,6 +37,7 @@ import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.knownissues.KnownIssues;
 
 @Timeout(60)
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -145,6 +146,26 @@ class NoticeCommitterTest {
         }
 
         assertThat(files()).isEmpty();
+    }
+
+    @ParameterizedTest(name = "its sector is lost: {0}")
+    @ValueSource(booleans = {false, true})
+    void aWinThatHadNoAnswerOutlastsAKill(boolean isDamaged) throws Exception {
+        Path page = dataDir.resolve("notices-0/000000000000000001.recent");
+        submit(win(1));
+        tick("a", 0, 0);
+        while (!Files.exists(page) || Files.size(page) == 0) {
+            Thread.sleep(5);
+        }
+        close();
+        if (isDamaged) {
+            Files.write(page, new byte[Math.toIntExact(Files.size(page))]);
+        }
+
+        List<Notice> read = new Spool(0, dataDir).read(1);
+
+        KnownIssues.expectToFailIf(
+                isDamaged, () -> assertThat(read).map(Notice::bid).containsExactly(win(1).bid()));
     }
 
     @Test

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.escrow.message.KeyPins;
 import org.tamberlane.escrow.message.LedgerTerms;
+import org.tamberlane.knownissues.KnownIssues;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.setup.Credentials;
 
@@ -144,6 +145,17 @@ class KeyCheckTest {
 
         assertThat(late.whyNoBids()).isEmpty();
         assertThat(late.inForce().get().hasEveryKey()).isFalse();
+    }
+
+    @Test
+    void norDoesOneThatIsCutOffThroughoutARotation() throws IOException {
+        KeyCheck cutOff = open("old");
+        cutOff.hearLedger(0, pinsInFile());
+
+        rotate(open("other"));
+
+        KnownIssues.expectToFail(
+                () -> assertThat(cutOff.inForce().get().hasEveryKey()).isFalse());
     }
 
     @Test
