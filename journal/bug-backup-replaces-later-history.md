@@ -10,6 +10,9 @@
 
 **Relatives, from reading.** A fleet that was restored for a drill replaces the real fleet's backup in the same way.
 
-**Fix.** In each shard the running ledger must descend from the file's last epoch, and have all of its win log. That costs one more read of the old file. A file that is ahead only by edits is still replaced.
+**Fix.** In each shard the running ledger must descend from the file's last epoch, and have all of its win log. That costs one more read of the old file.
+A file that was ahead only by edits was still replaced. A restore notes a bound on lease ids, which rises with the backup's time, so a file whose bound is higher is now kept too, even if nothing happened in between. That time moves once a second.
+
+**Test.** `LedgerTest.aBackupIsReplacedOnlyByOneThatHasItsWinsAndEdits`, which failed without the second part.
 
 **Script.** `ops_backup_replaces_later_history`.

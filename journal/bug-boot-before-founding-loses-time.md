@@ -18,4 +18,4 @@ Those stale reports passed for two witnesses, and the third began to count from 
 
 **Cost.** A byte in each report, `FRESH_COUNTS`.
 
-**Still open.** A follower that restores a backup of format 7 sends its first reports in that format, which lacks the byte. So the race remains if its machine boots between that `ledger restore` and its start.
+**After a restore.** A follower that restored a backup of format 7 sent its first reports in that format, which lacks the byte. A node that awaits its restore now writes the newest format. `ShardBooksTest` failed without that.

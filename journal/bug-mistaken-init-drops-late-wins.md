@@ -1,6 +1,6 @@
 # A mistaken `ledger init` still deletes spooled wins that came late
 
-**Found by** an independent tester, a model. It is open.
+**Found by** an independent tester, a model.
 
 **Promise.** A spooled win is kept until it is on record, and one that other books refuse waits in a `.refused` file for the next restore.
 
@@ -11,5 +11,11 @@
 **Wrong guesses.** Timely wins in a long billing window are kept.
 
 **Relatives.** It is what is left of [this bug](bug-mistaken-init-empties-spools.md). From reading, the restore of too old a backup does the same to a bidder that was not stopped.
+
+**Fix.** Every forwarded win that gets `GONE` is kept. A receipt does not name its books, so the bidder no longer guesses them.
+
+**Test.** `NoticeCommitterTest.aSpooledWinThatIsRefusedIsForwardedAgainAtTheNextStart`, which found no file without the fix.
+
+**Cost.** Wins that their own books rightly refuse stay on disk too, until an operator deletes the file.
 
 **Script.** `ops_mistaken_init_drops_late_wins`.

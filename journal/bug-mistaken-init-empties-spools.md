@@ -11,6 +11,8 @@ The spool was empty, and none of the wins was on record. Without the `init` all 
 
 **Relatives, from reading.** A bidder that is started once with another fleet's files loses its spool too. So does one that meets the restore of too old a backup, before the right one is restored.
 
-**Fix.** A bidder writes forwarded wins that get `GONE` to a `.refused` file named after the refusing epoch, and offers them again to any other epoch. Those that no ledger takes stay on disk, and count as refused again after each restore.
+**Fix.** A bidder writes forwarded wins that get `GONE` to a `.refused` file, and offers them again at each start. At first it went by the epoch that it knew, which [lost late wins](bug-mistaken-init-drops-late-wins.md) and [missed a disk's return](bug-returned-disk-misses-refused-wins.md).
+
+**Still open.** A win that is only in memory, since the disk takes no writes, can't be kept (`SpoolTest`). Its exchange got 503.
 
 **Script.** `ops_mistaken_init_empties_spools`.

@@ -15,9 +15,9 @@ We then let the first clocks that agree after a restore take it back, by the cod
 A node is ready before those clocks are heard, so its answers could change a second later. And a restore under slow clocks would open past days that no operator had asked for.
 
 **Fix.** A backup with a false date and a restore under slow clocks give the same input, so neither time is believed. If the first clocks that agree are over 10 s behind the backup, the shard waits as after a long outage.
-`confirm-time --back` ends that, and so do clocks that are corrected to within 15 minutes after the backup. `ledger restore` says so. This was the tester's suggestion.
-At first a backup of format 7 escaped this, as followers sent their first reports in its format. `ReleasedDataTest` caught that, and the leader now marks them.
+`confirm-time --back` ends that, and so do clocks that are corrected to within 15 minutes after the backup. This was the tester's suggestion.
+At first a backup of format 7 escaped this, as followers sent their first reports in its format. `ReleasedDataTest` caught that, and they now use the newest.
 
-**Tests.** `FalseDateTest.aRestoreGrantsNothingOnItsBackupsFalseDateAndLeavesItOnceTheClocksAreConfirmed`. The script now confirms the time if the ledger asks for that, and `ops_restore_on_slow_clock_opens_budget` corrects its clock. `ReleasedDataTest` expects the wait.
+**Tests.** `FalseDateTest.aRestoreGrantsNothingOnItsBackupsFalseDateAndLeavesItOnceTheClocksAreConfirmed`. The script now confirms the time if the ledger asks for that, and `ops_restore_on_slow_clock_opens_budget` corrects its clock. `ReleasedDataTest` expects the wait, compares all, confirms the time, and awaits readiness.
 
 **Cost.** A restore under slow clocks no longer bids at once. A node may be ready for a moment before it hears the clocks, while bidding is still stopped.

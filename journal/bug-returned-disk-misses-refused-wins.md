@@ -1,6 +1,6 @@
 # Refused wins are never offered to their own ledger when it returns
 
-**Found by** an independent tester, a model. It is open.
+**Found by** an independent tester, a model.
 
 **Promise.** A spooled win is kept and forwarded until it is on record, however long that takes.
 
@@ -11,5 +11,11 @@
 **Wrong guesses.** It does not show if the bidder is started once more against the wrong books, since it then files the wins under their epoch.
 
 **Relatives.** It is what is left of [this bug](bug-mistaken-init-empties-spools.md). From reading, a running bidder that reaches another fleet's broker for a moment does the same.
+
+**Fix.** The file names no epoch, and every start offers it again.
+
+**Test.** `NoticeCommitterTest.aSpooledWinThatIsRefusedIsForwardedAgainAtTheNextStart`, which waited in vain without the fix.
+
+**Cost.** Wins that no ledger takes count as refused again at each start of their bidder.
 
 **Script.** `ops_returned_disk_misses_refused_wins`.

@@ -11,6 +11,6 @@ That took 0.2 s with a broker up. With none it lasted as long as the outage, whi
 
 **Relatives, from reading.** A running bidder that is cut off throughout a rotation goes by its old pins in the same way.
 
-**Fix.** A bidder answers 503 to every token that it can't verify until it has heard pins. The bidder that is cut off throughout a rotation is not covered.
+**Fix.** A bidder answers 503 to every token that it can't verify until it has heard pins. The bidder that is cut off throughout a rotation is not covered (`KeyCheckTest`). That needs pins to grow stale, and then every forged notice would get 503 in an outage.
 
 **Script.** `keys_returning_bidder_refuses_wins`.

@@ -4,7 +4,8 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 
 ## Wins and money
 
-- A `*.recent` page has no copy until the next start has read it, so a kill and a bad sector together lose wins that had no answer yet. Nor has it sums, nor has an older build's file, so those claim nothing while they can't be read.
+- A `*.recent` page has no sums, nor has an older build's spool file, so those claim nothing while they can't be read.
+- `ledger backup` replaces a backup that is ahead only by edits, if it is less than a second later than the one restored, or the ledger is on an old disk. It also does so once a ledger on an old disk has as many wins again.
 - A long bid whose win window was shortened since gets no further grace while another broker is silent.
 - A win is lost with its bidder's disk, or when a drain gives up after 25 s with neither disk nor ledger taking it.
 - A bidder that has not heard the ledger since its start charges a doubted price at its bid.
