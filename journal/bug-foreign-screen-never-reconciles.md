@@ -10,6 +10,6 @@ Found by an independent tester, a model. State: Fixed. It is the rest of [an ear
 
 **Fix.** The books keep such a win's bill in `Stated`, so its row lists that, and a correction takes back just as much. The bidder marks these notices, so that older entries replay as they did.
 
-**Tests.** `MultiplierTest`, written with the fix, a mutant in the simulator's `RATES` scenario, and the script.
+**Tests.** `MultiplierTest`, written with the fix, a mutant in the simulator's `MULTIPLIERS` scenario, and the script.
 
 **Cost.** Format `STATED_MULTIPLIERS`, and about 7 more bytes in the books for each such win. Rows from before keep their estimates.

@@ -12,6 +12,6 @@ Found by an independent tester, a model. State: Fixed.
 
 **Fix.** A notice carries its stated multiplier where that matters, and the charge is limited by the bid for so many impressions. A win that may be repriced keeps the multiplier, in `Stated`. `RecordedWin.complete` joins one notice's price to another's multiplier, in either order.
 
-**Tests.** `MultiplierTest`, written with the fix, and the script. The simulator's `RATES` scenario bills some wins for half an impression, and has a mutant without the limit. It does not join two notices.
+**Tests.** `MultiplierTest`, written with the fix, and the script. The simulator's `MULTIPLIERS` scenario bills some wins for half an impression, and has a mutant without the limit. It does not join two notices.
 
 **Cost.** Format `STATED_MULTIPLIERS`, and about 15 more bytes in the books for each unpriced screen. A joined cost is rounded up twice, so it can be a little above the exact one: a nano-dollar, unless more was billed than reserved. A win that is refused past the horizon is not joined. A bidder that does not know its shard to be at format 8 sends no multiplier.

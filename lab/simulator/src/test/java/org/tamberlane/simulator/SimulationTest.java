@@ -71,6 +71,7 @@ class SimulationTest {
         "STARVED, 3, WINS_SPOOLED",
         "HUGE_TOTALS, 3, WINS",
         "RATES, 1, WINS",
+        "MULTIPLIERS, 1, WINS",
         "PRICES, 10, WINS",
         "MODELS, 10, FAULTS",
         "MANY_DAYS, 3, WINS",

@@ -49,9 +49,11 @@ final class RatesScript extends Script implements Observer {
     private final Map<String, Long> billedByBid = new HashMap<>();
     private final Map<String, Long> costByBid = new HashMap<>();
     private final Map<String, Long> priceByCampaign = new HashMap<>();
+    private final boolean statesMultipliers;
     private int unanswered;
 
-    RatesScript(Setup setup) {
+    /** @param statesMultipliers some wins are billed for half an impression, and some notices say that they lack a multiplier */
+    RatesScript(Setup setup, boolean statesMultipliers) {
         super(
                 setup,
                 new Layout(
@@ -61,6 +63,7 @@ final class RatesScript extends Script implements Observer {
                         50,
                         NOON_MILLIS,
                         new BooksSettings(Duration.ofSeconds(5), Duration.ofMinutes(10))));
+        this.statesMultipliers = statesMultipliers;
         world.observe(books);
         world.observe(this);
     }
@@ -154,14 +157,14 @@ final class RatesScript extends Script implements Observer {
         if (dice.chance(0.8)) {
             long bidCpm = 1000 * bidNanos;
             long cpm = dice.chance(0.4) ? bidCpm : dice.between(1, dice.chance(0.1) ? 2 * bidCpm : bidCpm);
-            // Some are billed for half an impression.
-            long parts = cpm % 7 == 0 ? 2 : 1;
+            long parts = statesMultipliers && cpm % 7 == 0 ? 2 : 1;
             billedByBid.put(bid.id(), exactly(cpm, 1, parts * 1000, RoundingMode.CEILING));
             costByBid.put(bid.id(), exactly(cpm, rate, parts * 1000 * Rates.OF_DOLLAR, RoundingMode.CEILING));
             if (dice.chance(0.3)) {
                 send(Notice.Kind.UNPRICED_WIN, bid, bidCpm, rate, 0);
             } else if (cpm % 3 == 0) {
-                send(Notice.Kind.WIN_WITHOUT_MULTIPLIER, bid, cpm, rate, cpm % 9 == 0 ? 0 : Notice.NO_MULTIPLIER);
+                long stated = statesMultipliers && cpm % 9 != 0 ? Notice.NO_MULTIPLIER : 0;
+                send(Notice.Kind.WIN_WITHOUT_MULTIPLIER, bid, cpm, rate, stated);
             }
             do {
                 send(Notice.Kind.WIN, bid, cpm, rate, parts == 1 ? 0 : bid.quantityMillionths() / parts);

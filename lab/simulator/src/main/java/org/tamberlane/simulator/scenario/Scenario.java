@@ -12,7 +12,7 @@ public enum Scenario {
     MODELS(2, ModelsScript::new),
     BILLING_WINDOWS(107, FaultScript::withMixedWindows),
     LONG_RESTORES(8, setup -> new RestoreScript(setup, 120)),
-    RATES(4, RatesScript::new),
+    RATES(4, setup -> new RatesScript(setup, false)),
     SLOW_COMMITS(4, SlowCommitsScript::new),
     SLOW_LINK(1, SlowLinkScript::new),
     ELECTION(1, ElectionScript::new),
@@ -28,7 +28,9 @@ public enum Scenario {
     WINDOWS(8, FaultScript::withLongWindow),
     HUGE_TOTALS(2, HugeTotalsScript::new),
     MANY_DAYS(2, ManyDaysScript::new),
-    SILENT_EXCHANGE(1, SilentExchangeScript::new);
+    SILENT_EXCHANGE(1, SilentExchangeScript::new),
+    /** Runs only by name, so that each seed keeps its scenario. */
+    MULTIPLIERS(0, setup -> new RatesScript(setup, true));
 
     private final int perThousand;
 

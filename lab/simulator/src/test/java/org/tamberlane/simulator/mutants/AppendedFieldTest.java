@@ -75,6 +75,7 @@ public class AppendedFieldTest {
                             Scenario.BILLING_WINDOWS,
                             Scenario.LONG_RESTORES,
                             Scenario.RATES,
+                            Scenario.MULTIPLIERS,
                             Scenario.LATE_EDITS,
                             Scenario.RESTORES,
                             Scenario.WRONG_DATE,

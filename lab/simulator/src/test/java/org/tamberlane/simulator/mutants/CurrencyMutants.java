@@ -40,15 +40,17 @@ final class CurrencyMutants {
                         "0 : billedNanos(corrected)",
                         "0 : 0"),
                 without(
-                        "a win without its multiplier keeps its bill",
-                        "books/wins/WinRow",
-                        "win.stated().billedNanos() > 0",
-                        "false"),
+                                "a win without its multiplier keeps its bill",
+                                "books/wins/WinRow",
+                                "win.stated().billedNanos() > 0",
+                                "false")
+                        .in(Scenario.MULTIPLIERS),
                 without(
-                        "a price is charged up to the bid for the impressions won",
-                        "books/wins/RecordedWin",
-                        "stated > 0 &&",
-                        "false &&"),
+                                "a price is charged up to the bid for the impressions won",
+                                "books/wins/RecordedWin",
+                                "stated > 0 &&",
+                                "false &&")
+                        .in(Scenario.MULTIPLIERS),
                 without(
                         "old rates stop the bids that need them",
                         "escrow/wallet/Wallet",
