@@ -1,0 +1,13 @@
+# The funnel misses the budget of a date that a group has come back to
+
+Found by an independent tester, a model. State: Open. It came with 01a8809b, since b3ad4fd6 lets the member bid. No money is misplaced.
+
+**Promise.** G25: a funnel names a group that is in its way, and `binding_budget` gives what is left.
+
+**How it showed.** In `admin_funnel_misses_ended_budget`, an order in Tokyo spends its $1. After midnight it moves to Los Angeles with $50, and so comes back to the date that it ended. A new member rightly makes no bid. But its funnel has no problem, and shows $49 left of the order's budget.
+
+**Cause.** `BudgetLeft` takes a group's daily budget from its settings, and not from `GroupBook.budgetNanoUsd` for the member's date.
+
+**Relatives.** If the move removes the daily budget, the funnel names only the campaign's own, as unspent.
+
+**Suggested fix.** Read the budget of the member's date.
