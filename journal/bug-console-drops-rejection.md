@@ -1,6 +1,6 @@
 # The console drops a rejection when a colleague changes the ad's weight
 
-Found by an independent tester, a model. State: Open. It is a regression of b15ab412. The console of b3ad4fd6 asks a question at the second save, and then stores the rejection.
+Found by an independent tester, a model. It is a regression of b15ab412. The console of b3ad4fd6 asks a question at the second save, and then stores the rejection.
 
 **Promise.** docs/campaigns.md: a rejected creative never bids there.
 
@@ -10,4 +10,10 @@ Found by an independent tester, a model. State: Open. It is a regression of b15a
 
 **Relatives.** From reading, the user's edits of `adid` and `ext` go the same way.
 
-**Suggested fix.** Drop only approvals, and say so on the page.
+**Fix.** A new weight is no new ad. On an ad that is new, the user's rejections, `adid` and `ext` stay, and only other statuses give way to the stored ones.
+
+**Tests.** `ConsoleFormsTest.aVerdictOutlastsAColleaguesEditThatCannotMakeItUnsafe`, whose three cases failed first, and the script.
+
+**Wrong guess.** We had dropped every verdict because each is on one ad, and missed that dropping a rejection lets an ad bid.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A later zero wipes out a win's price
 
-Found by an independent tester, a model. State: Open. It is a regression of 2a8b4aaf, as b3ad4fd6 passes.
+Found by an independent tester, a model. It is a regression of 2a8b4aaf, as b3ad4fd6 passes.
 
 **Promise.** B3: a win is charged. docs/finance.md: a price corrects a believable zero, and no other notice changes a cost.
 
@@ -10,4 +10,8 @@ Found by an independent tester, a model. State: Open. It is a regression of 2a8b
 
 **Relatives.** It wipes out a price above the bid too, with its write-off, and a foreign bill. A third notice with both figures mends it.
 
-**Suggested fix.** In `complete`, take only the multiplier from a notice that costs nothing.
+**Fix.** `complete` takes only the multiplier from a notice that costs nothing.
+
+**Tests.** `MultiplierTest.aLaterZeroGivesOnlyItsMultiplier`, which failed first, and the script.
+
+**Cost.** None.

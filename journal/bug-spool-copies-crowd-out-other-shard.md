@@ -1,6 +1,6 @@
 # One shard's spool copies keep another shard's wins off a full disk
 
-**Found by** an independent tester, a model. It is open. It came with the copies, and b3ad4fd6 passes the script.
+**Found by** an independent tester, a model. It came with the copies, and b3ad4fd6 passes the script.
 
 **Promise.** R19, R20: a notice that can't be committed is kept on local disk. `docs/bidder.md`: "A full disk gives up copies to make room for wins."
 
@@ -13,3 +13,9 @@ The first shard's copies kept 1.5 MB, so most of the second's wins stayed in mem
 `Spool.read` writes the deleted copies again after a restart, however full the disk is.
 
 **Script.** `spool_copies_crowd_out_other_shard`. It mounts a small tmpfs in a mount namespace of its own.
+
+**Fix.** `SpoolRoom` serves the whole data folder. A failed append or page deletes any shard's copies that equal their files or their beginnings, and no copy is written with under 32 MiB free. Without that last rule, the next append would write a copy with a hole, which differs from its file and so could never be given up.
+
+**Tests.** `SpoolRoomTest`, written with the fix. The script failed first, and now loses none of 26,000 wins.
+
+**Cost.** On a nearly full disk, wins are stored once, as they were before the copies.

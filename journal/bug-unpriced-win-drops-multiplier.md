@@ -10,4 +10,6 @@ Found by an independent tester, a model. State: Open. It is a gap in 2a8b4aaf, a
 
 **Relatives.** After a notice with neither figure, a multiplier above the reserved one is dropped too, so a later price is logged for too few impressions.
 
-**Suggested fix.** Let every win that may be repriced take its first multiplier, and compare doubted prices at that number.
+**Fixed in part.** A win that is charged at its whole bid takes its first multiplier, larger or smaller. `MultiplierTest.anUnpricedWinKeepsALaterAndLargerMultiplier` failed first. It costs nothing.
+
+**Left open.** A doubted price does not. The tester's fix, to scale every such win, is wrong for one that was recorded before format 8: its cost may already hold a multiplier that the books did not keep, and would be scaled twice. A fix needs the books to record that a notice had none. The error is under 1/500 of the bid. The script and `MultiplierTest.aDoubtedPriceIsForALaterMultiplier` are expected to fail.

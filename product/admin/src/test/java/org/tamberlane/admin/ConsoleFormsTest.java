@@ -5,6 +5,7 @@ import static org.openqa.selenium.support.ui.ExpectedConditions.alertIsPresent;
 import static org.tamberlane.admin.TestApi.campaign;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -172,6 +173,31 @@ class ConsoleFormsTest extends BrowserTest {
                         .at("/creatives/0/exchanges/one/status")
                         .asText())
                 .isEqualTo("pending");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"approved, weight, 3", "rejected, weight, 3", "rejected, markup, '\"<i>New</i>\"'"})
+    void aVerdictOutlastsAColleaguesEditThatCannotMakeItUnsafe(String verdict, String field, String value)
+            throws IOException {
+        String id = verdict + "-" + field;
+        ObjectNode judged = campaign(id);
+        judged.withObject("/creatives/0/exchanges/one").put("status", "pending");
+        api.put(judged).expect(201);
+        open("write", "campaigns/" + id + "/settings");
+        type("name", "Judged");
+        browser.findElement(By.xpath("//option[.='" + verdict + "']")).click();
+        judged.withObject("/creatives/0").set(field, Json.MAPPER.readTree(value));
+        api.put(judged).expect(200);
+
+        assertThat(save()).contains("save again");
+        click("#save");
+        awaitText("#outcome", "Saved.");
+
+        assertThat(api.get("/v1/campaigns/" + id)
+                        .json()
+                        .at("/creatives/0/exchanges/one/status")
+                        .asText())
+                .isEqualTo(verdict);
     }
 
     @Test

@@ -31,6 +31,17 @@ export const byAd = (object) => ({
     object.creatives && Object.fromEntries(object.creatives.map((/** @type {any} */ ad) => [`“${ad.id}”`, ad])),
 });
 
+/** Of the user's verdicts, only a rejection is safe on an ad that another has changed. @type {(stored: any, edited: any) => any} */
+const rejectionsOnly = (stored, edited) =>
+  edited
+    ? Object.fromEntries(
+        Object.entries(edited).map(([name, each]) => [
+          name,
+          each.status === "rejected" ? each : { ...each, status: stored?.[name]?.status ?? "pending" },
+        ]),
+      )
+    : stored;
+
 /** Makes in `fresh` the edits that led from `before` to `edited`. @type {(before: any, edited: any, fresh: any) => any} */
 export function rebased(before, edited, fresh) {
   const [old, mine, theirs] = [before, edited, fresh].map(byAd);
@@ -40,9 +51,9 @@ export function rebased(before, edited, fresh) {
     if (!their) {
       return mine.creatives[key];
     }
-    // The user's verdicts are not on an ad that they have changed.
-    const isChanged = Object.keys(patchOf(old.creatives?.[key], their)).some((field) => field !== "exchanges");
-    return isChanged ? { ...ad, exchanges: their.exchanges } : ad;
+    const changed = Object.keys(patchOf(old.creatives?.[key], their));
+    const isNewAd = changed.some((field) => !["exchanges", "weight"].includes(field));
+    return isNewAd ? { ...ad, exchanges: patched(their.exchanges, rejectionsOnly(their.exchanges, ad.exchanges)) } : ad;
   });
   return { ...merged, creatives: merged.creatives && ads.filter(Boolean) };
 }
