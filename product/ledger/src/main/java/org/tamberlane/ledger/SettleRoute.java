@@ -85,7 +85,7 @@ record SettleRoute(Shards shards) {
         if (first.read(books -> books.state().knowsKey(key))) {
             List<UnsettledDay> days = unsettledDays();
             var groups = new GroupSettlement(shards);
-            groups.recall(days);
+            groups.recall(withPaidDays());
             return answer(days, days, 0, 0, groups);
         }
         ObjectNode answer = settle(actor, body);
@@ -98,7 +98,7 @@ record SettleRoute(Shards shards) {
         var groups = new GroupSettlement(shards);
         Map<CampaignDay, Statement> statements = statementsIn(body, groups);
         List<UnsettledDay> before = unsettledDays();
-        groups.recall(before);
+        groups.recall(withPaidDays());
         Map<Shard, List<Statement>> statedByShard = new HashMap<>();
         // In one order, so that two calls at once count each other's charges against a group.
         for (var ofShard : before.stream()
@@ -188,6 +188,14 @@ record SettleRoute(Shards shards) {
     }
 
     private List<UnsettledDay> unsettledDays() {
+        return withPaidDays().stream()
+                .filter(day ->
+                        !day.isClosed() || day.spend().totals().restoreNanoUsd().signum() != 0)
+                .toList();
+    }
+
+    /** Also those that only keep their groups' statements. */
+    private List<UnsettledDay> withPaidDays() {
         shards.all().forEach(Shard::catchUp);
         return shards.scan("", Reports::unsettledDays).flatMap(List::stream).toList();
     }

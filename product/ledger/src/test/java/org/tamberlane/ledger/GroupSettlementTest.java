@@ -188,6 +188,28 @@ class GroupSettlementTest {
         assertThat(charged(shoes) + charged(hats)).isEqualTo(15);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"orders/spring,10,", "orders/spring,,10"})
+    void aDayThatIsPaidInFullKeepsItsGroupsStatement(String statement) throws IOException {
+        order(null, null);
+        String shoes = member(0, 1);
+        String hats = member(1, 1);
+        restore();
+        win(shoes, 8);
+        settle(shoes + ",100,", statement);
+        assertThat(charged(shoes)).isEqualTo(8);
+        assertThat(new SettleRoute(shards).settle("dana", statement()).get("days"))
+                .isEmpty();
+
+        win(hats, 5);
+        settle(hats + ",100,");
+        assertThat(charged(hats)).isEqualTo(2);
+
+        win(shoes, 12);
+        settle(shoes + ",100,");
+        assertThat(charged(shoes)).isEqualTo(8);
+    }
+
     @Test
     void statingTheTotalKeepsTheDailyStatement() throws IOException {
         order(null, null);

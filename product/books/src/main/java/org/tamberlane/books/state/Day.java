@@ -272,8 +272,8 @@ public final class Day {
     void sumLateWriteOffs() {
         Totals all = totals.toMap().values().stream().reduce(Totals.NONE, Totals::plus);
         BigInteger late = all.uncoveredNanoUsd().add(BigInteger.valueOf(refused.nanoUsd() + doubtedNanoUsd));
-        if (all.restoreNanoUsd().signum() == 0) {
-            unsettled = null;
+        if (unsettled != null && all.restoreNanoUsd().signum() == 0) {
+            unsettled = unsettled.oncePaid();
         }
         sums.rows.set(
                 row,

@@ -44,7 +44,7 @@ final class RestoreWriteOffs {
             CampaignBook book = campaigns.byId().get(statement.campaign());
             Day day = book == null ? null : book.changeableDay(statement.epochDay());
             Unsettled before = day == null ? null : day.unsettled;
-            if (book == null || day == null || before == null) {
+            if (book == null || day == null || before == null || before.isPaid()) {
                 continue;
             }
             book.beforeChange();

@@ -58,6 +58,17 @@ public record Unsettled(Stage stage, long fromRow, @Nullable Budgets stated, Lis
                 && (stated.totalNanoUsd() != null || !isLimitedByTotal(book, day));
     }
 
+    /** What a day keeps once nothing is written off: its groups' figures, which bind later wins too. */
+    @Nullable
+    Unsettled oncePaid() {
+        return groupsStated.isEmpty() ? null : new Unsettled(Stage.CLOSED, fromRow, null, groupsStated);
+    }
+
+    /** Whether it is only that. Any other closed day has a statement. */
+    boolean isPaid() {
+        return stage == Stage.CLOSED && stated == null;
+    }
+
     Unsettled at(Stage next) {
         return new Unsettled(next, fromRow, stated, groupsStated);
     }
