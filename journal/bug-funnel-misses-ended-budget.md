@@ -1,6 +1,6 @@
 # The funnel misses the budget of a date that a group has come back to
 
-Found by an independent tester, a model. State: Open. It came with 01a8809b, since b3ad4fd6 lets the member bid. No money is misplaced.
+Found by an independent tester, a model. It came with 01a8809b, since b3ad4fd6 lets the member bid. No money is misplaced.
 
 **Promise.** G25: a funnel names a group that is in its way, and `binding_budget` gives what is left.
 
@@ -10,4 +10,8 @@ Found by an independent tester, a model. State: Open. It came with 01a8809b, sin
 
 **Relatives.** If the move removes the daily budget, the funnel names only the campaign's own, as unspent.
 
-**Suggested fix.** Read the budget of the member's date.
+**Fix.** `BudgetLeft` takes the lesser of the setting and the first shard's budget for the member's date.
+
+**Test.** The script, which failed first.
+
+**Cost.** One more read of the books for each group in a funnel.

@@ -8,9 +8,11 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.state.Budget;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.Day;
+import org.tamberlane.books.state.GroupBook;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
@@ -58,11 +60,21 @@ record BudgetLeft(@Nullable GroupId group, boolean isDaily, long amount, long un
         }
 
         private List<BudgetLeft> read(Group group, int day) {
-            List<BudgetLeft> all = new ArrayList<>(whole(group.id(), group.dailyBudget(), group.totalBudget()));
+            List<BudgetLeft> all = new ArrayList<>(whole(group.id(), dailyBudget(group, day), group.totalBudget()));
             shards.all()
                     .forEach(shard -> all.replaceAll(left ->
                             shard.read(books -> left.less(books.state().groups().membersOf(group.id()), day))));
             return all;
+        }
+
+        /** A date that the group has ended in another zone may have less than its settings say. */
+        private @Nullable Money dailyBudget(Group group, int day) {
+            long ofDay = shards.all().getFirst().read(books -> {
+                GroupBook book = books.state().groups().get(group.id());
+                return book == null ? Limits.UNLIMITED : book.budgetNanoUsd(day);
+            });
+            Money set = group.dailyBudget();
+            return ofDay < (set == null ? Limits.UNLIMITED : set.nanoUsd()) ? new Money(ofDay) : set;
         }
     }
 
