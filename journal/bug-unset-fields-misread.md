@@ -18,4 +18,6 @@ Tokens still end before their first unset number, which keeps URLs short. `Token
 
 **Test.** `AppendedFieldTest` runs the simulator with a field appended to every record and page, and names each reader that asks for more and would get that field. Before the fix it named 37 places, in 17 s. It sees only what the simulator encodes, so a search of the writers found the rest: audiences, models, status frames and a few commands.
 
+**Going back.** We replayed the logs of 996f03a2 with this build, and had that release read 426 of the snapshots. Each gave the bytes of its own books at that entry. This was a single check, and is no test.
+
 **Cost.** By a count of the fields, a snapshot has about 20 bytes more for each campaign and 12 for each open day, and a spooled win up to 8 more. A listed claim has one more, so `ClaimSummaryTest`'s bound grew by 8 bytes.
