@@ -634,25 +634,65 @@ The project's README says which are still open.
 | [open-faults](open-faults.md) | More open faults |
 | [unreleased-features](unreleased-features.md) | Features and speed work that were never released |
 
-## Found in b3ad4fd6
+## Found in b3ad4fd6, and in the fixes that followed
 
-- [Fixes that were built, and taken out again](withheld-fixes.md)
-- [A YAML alias in the fleet file is read as its own name](bug-alias-read-as-its-name.md)
-- [After a restore of an older backup, `ledger backup` replaces the newer one](bug-backup-replaces-later-history.md)
-- [The date stands still while ledger nodes can't reach the leader's link port](bug-cut-link-ports-stop-the-date.md)
-- [A foreign win whose multiplier never comes does not reconcile](bug-foreign-screen-never-reconciles.md)
-- [One more win lets `ledger settle` charge the write-offs that were accepted](bug-late-win-reopens-accepted-write-off.md)
-- [A mistaken `ledger init` empties the bidders' spools](bug-mistaken-init-empties-spools.md)
-- [A former leader logs old reports, which undo a raised horizon](bug-old-reports-undo-settings.md)
-- [An erasure misses the lists of an earlier user key](bug-old-user-key-undoes-erasure.md)
-- [An order's edit that ends an outage across midnight changes yesterday's budget](bug-order-edit-after-outage-changes-yesterday.md)
-- [An order that leaves an eastern zone loses yesterday's budget](bug-order-leaving-zone-changes-yesterday.md)
-- [A removed member can't be added at its new address](bug-removed-member-keeps-old-address.md)
-- [The repeat of a file that changed an ad lifts its rejection](bug-repeated-file-lifts-rejection.md)
-- [A restore does not renew the horizon of bids that were open at the backup](bug-restore-shortens-open-bids-horizon.md)
-- [A bidder that missed a key's rotation refuses true wins as it starts](bug-returning-bidder-refuses-wins.md)
-- [Refused wins of a date that a restore skipped use up today's budget](bug-skipped-day-refusals-take-today.md)
-- [A price above the bid is charged in full if the multiplier is smaller than reserved](bug-small-multiplier-hides-price-above-bid.md)
-- [A store that restarts with its clock behind revives an old seal](bug-store-clock-revives-seal.md)
-- [`ledger backup` replaces another ledger's backup if it can't read it](bug-unreadable-backup-is-replaced.md)
-- [`NA` in a notice is read as a CPM of $4](bug-word-read-as-price.md)
+| Entry | Tells of |
+|---|---|
+| [bug-alias-read-as-its-name](bug-alias-read-as-its-name.md) | A YAML alias in the fleet file is read as its own name |
+| [bug-alias-within-anchor-is-lost](bug-alias-within-anchor-is-lost.md) | An alias within an anchor is lost |
+| [bug-backup-replaces-later-history](bug-backup-replaces-later-history.md) | After a restore of an older backup, `ledger backup` replaces the newer one |
+| [bug-console-approves-colleagues-new-ad](bug-console-approves-colleagues-new-ad.md) | The console approves an ad that a colleague has replaced |
+| [bug-console-drops-rejection](bug-console-drops-rejection.md) | The console drops a rejection when a colleague changes the ad's weight |
+| [bug-console-replaces-colleagues-ads](bug-console-replaces-colleagues-ads.md) | After a 412, the console's next save replaced a colleague's ads |
+| [bug-cut-link-ports-stop-the-date](bug-cut-link-ports-stop-the-date.md) | The date stands still while ledger nodes can't reach the leader's link port |
+| [bug-detours-swamp-busy-leader](bug-detours-swamp-busy-leader.md) | Brokers' detours swamp a busy leader, and bids fall |
+| [bug-erased-device-stays-listed](bug-erased-device-stays-listed.md) | An erased device's entries were hidden, and not deleted |
+| [bug-erasure-lifts-namesakes-cap](bug-erasure-lifts-namesakes-cap.md) | An erasure lifts the cap of a namesake |
+| [bug-foreign-screen-never-reconciles](bug-foreign-screen-never-reconciles.md) | A foreign win whose multiplier never comes does not reconcile |
+| [bug-funnel-misses-ended-budget](bug-funnel-misses-ended-budget.md) | The funnel misses the budget of a date that a group has come back to |
+| [bug-group-budget-changes-are-empty](bug-group-budget-changes-are-empty.md) | `/v1/budget-changes` said that an order's budget had never changed |
+| [bug-lagging-replica-takes-cut-for-raise](bug-lagging-replica-takes-cut-for-raise.md) | A replica that had missed a raise took a cut for a raise |
+| [bug-late-win-reopens-accepted-write-off](bug-late-win-reopens-accepted-write-off.md) | One more win lets `ledger settle` charge the write-offs that were accepted |
+| [bug-later-zero-wipes-price](bug-later-zero-wipes-price.md) | A later zero wipes out a win's price |
+| [bug-losing-flight-price-falls](bug-losing-flight-price-falls.md) | A small `lowest_cost` flight that wins nothing lowered its price |
+| [bug-lost-profile-keeps-erased-win](bug-lost-profile-keeps-erased-win.md) | An erased win stays under a second id when the first one's profile is lost |
+| [bug-members-change-before-upgrade](bug-members-change-before-upgrade.md) | Nothing refused a change of members before the upgrade |
+| [bug-missing-snapshot-folder-sets-log-aside](bug-missing-snapshot-folder-sets-log-aside.md) | A disk that was copied without its empty folders lost its log |
+| [bug-mistaken-init-drops-late-wins](bug-mistaken-init-drops-late-wins.md) | A mistaken `ledger init` still deletes spooled wins that came late |
+| [bug-mistaken-init-empties-spools](bug-mistaken-init-empties-spools.md) | A mistaken `ledger init` empties the bidders' spools |
+| [bug-moving-slot-stops-all-caps](bug-moving-slot-stops-all-caps.md) | One moving slot stops every capped campaign |
+| [bug-new-leader-bids-on-ended-date](bug-new-leader-bids-on-ended-date.md) | A new leader bids on an ended date while the link ports are cut |
+| [bug-new-setting-hides-base64-price](bug-new-setting-hides-base64-price.md) | A new verification macro makes open bids’ base64 prices unreadable |
+| [bug-old-disk-replaces-later-backup](bug-old-disk-replaces-later-backup.md) | A ledger on an old disk replaces a backup that has more wins |
+| [bug-old-machine-confirms-edits](bug-old-machine-confirms-edits.md) | A former sole member from an old image confirmed edits |
+| [bug-old-reports-undo-settings](bug-old-reports-undo-settings.md) | A former leader logs old reports, which undo a raised horizon |
+| [bug-old-user-key-undoes-erasure](bug-old-user-key-undoes-erasure.md) | An erasure misses the lists of an earlier user key |
+| [bug-order-edit-after-outage-changes-yesterday](bug-order-edit-after-outage-changes-yesterday.md) | An order's edit that ends an outage across midnight changes yesterday's budget |
+| [bug-order-leaving-zone-changes-yesterday](bug-order-leaving-zone-changes-yesterday.md) | An order that leaves an eastern zone loses yesterday's budget |
+| [bug-paid-day-forgets-stated-budget](bug-paid-day-forgets-stated-budget.md) | A day that is paid in full forgets its order's stated budget |
+| [bug-price-mutant-found-by-chance](bug-price-mutant-found-by-chance.md) | The mutant of the paced price was found only by chance |
+| [bug-protobuf-bad-field-hides-dsa](bug-protobuf-bad-field-hides-dsa.md) | One mistyped protobuf field hides a DSA requirement |
+| [bug-rejection-after-approval-dropped](bug-rejection-after-approval-dropped.md) | A rejection that follows an approval is taken for a repeat |
+| [bug-removed-member-keeps-old-address](bug-removed-member-keeps-old-address.md) | A removed member can't be added at its new address |
+| [bug-repeated-file-lifts-rejection](bug-repeated-file-lifts-rejection.md) | The repeat of a file that changed an ad lifts its rejection |
+| [bug-restore-advises-going-back](bug-restore-advises-going-back.md) | `ledger restore` advised going back to a slow clock |
+| [bug-restore-shortens-open-bids-horizon](bug-restore-shortens-open-bids-horizon.md) | A restore does not renew the horizon of bids that were open at the backup |
+| [bug-returned-disk-misses-refused-wins](bug-returned-disk-misses-refused-wins.md) | Refused wins are never offered to their own ledger when it returns |
+| [bug-returning-bidder-refuses-wins](bug-returning-bidder-refuses-wins.md) | A bidder that missed a key's rotation refuses true wins as it starts |
+| [bug-rollback-blinds-key-count](bug-rollback-blinds-key-count.md) | After a rollback, the count of profiles misses deletions |
+| [bug-second-id-escapes-cap](bug-second-id-escapes-cap.md) | A user's second id escapes a cap |
+| [bug-second-id-stalls-older-broker](bug-second-id-stalls-older-broker.md) | Nothing refuses a fleet that mixes b3ad4fd6 with a later build |
+| [bug-settle-forgets-its-key](bug-settle-forgets-its-key.md) | A late repeat of `ledger settle` undid a later statement |
+| [bug-silent-links-write-off-timely-win](bug-silent-links-write-off-timely-win.md) | Two links that were silent in turn wrote off a timely win |
+| [bug-skipped-day-refusals-take-today](bug-skipped-day-refusals-take-today.md) | Refused wins of a date that a restore skipped use up today's budget |
+| [bug-small-multiplier-hides-price-above-bid](bug-small-multiplier-hides-price-above-bid.md) | A price above the bid is charged in full if the multiplier is smaller than reserved |
+| [bug-spool-copies-crowd-out-other-shard](bug-spool-copies-crowd-out-other-shard.md) | One shard's spool copies keep another shard's wins off a full disk |
+| [bug-spool-sums-keep-wins-unpacked](bug-spool-sums-keep-wins-unpacked.md) | Summing spooled wins kept them unpacked, and an outage ran a bidder out of memory |
+| [bug-store-clock-revives-seal](bug-store-clock-revives-seal.md) | A store that restarts with its clock behind revives an old seal |
+| [bug-two-tokens-share-a-secret](bug-two-tokens-share-a-secret.md) | Two admin tokens with one secret had the rights of the first |
+| [bug-unpriced-win-drops-multiplier](bug-unpriced-win-drops-multiplier.md) | An unpriced win drops a later notice's multiplier |
+| [bug-unread-wins-claim-nothing](bug-unread-wins-claim-nothing.md) | Wins that were not yet read claimed no money |
+| [bug-unreadable-backup-is-replaced](bug-unreadable-backup-is-replaced.md) | `ledger backup` replaces another ledger's backup if it can't read it |
+| [bug-unset-fields-misread](bug-unset-fields-misread.md) | A later version's field is read as one that was left out |
+| [bug-word-read-as-price](bug-word-read-as-price.md) | `NA` in a notice is read as a CPM of $4 |
+| [withheld-fixes](withheld-fixes.md) | Fixes that were built, and taken out again |
