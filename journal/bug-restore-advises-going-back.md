@@ -9,6 +9,7 @@
 **Cause.** The advice named no condition but the wait. Slow clocks and a backup's false date give the ledger the same input, and only the second calls for going back.
 
 **Fix.** `ledger restore` says to check the clocks, and to correct them and restore again. While a shard waits, `confirm-time --back` takes its own machine's clock as a witness, and refuses ledger clocks that are over a minute behind that.
+At first it passed over shards that were still starting, as a tester found. It now waits up to 30 s for them.
 If that machine is just as slow, or the API is called directly, nothing can tell, and the operator's word stands.
 
 **Test.** `ConfirmTimeCommandTest`.

@@ -17,4 +17,6 @@ With the default settings, that concerns notices in the hour's last five minutes
 
 **Cost.** After a restore, days become final up to a horizon later, and the books remember up to two horizons of wins.
 
+**Still open.** Such a win that is spooled in time, and forwarded after that horizon, is refused: `Outcomes.wasTakenInTime` ages it from its bid. A tester, a model, found that, and `OpenBidsAtRestoreTest` shows it.
+
 **Script.** `ops_restore_shortens_open_bids_horizon`.

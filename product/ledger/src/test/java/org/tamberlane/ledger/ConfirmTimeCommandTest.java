@@ -10,13 +10,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.ledger.cli.ConfirmTimeCommand;
 import org.tamberlane.ledger.shard.HostedShard;
 import picocli.CommandLine;
 
-/** The command with --back, against a node that waits with a time that is a day past its clocks. */
+/** The command with --back, against a node that is starting at the first call, and then waits with a time that is a day past its clocks. */
 class ConfirmTimeCommandTest {
     private static final Duration DAY = Duration.ofDays(1);
 
@@ -37,6 +38,7 @@ class ConfirmTimeCommandTest {
     private int goBackTo(Instant clocks) throws Exception {
         String view = """
                 {"shards": [{"shard": 0, "state": "%s", "time": "%s", "clocks": "%s"}]}""".formatted(HostedShard.AWAITS_TIME, clocks.plus(DAY), clocks);
+        var isStarting = new AtomicBoolean(true);
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/", call -> {
             if (call.getRequestURI().getPath().endsWith("confirm-time")) {
@@ -44,7 +46,10 @@ class ConfirmTimeCommandTest {
             }
             call.sendResponseHeaders(200, 0);
             try (OutputStream out = call.getResponseBody()) {
-                out.write(view.getBytes(UTF_8));
+                String shown = isStarting.getAndSet(false)
+                        ? view.replace(HostedShard.AWAITS_TIME, "there is no leader")
+                        : view;
+                out.write(shown.getBytes(UTF_8));
             }
         });
         node.start();

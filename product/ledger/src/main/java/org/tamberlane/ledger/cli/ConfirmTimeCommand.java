@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import org.tamberlane.admin.cli.AdminClient;
 import org.tamberlane.admin.cli.AdminCommand;
 import org.tamberlane.campaign.json.Json;
@@ -22,6 +23,8 @@ import picocli.CommandLine.Option;
         })
 public final class ConfirmTimeCommand extends AdminCommand {
     private static final Duration MOST_SKEW = Duration.ofMinutes(1);
+    private static final Duration RETRY = Duration.ofMillis(250);
+    private static final int TRIES = 120;
 
     @Option(names = "--back", description = "Also accepts clocks that are behind the ledger's time, which was false.")
     private boolean back;
@@ -29,10 +32,7 @@ public final class ConfirmTimeCommand extends AdminCommand {
     @Override
     protected void run(AdminClient client) throws IOException, InterruptedException {
         if (back) {
-            client.getRows("/v1/ledger/members")
-                    .getFirst()
-                    .path("shards")
-                    .forEach(ConfirmTimeCommand::refuseSlowClocks);
+            awaitShards(client).forEach(ConfirmTimeCommand::refuseSlowClocks);
         }
         try (InputStream view = client.send(
                 AdminClient.path("/v1/ledger/confirm-time", "back", String.valueOf(back)),
@@ -44,6 +44,24 @@ public final class ConfirmTimeCommand extends AdminCommand {
                             .path(0)
                             .path("time")
                             .asText() + ".");
+        }
+    }
+
+    /** A shard that is starting, or has yet to hear its clocks, does not show whether it will wait. */
+    private static JsonNode awaitShards(AdminClient client) throws InterruptedException {
+        for (int triesLeft = TRIES; ; triesLeft--) {
+            JsonNode shards = client.getRows("/v1/ledger/members").getFirst().path("shards");
+            Optional<String> obstacle = shards.valueStream()
+                    .map(shard -> shard.path("state").asText())
+                    .filter(state -> !state.equals("ready") && !state.equals(HostedShard.AWAITS_TIME))
+                    .findFirst();
+            if (obstacle.isEmpty() && (triesLeft == 0 || shards.valueStream().allMatch(shard -> shard.has("clocks")))) {
+                return shards;
+            }
+            if (triesLeft == 0) {
+                throw new UserError("the time was not changed, since " + obstacle.orElseThrow());
+            }
+            Thread.sleep(RETRY);
         }
     }
 
