@@ -646,9 +646,11 @@ The project's README says which are still open.
 | [bug-console-replaces-colleagues-ads](bug-console-replaces-colleagues-ads.md) | After a 412, the console's next save replaced a colleague's ads |
 | [bug-cut-link-ports-stop-the-date](bug-cut-link-ports-stop-the-date.md) | The date stands still while ledger nodes can't reach the leader's link port |
 | [bug-detours-swamp-busy-leader](bug-detours-swamp-busy-leader.md) | Brokers' detours swamp a busy leader, and bids fall |
+| [bug-early-confirmation-takes-slow-clock](bug-early-confirmation-takes-slow-clock.md) | An early `confirm-time --back` takes a restored ledger's slow clocks |
 | [bug-erased-device-stays-listed](bug-erased-device-stays-listed.md) | An erased device's entries were hidden, and not deleted |
 | [bug-erasure-lifts-namesakes-cap](bug-erasure-lifts-namesakes-cap.md) | An erasure lifts the cap of a namesake |
 | [bug-foreign-screen-never-reconciles](bug-foreign-screen-never-reconciles.md) | A foreign win whose multiplier never comes does not reconcile |
+| [bug-funnel-misnames-groups-lost-move](bug-funnel-misnames-groups-lost-move.md) | A funnel gives the wrong wait for a group's lost move |
 | [bug-funnel-misses-ended-budget](bug-funnel-misses-ended-budget.md) | The funnel misses the budget of a date that a group has come back to |
 | [bug-group-budget-changes-are-empty](bug-group-budget-changes-are-empty.md) | `/v1/budget-changes` said that an order's budget had never changed |
 | [bug-lagging-replica-takes-cut-for-raise](bug-lagging-replica-takes-cut-for-raise.md) | A replica that had missed a raise took a cut for a raise |
@@ -688,6 +690,7 @@ The project's README says which are still open.
 | [bug-small-multiplier-hides-price-above-bid](bug-small-multiplier-hides-price-above-bid.md) | A price above the bid is charged in full if the multiplier is smaller than reserved |
 | [bug-spool-copies-crowd-out-other-shard](bug-spool-copies-crowd-out-other-shard.md) | One shard's spool copies keep another shard's wins off a full disk |
 | [bug-spool-sums-keep-wins-unpacked](bug-spool-sums-keep-wins-unpacked.md) | Summing spooled wins kept them unpacked, and an outage ran a bidder out of memory |
+| [bug-spooled-resend-misses-restores-horizon](bug-spooled-resend-misses-restores-horizon.md) | A lost win that is sent again into a spool misses the restore's horizon |
 | [bug-store-clock-revives-seal](bug-store-clock-revives-seal.md) | A store that restarts with its clock behind revives an old seal |
 | [bug-two-tokens-share-a-secret](bug-two-tokens-share-a-secret.md) | Two admin tokens with one secret had the rights of the first |
 | [bug-unpriced-win-drops-multiplier](bug-unpriced-win-drops-multiplier.md) | An unpriced win drops a later notice's multiplier |
@@ -695,4 +698,4 @@ The project's README says which are still open.
 | [bug-unreadable-backup-is-replaced](bug-unreadable-backup-is-replaced.md) | `ledger backup` replaces another ledger's backup if it can't read it |
 | [bug-unset-fields-misread](bug-unset-fields-misread.md) | A later version's field is read as one that was left out |
 | [bug-word-read-as-price](bug-word-read-as-price.md) | `NA` in a notice is read as a CPM of $4 |
-| [withheld-fixes](withheld-fixes.md) | Fixes that were built, and taken out again |
+| [withheld-fixes](withheld-fixes.md) | Fixes that were taken out, and brought back |
