@@ -4,12 +4,12 @@ Readers, which were models, went through 996f03a2. They numbered the faults that
 
 | Rows | State | Evidence, or what is left |
 |---|---|---|
-| J1 | Partly fixed | A lower price or changed offer is prompt or refused. `OrderedEditsTest` shows a lagging replica's case |
+| J1 | Fixed | A lower price or changed offer is prompt or refused. So is [a lagging replica's cut](bug-lagging-replica-takes-cut-for-raise.md), but no test covers its node's choice of command |
 | J2, D6 | Open | `GivenUpEditsTest`. [Two fixes](bug-twice-refused-write-undoes-cut.md) let a stream of edits keep a write out, and were undone |
 | J3, D29 | Fixed | Erasures survive a restore, in two checksummed files at each profiles node |
-| J4 | Fixed | [bug-32](bug-32-bad-sector-in-spool.md#a-sector-that-never-returns) |
+| J4 | Fixed for spool files | [bug-32](bug-32-bad-sector-in-spool.md#a-sector-that-never-returns). A `*.recent` page has no copy (`NoticeCommitterTest`) |
 | J5 | Fixed | [bug-silent-links-write-off-timely-win](bug-silent-links-write-off-timely-win.md) |
-| J6 | Fixed | [bug-unread-wins-claim-nothing](bug-unread-wins-claim-nothing.md) |
+| J6 | Fixed | [bug-unread-wins-claim-nothing](bug-unread-wins-claim-nothing.md). Pages and older builds' files have no sums |
 | J7 | Partly fixed | No session resumes. An open connection outlives its certificate |
 | J8, J29, D10 | Open | `ConnectionLimitTest` describes the crowd. Floods of handshakes have no test |
 | J9 | Partly fixed | Tokens protect at most three quarters of the connections |
@@ -19,7 +19,7 @@ Readers, which were models, went through 996f03a2. They numbered the faults that
 | J13 | Fixed | From format 8, but for two restores of one backup |
 | J14 | Partly fixed | A flood holds back its own connections. The README has the rest |
 | J15 | Fixed | [bug-restore-loses-zone-move](bug-restore-loses-zone-move.md) |
-| J16 | Partly fixed | Edits wait for the date. Bids can be dated yesterday for a round trip |
+| J16 | Partly fixed | Edits wait for the date. Bids can be dated yesterday for a round trip, or [for 3 s](bug-new-leader-bids-on-ended-date.md) |
 | J17 | Fixed | [A race with the indexer](bug-resumed-campaign-bids-old-price.md) |
 | J18 | Open | Only at format 6. `OrderedEditsTest` shows the refused write. The late resume has no test |
 | J19 | Open | `LastingWinsTest`. Only at format 6 |

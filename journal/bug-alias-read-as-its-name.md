@@ -1,5 +1,7 @@
 # A YAML alias in the fleet file is read as its own name
 
+State: Fixed.
+
 **Found by** an independent tester, a model.
 
 **Promise.** The fleet file is YAML, `config check` refuses what nodes can't run with, and an advertiser is never charged more than the exchange bills.

@@ -1,5 +1,7 @@
 # An alias within an anchor is lost
 
+State: Fixed.
+
 Found by an independent tester, a model.
 
 **Promise.** O2: the fleet file is read as written, or refused.

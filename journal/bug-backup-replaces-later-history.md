@@ -1,5 +1,7 @@
 # After a restore of an older backup, `ledger backup` replaces the newer one
 
+State: Fixed, but for [a backup that is ahead only by its last second's edits](open-faults.md#wins-and-money).
+
 **Found by** an independent tester, a model.
 
 **Promise.** A backup of a ledger with another founding is never replaced, and the manual calls a restore a founding too.
@@ -16,3 +18,5 @@ A file that was ahead only by edits was still replaced. A restore notes a bound 
 **Test.** `LedgerTest.aBackupIsReplacedOnlyByOneThatHasItsWinsAndEdits`, which failed without the second part.
 
 **Script.** `ops_backup_replaces_later_history`.
+
+**Cost.** One more read of the old file. After the restore of an older backup, the backup job fails until the newer one is moved away.

@@ -1,5 +1,7 @@
 # The console approves an ad that a colleague has replaced
 
+State: Fixed.
+
 Found by an independent tester, a model.
 
 **Promise.** docs/campaigns.md: a verdict is on one ad.

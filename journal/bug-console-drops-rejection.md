@@ -1,5 +1,7 @@
 # The console drops a rejection when a colleague changes the ad's weight
 
+State: Fixed.
+
 Found by an independent tester, a model. It is a regression of b15ab412. The console of b3ad4fd6 asks a question at the second save, and then stores the rejection.
 
 **Promise.** docs/campaigns.md: a rejected creative never bids there.

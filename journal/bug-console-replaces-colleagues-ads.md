@@ -1,5 +1,7 @@
 # After a 412, the console's next save replaced a colleague's ads
 
+State: Fixed.
+
 **Found by** a tester of the console's fixes, a model.
 
 **How it showed.** One person edited an ad while another recorded a second ad's rejection. The first save got 412, and the form said that it now had the other's change. It did not, and the next save lifted the rejection after a question that named only "the creatives".

@@ -1,6 +1,6 @@
 # The date stands still while ledger nodes can't reach the leader's link port
 
-Found by an independent tester, a model. State: Fixed.
+Found by an independent tester, a model. State: Fixed, but for [the first 3 s after an outage](bug-new-leader-bids-on-ended-date.md).
 
 **Promise.** M29, M30, L18: a day starts on time at a bidder whose clock is right, and a win belongs to the day of its bid.
 

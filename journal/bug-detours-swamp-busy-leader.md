@@ -1,5 +1,7 @@
 # Brokers' detours swamp a busy leader, and bids fall
 
+State: Open. Two causes are fixed, and bids still fall.
+
 **Found by** CI, where the promise check's `spools` scenario ended with "only 148770 of 200000 bids came in 40 s".
 
 **How it showed.** For 30 s after its restart the slowed ledger saved under 100 new wins a second, and bids fell to 2%. The brokers' logs showed up to 60 changes of status a second, mostly between the leader and a follower. When those stopped, it saved over 1,500 a second.

@@ -1,6 +1,6 @@
 # An early `confirm-time --back` takes a restored ledger's slow clocks
 
-This bug is open.
+State: Fixed in f62d10b5.
 
 **Found by** an independent tester, a model, in the [fix that refuses slow clocks](bug-restore-advises-going-back.md).
 
@@ -14,6 +14,8 @@ This bug is open.
 
 **Relatives, from reading.** `HostedShard.whyNotReady` also names an election, a stall or a replay before the wait for the time.
 
-**A possible repair.** Read the view until each shard is ready or waits for its time, or send the caller's time with the confirmation.
+**Fix.** The command reads the view until each shard is ready or waits for its time, and has heard its clocks. `ConfirmTimeCommandTest`'s node is now starting at the first call. No run of the script after the fix is on record.
+
+**Cost.** The command waits up to 30 s, and then fails if a shard is in any other state.
 
 **Script.** `ops_early_confirmation_takes_slow_clock`.

@@ -1,5 +1,7 @@
 # An erased device's entries were hidden, and not deleted
 
+State: Open.
+
 **Found by** a reader, a model. It came with [our own fix](bug-one-device-is-several-users.md), and weakened U38.
 
 **How it showed.** In `users_erased_device_stays_listed`, a list has `tv-x1`, and `TV-X1` is erased. The list kept the member, and the store its entries.

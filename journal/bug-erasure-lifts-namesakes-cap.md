@@ -1,5 +1,7 @@
 # An erasure lifts the cap of a namesake
 
+State: Fixed.
+
 Found by an independent tester, a model. It is a regression of c55f993e, as b3ad4fd6 passes.
 
 **Promise.** R36, U16 and U18: each win counts, from the time of its notice. docs/privacy.md: another user whose id differs in letter case is not taken for new.

@@ -1,5 +1,7 @@
 # The funnel misses the budget of a date that a group has come back to
 
+State: Fixed.
+
 Found by an independent tester, a model. It came with 01a8809b, since b3ad4fd6 lets the member bid. No money is misplaced.
 
 **Promise.** G25: a funnel names a group that is in its way, and `binding_budget` gives what is left.

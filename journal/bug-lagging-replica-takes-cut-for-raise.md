@@ -1,5 +1,7 @@
 # A replica that had missed a raise took a cut for a raise
 
+State: Fixed.
+
 **Found by** a model that was fixing [slow price cuts](bug-slow-replicas-delay-price-cut.md), by reading. Nobody has shown it on real processes.
 
 **Cause.** An edit that cuts nothing may wait for a late embargo, and its node judged that by its own books. With $10 there and $900 at the leader, a patch to $200 was confirmed, though bids could go on for over 2 s.

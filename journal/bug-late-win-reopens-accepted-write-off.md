@@ -1,5 +1,7 @@
 # One more win lets `ledger settle` charge the write-offs that were accepted
 
+State: Fixed.
+
 **Found by** an independent tester, a model.
 
 **Promise.** A settled day is charged again only by a file that states more for it, and a charge can't be taken back.

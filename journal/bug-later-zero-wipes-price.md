@@ -1,5 +1,7 @@
 # A later zero wipes out a win's price
 
+State: Fixed.
+
 Found by an independent tester, a model. It is a regression of 2a8b4aaf, as b3ad4fd6 passes.
 
 **Promise.** B3: a win is charged. docs/finance.md: a price corrects a believable zero, and no other notice changes a cost.

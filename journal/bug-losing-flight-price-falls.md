@@ -1,5 +1,7 @@
 # A small `lowest_cost` flight that wins nothing lowered its price
 
+State: Fixed.
+
 **Found by** an independent tester, a model. It came with [the fix for flights that win](bug-small-flight-keeps-full-price.md).
 
 **Promise.** The price rises when a campaign falls behind, its wins stop, or lost bids hold most of its money (P15).

@@ -1,5 +1,7 @@
 # Nothing refused a change of members before the upgrade
 
+State: Fixed.
+
 **Found by** a model, by reading the changelog, which only told the operator not to.
 
 **Cause.** The check was for format 7. Nodes of that release can lose wins in a change of members, and may run until the shards are at format 8.

@@ -1,5 +1,7 @@
 # A disk that was copied without its empty folders lost its log
 
+State: Fixed.
+
 **Found by** `ReleasedDataTest`, whose zip of b3ad4fd6's data had no snapshot, and so no folder `sm`.
 
 **How it showed.** Every replica was "waiting for its peers", and had "heard from []".

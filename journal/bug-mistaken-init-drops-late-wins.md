@@ -1,5 +1,7 @@
 # A mistaken `ledger init` still deletes spooled wins that came late
 
+State: Fixed.
+
 **Found by** an independent tester, a model.
 
 **Promise.** A spooled win is kept until it is on record, and one that other books refuse waits in a `.refused` file for the next restore.
@@ -16,6 +18,6 @@
 
 **Test.** `NoticeCommitterTest.aSpooledWinThatIsRefusedIsForwardedAgainAtTheNextStart`, which found no file without the fix.
 
-**Cost.** Wins that their own books rightly refuse stay on disk too, until an operator deletes the file.
+**Cost.** Wins that their own books rightly refuse stay on disk too, with their users' hashes, until an operator deletes the file.
 
 **Script.** `ops_mistaken_init_drops_late_wins`.

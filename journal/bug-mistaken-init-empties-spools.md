@@ -1,5 +1,7 @@
 # A mistaken `ledger init` empties the bidders' spools
 
+State: Fixed, but for what is left below.
+
 **Found by** an independent tester, a model.
 
 **Promise.** A spooled win is kept and forwarded until it is on record, and only a restore that lacks its campaign refuses it.
@@ -16,3 +18,5 @@ The spool was empty, and none of the wins was on record. Without the `init` all 
 **Still open.** A win that is only in memory, since the disk takes no writes, can't be kept (`SpoolTest`). Its exchange got 503.
 
 **Script.** `ops_mistaken_init_empties_spools`.
+
+**Cost.** Refused wins stay on disk, with their users' hashes, until an operator deletes the file. They count as refused again at each start.

@@ -1,5 +1,7 @@
 # One moving slot stops every capped campaign
 
+State: Fixed, but for what is left below.
+
 Found by an independent tester, a model. It is a regression of 721cce3c, as b3ad4fd6 passes. It costs bids, and gives no wrong answer.
 
 **Promise.** U2: the store may be a cluster.
@@ -13,3 +15,5 @@ Found by an independent tester, a model. It is a regression of 721cce3c, as b3ad
 **Fix.** The count of a bucket that answers `TRYAGAIN` waits until its slot has moved. Such a slot also refuses the look-up of a missing profile. The script is the test.
 
 **Left open.** A half-moved slot still stops the feeder.
+
+**Cost.** A profile that is lost from a moving slot is noticed only once the slot has moved.

@@ -1,5 +1,7 @@
 # A new verification macro makes open bids’ base64 prices unreadable
 
+State: Fixed.
+
 Found by an independent tester, a model.
 
 **Promise.** R34: an advertiser is never charged more than the exchange bills.

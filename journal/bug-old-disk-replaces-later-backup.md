@@ -1,5 +1,7 @@
 # A ledger on an old disk replaces a backup that has more wins
 
+State: Fixed, but for what is left below.
+
 **Found by** an independent tester, a model.
 
 **Promise.** `ledger backup` never replaces a backup with wins that the running ledger lacks.
@@ -15,3 +17,5 @@
 **Test.** `LedgerTest.aBackupIsReplacedOnlyByOneThatHasItsWinsAndEdits`, which failed without the fix.
 
 **Script.** `ops_old_disk_replaces_later_backup`.
+
+**Cost.** The backup job fails on such a ledger until the file is moved away.

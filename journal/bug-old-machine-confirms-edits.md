@@ -1,5 +1,7 @@
 # A former sole member from an old image confirmed edits
 
+State: Fixed, but for what is left below.
+
 **Found by** a model that was fixing [its lost wins](bug-new-broker-trusts-old-machine.md), by reading.
 
 **Cause.** With its old disk and fleet file it has nobody to ask, and leads until the real leader reaches it. Brokers knew better, and kept that to themselves.

@@ -16,3 +16,5 @@ Found by an independent tester, a model. State: Fixed.
 **Fix.** `ClockReports` takes a report only while the node is the elected leader, and hands it out only in that term. The time of a restore is read from the same reports. Replicas report again as soon as they learn of a leader, so nothing waits longer, and no format changes.
 
 **Tests.** The script, which failed first, and `ClockReportsTest`, which came with the class.
+
+**Cost.** None known.

@@ -1,5 +1,7 @@
 # An erasure misses the lists of an earlier user key
 
+State: Fixed, but for what is left below.
+
 **Found by** an independent tester, a model, from an earlier tester's lead.
 
 **Promise.** An erasure takes its user out of every list, and no rebuild brings the user back.
@@ -15,3 +17,5 @@ By reading, a backup from before a deliberate change, restored with its own key,
 **Fix.** While a list of another key exists, an erasure is carried out under the present key but answered 409, with those lists' names. The relatives, and wins counted under the old key, are not covered.
 
 **Script.** `keys_old_user_key_undoes_erasure`.
+
+**Cost.** After a change of the user key, every erasure gets 409 until each old list is uploaded again, is deleted or expires.

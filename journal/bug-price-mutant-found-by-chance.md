@@ -1,5 +1,7 @@
 # The mutant of the paced price was found only by chance
 
+State: Fixed.
+
 **Found by** CI. It is a fault of a test, and not of the product.
 
 **How it showed.** In `RemovedRulesTest`, none of six seeds broke a promise without the paced price in a listing's bytes.

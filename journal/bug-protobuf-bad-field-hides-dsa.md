@@ -1,5 +1,7 @@
 # One mistyped protobuf field hides a DSA requirement
 
+State: Fixed, but for what is left below.
+
 Found by an independent tester, a model. It is a regression of 224a7079, as b3ad4fd6 passes.
 
 **Promise.** E10: a restriction that can't be judged gets no bid. E12: protobuf gets the decision of its JSON. E16: a field that we read with the wrong type gets 400.
@@ -11,5 +13,7 @@ Found by an independent tester, a model. It is a regression of 224a7079, as b3ad
 **Relatives.** Opt-outs in 201 and 202 hold, as do a floor and Google's excluded creatives beside a foreign 208.
 
 **Fix.** A value with a `dsa` message is never taken for foreign, so a fault in it gets 400. A readable 201 no longer merges into an unreadable one before it. `aFaultInAnEarlierExtensionHidesNoRequiredDisclosure` failed first.
+
+**Left open,** by reading. `Tree.holdsDsa` gives up at bytes that it can't parse, so a `dsa` behind them is not seen, and the request gets a bid.
 
 **Cost.** An unreadable foreign 201 with text or a message in its field 4 gets 400.

@@ -1,5 +1,7 @@
 # A rejection that follows an approval is taken for a repeat
 
+State: Fixed.
+
 Found by an independent tester, a model.
 
 **Promise.** E23: a rejected creative never bids at that exchange.

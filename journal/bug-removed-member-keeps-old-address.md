@@ -1,5 +1,7 @@
 # A removed member can't be added at its new address
 
+State: Fixed.
+
 **Found by** an independent tester, a model.
 
 **Promise.** `ledger add` gives a listed node on an empty disk its vote, with no other restart.
@@ -11,3 +13,5 @@
 **Fix.** Each replica takes up a removed member's listed address within a second.
 
 **Script.** `ops_removed_member_keeps_old_address`.
+
+**Cost.** None known.

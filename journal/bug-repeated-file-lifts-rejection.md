@@ -1,5 +1,7 @@
 # The repeat of a file that changed an ad lifts its rejection
 
+State: Fixed.
+
 Found by an independent tester, a model.
 
 **Promise.** E23: a rejected creative never bids at that exchange. docs/campaigns.md: a repeat of the changing write "changes no status", and sending the file again "lifts no rejection".

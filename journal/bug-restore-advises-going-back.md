@@ -1,5 +1,7 @@
 # `ledger restore` advised going back to a slow clock
 
+State: Fixed.
+
 **Found by** an independent tester, a model, in the [fix of a backup's false date](bug-restore-keeps-false-date.md).
 
 **Promise.** A campaign is never charged above its daily budget.

@@ -1,5 +1,7 @@
 # A restore does not renew the horizon of bids that were open at the backup
 
+State: Fixed, but for what is left below.
+
 **Found by** an independent tester, a model.
 
 **Promise.** A lost win that is sent again within a horizon of the restore is charged, since the horizon of those bids counts from the restore.

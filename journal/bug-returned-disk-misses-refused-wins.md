@@ -1,5 +1,7 @@
 # Refused wins are never offered to their own ledger when it returns
 
+State: Fixed.
+
 **Found by** an independent tester, a model.
 
 **Promise.** A spooled win is kept and forwarded until it is on record, however long that takes.

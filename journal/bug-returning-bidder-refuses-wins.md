@@ -1,5 +1,7 @@
 # A bidder that missed a key's rotation refuses true wins as it starts
 
+State: Fixed, but for what is left below.
+
 **Found by** an independent tester, a model.
 
 **Promise.** A bidder whose keys are not exactly those that are pinned answers 503, in place of 403, to a notice that it can't verify.
@@ -14,3 +16,5 @@ That took 0.2 s with a broker up. With none it lasted as long as the outage, whi
 **Fix.** A bidder answers 503 to every token that it can't verify until it has heard pins. The bidder that is cut off throughout a rotation is not covered (`KeyCheckTest`). That needs pins to grow stale, and then every forged notice would get 503 in an outage.
 
 **Script.** `keys_returning_bidder_refuses_wins`.
+
+**Cost.** Until a bidder has heard the ledger's pins, forged notices get 503 too.

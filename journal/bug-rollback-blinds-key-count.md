@@ -1,5 +1,7 @@
 # After a rollback, the count of profiles misses deletions
 
+State: Fixed.
+
 Found by an independent tester, a model. It is a gap in 721cce3c. b3ad4fd6 has no count, and fails too.
 
 **Promise.** U16, and docs/users.md: the node rebuilds a store if even one profile is gone.

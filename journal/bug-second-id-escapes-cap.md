@@ -1,5 +1,7 @@
 # A user's second id escapes a cap
 
+State: Fixed, but for what is left below.
+
 **Found by** a reader, a model. `users_second_id_escapes_cap` showed it.
 
 **How it showed.** After a win for several ids of one `eids` source, the last of them alone got 40 of 40 bids past a cap of one, and its erasure left the win. A hex `buyeruid` in mixed case passed its cap and its block in another case.

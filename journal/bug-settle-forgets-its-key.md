@@ -1,5 +1,7 @@
 # A late repeat of `ledger settle` undid a later statement
 
+State: Fixed.
+
 **Found by** a reader, a model: the call took an idempotency key and did not remember it.
 
 **How it showed.** After statements of $100 and then $10, a repeat of the first charged wins up to $100.

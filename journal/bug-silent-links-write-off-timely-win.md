@@ -1,5 +1,7 @@
 # Two links that were silent in turn wrote off a timely win
 
+State: Fixed.
+
 **Found by** readers of [the journal](claims.md), which were models, as J5.
 
 **How it showed.** In the simulator, a bidder changed broker and took a win at the end of its window. Its link was silent for 9.3 s, and then its broker's. Both still counted as connected, and the win was written off.

@@ -1,5 +1,7 @@
 # Refused wins of a date that a restore skipped use up today's budget
 
+State: Fixed.
+
 **Found by** an independent tester, a model.
 
 **Promise.** A refused win counts against its own day if that is not final, or is one of the last seven and left enough. Only otherwise does it count against today.

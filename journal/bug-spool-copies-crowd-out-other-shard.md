@@ -1,5 +1,7 @@
 # One shard's spool copies keep another shard's wins off a full disk
 
+State: Fixed.
+
 **Found by** an independent tester, a model. It came with the copies, and b3ad4fd6 passes the script.
 
 **Promise.** R19, R20: a notice that can't be committed is kept on local disk. `docs/bidder.md`: "A full disk gives up copies to make room for wins."

@@ -12,3 +12,5 @@ A class histogram put 150,000 spooled wins at 75 MB of live heap, where b3ad4fd6
 **Fix.** `WinSums.of` unpacks a copy that is not kept.
 
 **Tests.** `spool_sums_keep_wins_unpacked` failed first. `PackedNoticesTest` came with the fix.
+
+**Cost.** A batch that is read later is unpacked a second time. That was not measured.

@@ -1,5 +1,7 @@
 # A store that restarts with its clock behind revives an old seal
 
+State: Fixed.
+
 Found by an independent tester, a model.
 
 **Promise.** R37 and U23: a store that is stale or set back lifts no cap. U37: a store has every erasure before it is used again.

@@ -1,5 +1,7 @@
 # Wins that were not yet read claimed no money
 
+State: Fixed.
+
 **Found by** readers of [the journal](bug-large-spools.md), which were models, as J6 and part of J4.
 
 **How it showed.** In the simulator, a restarted bidder took a minute to read its spool. The old process's claims expired, and a timely win was written off. A file that was set aside for unreadable blocks claimed nothing either.

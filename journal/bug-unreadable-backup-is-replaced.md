@@ -1,5 +1,7 @@
 # `ledger backup` replaces another ledger's backup if it can't read it
 
+State: Fixed.
+
 **Found by** an independent tester, a model.
 
 **Promise.** A backup of a ledger with another founding is never replaced.
@@ -13,3 +15,5 @@
 **Fix.** A file that can't be read is not replaced. A damaged one is judged by what comes before the damage.
 
 **Script.** `ops_unreadable_backup_is_replaced`.
+
+**Cost.** The backup job fails, and saves nothing, for as long as it can't read the old file.

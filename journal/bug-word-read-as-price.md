@@ -1,5 +1,7 @@
 # `NA` in a notice is read as a CPM of $4
 
+State: Fixed.
+
 Found by an independent tester, a model. It came with [the reading of base64](bug-unreadable-price-macro.md).
 
 **Promise.** M6 and M11: an unreadable price is charged at the bid and flagged `unpriced`, and a readable one then corrects it. R34: an advertiser is never charged more than the exchange bills.

@@ -5,13 +5,15 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 ## Wins and money
 
 - A `*.recent` page has no sums, nor has an older build's spool file, so those claim nothing while they can't be read.
+- A spool file whose sectors are dead in both copies claims its wins' money for ever, and keeps their day from becoming final, until an operator deletes it.
 - `ledger backup` replaces a backup that is ahead only by edits, if it is less than a second later than the one restored, or the ledger is on an old disk. It also does so once a ledger on an old disk has as many wins again.
 - A long bid whose win window was shortened since gets no further grace while another broker is silent.
 - A win is lost with its bidder's disk, or when a drain gives up after 25 s with neither disk nor ledger taking it.
 - A bidder that has not heard the ledger since its start charges a doubted price at its bid.
 - A loss that the ledger can't take is not kept, so its money stays held.
+- A protobuf field 201 with unparsable bytes before its `dsa` counts as foreign data, so an ad with no disclosure can bid.
 - A foreign block of a win log would be believed if it is from before format 8, or from another restore of the same backup.
-- After an outage over midnight, bids can be dated yesterday for one round trip.
+- After an outage over midnight, bids can be dated yesterday for one round trip. If the link ports were cut before it, that [lasts up to 3 s](bug-new-leader-bids-on-ended-date.md) (`ledger_new_leader_bids_on_ended_date`).
 - A refused win of a group's final day counts against today, unless its own shard's share of that day covers it.
 - A leader that has read a snapshot since a bidder's death keeps small paced campaigns from bidding for minutes (`PacingTest`). One that has read it just after midnight can let a rush take 1.7% of a budget, and not 1.5%, which has no test.
 - In a month past the history, a group's `limit` can be below the sum of its days after a cut.
@@ -30,6 +32,10 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 
 ## Users
 
+- `config keygen` makes a missing user key anew for a fleet that exists, which [lifts every cap](bug-old-user-key-undoes-erasure.md). The old key's return brings back the wins of users who were erased meanwhile, and a backup from before the change brings back their places in lists.
+- A bidder's `*.refused` files never expire. So they keep users' hashes past `win_retention`, those of erased users too, until an operator deletes them.
+- A rebuild [can't name](bug-lost-profile-keeps-erased-win.md) an erased win of several ids that it does not read. If the erased id's profile was lost, the win stays under the others until it runs out. It also does if the profiles node [dies in a cluster's batch](bug-second-id-escapes-cap.md).
+- A cluster's slot whose keys are half moved [stops the feeder](bug-moving-slot-stops-all-caps.md), and so the capped campaigns.
 - A list from a false date passes that date to erasures (`users_false_dated_list_lifts_cap`), and one that is uploaded in the first second after a long outage can end early (`UserBookTest`).
 - A large store takes hours to rebuild, and then misses wins that are past `win_retention`.
 - An erasure in another letter case hides the entries of an `ifa` that is no UUID or hex number, and does not delete them (`users_erased_device_stays_listed`).

@@ -45,3 +45,30 @@ Each is deterministic and expected to fail.
 The silent links need two brokers: if the bid's own broker is the silent one, the ledger keeps its money.
 
 A leader that read a snapshot 5 s after midnight let a rush take 1.71% on seed 1 of `PROMPT_MIDNIGHT_RUSH`, against 1.15% without the snapshot. Seeds 3 and 4 showed no difference. That is too near the limit of 1.5% for a test that must keep failing.
+
+## From b3ad4fd6 to 6cc53ef6
+
+Another model, which wrote none of these changes, read those in `lab`, and the hunks of the product's tests that remove a line. It ran nothing. No fault's seed or timing changed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ReleasedDataTest` | A restored backup of 2098 must wait for its time. All is compared then, and campaigns, wins and budget changes again after `confirm-time --back` | As strict on what a backup holds. But spend, objects and the cursor are no longer compared on a ready, restored ledger, and no released backup is shown to get ready without an operator |
+| `FalseDateTest` | It requires the wait, confirms the time, and then makes its three old checks | Sound, since slow clocks give the same input. It no longer asks that the date be left unaided. Despite its name, it checks the wait and asks for no grant |
+| `ops_restore_keeps_false_date` | It confirms the time if the ledger asks | The same easing. The last check is unchanged, and the control must not wait |
+| `ops_restore_on_slow_clock_opens_budget` | If the ledger waits, it must make no bid for 40 s, and its clock is then corrected | As strict on money. It no longer requires other campaigns to bid under the slow clock, which is the fix's cost |
+| `ClaimSummaryTest` | The bound on a message's size is 8 bytes higher | Eased by just the field that each of 8 listed claims now has |
+| `TokensTest` | Bids have further ids, and the expected bytes leave unset fields out | As strict: the same bytes as before for the old bids. It draws more, so its seed makes other bids |
+| `PackedMessagesTest` | Its drawn notices start with format 8, and not 7 | As exact. `UserHasherTest` still covers a notice with one user |
+| `NextVersion` | It finds `NEWEST` by other text | The same build results |
+| `UsersTest` | Its list is under the fleet's user key, and not under none | A fault of the set-up, which the new 409 showed. The checks are unchanged |
+| `ApprovalsTest`, `LookUpsTest` | An approved ad keeps `reset_by`. Three wins have three times | As exact. Equal entries now count once, and a new case checks that |
+| `OrderedEditsTest` | The lagging replica's case applies the conditional command | It now chooses that command itself, so it would pass if the node did not |
+| `SpoolTest`, `spool_passing_read_errors_drop_file` | They delete the file's copy | Needed to keep the fault |
+| `VirtualDisk` | It gives each file's sums at a start, at once | True to the real disk, which is why the slow reading in `OverdueWinsTest` now passes. But its sums are never slow, damaged or missing, even on a failing disk, so no seed covers that |
+| `PricesScript` | Every message is encoded | Stricter |
+| `RatesScript`, `SimulationTest` | A new scenario, `MULTIPLIERS` | `RATES` sends the same notices from the same draws. No random seed runs the new one |
+| `SentBid`, `WinChecks`, `TakenWins` | A charge is limited by the bid for the stated impressions | As exact, and the same where no notice states any |
+| `Story.grant` | It asks for its campaign's number, and not for 0 | The same for the first campaign, and right for others |
+| The mutants | One has a longer text, and two are new | It removes the same rule. None was dropped |
+| `LostKeysTest`, `NoticeUrlsTest`, `MovedDayTest`, `OverdueWinsTest`, `FailedSeedsTest` | Expected failures must now pass, and an evicting store is always refused | Stricter |
+| `lab/run-tests` | `promise-spools` is no longer excused for an unready ledger | Stricter |
