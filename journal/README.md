@@ -674,6 +674,7 @@ The project's README says which are still open.
 | [bug-paid-day-forgets-stated-budget](bug-paid-day-forgets-stated-budget.md) | A day that is paid in full forgets its order's stated budget |
 | [bug-price-mutant-found-by-chance](bug-price-mutant-found-by-chance.md) | The mutant of the paced price was found only by chance |
 | [bug-protobuf-bad-field-hides-dsa](bug-protobuf-bad-field-hides-dsa.md) | One mistyped protobuf field hides a DSA requirement |
+| [bug-recall-races-history-flush](bug-recall-races-history-flush.md) | A look-up of an old win raced the history's write, and stopped a ledger node |
 | [bug-rejection-after-approval-dropped](bug-rejection-after-approval-dropped.md) | A rejection that follows an approval is taken for a repeat |
 | [bug-removed-member-keeps-old-address](bug-removed-member-keeps-old-address.md) | A removed member can't be added at its new address |
 | [bug-repeated-file-lifts-rejection](bug-repeated-file-lifts-rejection.md) | The repeat of a file that changed an ad lifts its rejection |

@@ -54,8 +54,8 @@ public final class HistoryFiles implements HistoryLog, Closeable {
         return heldWaits.hasStoodStillFor(time, System.nanoTime());
     }
 
-    /** For the applying thread, after each entry. */
-    public void flush() {
+    /** The applying thread calls it after each entry, when another may already own the books and {@link #recall} a record. */
+    public synchronized void flush() {
         if (!unwritten.isEmpty()) {
             try {
                 blocks.append(0, unwritten);

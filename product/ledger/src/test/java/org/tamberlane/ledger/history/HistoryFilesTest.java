@@ -11,6 +11,9 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +37,32 @@ class HistoryFilesTest {
             files.append(0, RECORD);
 
             assertThat(files.recall(0)).isEqualTo(RECORD);
+        }
+    }
+
+    /** The applying thread writes once it has let go of the books, and the leader may then look a win up. */
+    @Test
+    void aRecallBesideAFlushWritesEachRecordOnce() throws Exception {
+        try (HistoryFiles files = open();
+                var applying = Executors.newSingleThreadExecutor()) {
+            long end = 0;
+            for (int round = 0; round < 2_000; round++) {
+                long address = end;
+                files.append(address, RECORD);
+                end += HistoryFiles.FRAME_BYTES + RECORD.length;
+                var hasBegun = new AtomicBoolean();
+                Future<?> flushed = applying.submit(() -> {
+                    hasBegun.set(true);
+                    files.flush();
+                });
+                while (!hasBegun.get()) {
+                    Thread.yield();
+                }
+
+                assertThat(files.recall(address)).isEqualTo(RECORD);
+                flushed.get();
+                assertThat(files.blocks().endOffset()).isEqualTo(end);
+            }
         }
     }
 
