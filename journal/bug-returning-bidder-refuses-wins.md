@@ -13,8 +13,10 @@ That took 0.2 s with a broker up. With none it lasted as long as the outage, whi
 
 **Relatives, from reading.** A running bidder that is cut off throughout a rotation goes by its old pins in the same way.
 
-**Fix.** A bidder answers 503 to every token that it can't verify until it has heard pins. The bidder that is cut off throughout a rotation is not covered (`KeyCheckTest`). That needs pins to grow stale, and then every forged notice would get 503 in an outage.
+**Fix.** Until it has heard pins, a bidder answers 503 to a token that names a key id which it lacks. The bidder that is cut off throughout a rotation is not covered (`KeyCheckTest`). That needs pins to grow stale, and then every forged notice would get 503 in an outage.
 
-**Script.** `keys_returning_bidder_refuses_wins`.
+**What failed.** The first fix answered 503 to every token that it could not verify meanwhile. That broke the promise that a forged notice gets 403, and three scenarios of the promise check caught it at restarted bidders. A bad signature under a key that the bidder has is forged whatever the pins say.
 
-**Cost.** Until a bidder has heard the ledger's pins, forged notices get 503 too.
+**Tests.** `keys_returning_bidder_refuses_wins`, and `NoticeUrlsTest.beforeThePinsOnlyAnotherKeysTokenMayBeOurs`, which came with the repair.
+
+**Cost.** Until a bidder has heard the ledger's pins, notices under a removed or invented key id get 503 too.

@@ -93,13 +93,13 @@ public final class KeyCheck {
         List<SigningKey> agreed = signing.keys().stream().filter(this::isAgreed).toList();
         int lastId = signer == null ? signing.signWith() : signer.id();
         signer = find(agreed, signing.signWith()).or(() -> find(agreed, lastId)).orElse(null);
-        boolean hasEveryKey = !pins.equals(KeyPins.NONE)
-                && agreed.size() == signing.keys().size()
+        boolean hasEveryKey = agreed.size() == signing.keys().size()
                 && agreed.size() >= pins.fingerprintsById().size();
         inForce.set(written.withKeys(
                 signer == null ? written.signingKeyId() : idOf(signer),
                 agreed.stream().map(KeyCheck::idOf).toList(),
-                hasEveryKey));
+                hasEveryKey,
+                !pins.equals(KeyPins.NONE)));
         if (!pins.equals(KeyPins.NONE) && (signer == null || signer.id() != signing.signWith())) {
             LOG.warn("Key {} does not sign until the ledger has pinned it to this bidder's value", signing.signWith());
         }

@@ -21,6 +21,7 @@ import org.tamberlane.node.config.SigningKey;
  *
  * @param agreedKeyIds the signing keys that the rest of the fleet is known to have the same value for
  * @param hasEveryKey whether a token that these keys don't verify is surely not the fleet's
+ * @param hasHeardPins if not, a token that names another key may be the fleet's all the same
  */
 public record Settings(
         Map<String, Exchange> exchangesByName,
@@ -29,7 +30,8 @@ public record Settings(
         String signingKeyId,
         Set<String> readyPaths,
         List<String> agreedKeyIds,
-        boolean hasEveryKey) {
+        boolean hasEveryKey,
+        boolean hasHeardPins) {
 
     public Settings(
             Map<String, Exchange> exchangesByName,
@@ -43,6 +45,7 @@ public record Settings(
                 signingKeyId,
                 Set.of(),
                 List.copyOf(signingSecretsById.keySet()),
+                true,
                 true);
     }
 
@@ -50,8 +53,9 @@ public record Settings(
         return agreedKeyIds.contains(signingKeyId);
     }
 
-    Settings withKeys(String signing, List<String> agreed, boolean areAll) {
-        return new Settings(exchangesByName, noticeUrl, signingSecretsById, signing, readyPaths, agreed, areAll);
+    Settings withKeys(String signing, List<String> agreed, boolean areAll, boolean arePinned) {
+        return new Settings(
+                exchangesByName, noticeUrl, signingSecretsById, signing, readyPaths, agreed, areAll, arePinned);
     }
 
     public static Settings of(FleetConfig fleet, String region) {
@@ -71,6 +75,7 @@ public record Settings(
                 fleet.signing().keys().stream()
                         .map(key -> String.valueOf(key.id()))
                         .toList(),
+                true,
                 true);
     }
 

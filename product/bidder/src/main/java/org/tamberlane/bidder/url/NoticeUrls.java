@@ -117,7 +117,8 @@ public final class NoticeUrls {
             return NoticeOutcome.UNSAVED;
         }
         if (token == null) {
-            return settings.hasEveryKey() ? NoticeOutcome.NOT_OURS : NoticeOutcome.UNSAVED;
+            boolean mayBeOurs = !settings.hasEveryKey() || (!settings.hasHeardPins() && tokens.lastNamedOtherKey());
+            return mayBeOurs ? NoticeOutcome.UNSAVED : NoticeOutcome.NOT_OURS;
         }
         int from = target.valueFrom(purpose == Purpose.WIN ? "price" : "reason");
         int to = target.valueTo(from);

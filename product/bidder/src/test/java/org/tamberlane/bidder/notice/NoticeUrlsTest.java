@@ -7,6 +7,7 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +16,7 @@ import org.tamberlane.auction.notice.PriceCipher;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.notice.PriceUnit;
 import org.tamberlane.auction.settings.ExchangeSettings;
+import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.bidder.url.NoticeUrls;
 import org.tamberlane.bidder.url.Target;
 import org.tamberlane.campaign.Currencies;
@@ -313,6 +315,32 @@ class NoticeUrlsTest {
         assertThat(read(urls, winUrl(bid, "1&reason=102").replace("/win/", "/loss/")))
                 .isEqualTo(NoticeOutcome.NOT_OURS);
         assertThat(read(urls, lossUrl("1&price=1").replace("/loss/", "/win/"))).isEqualTo(NoticeOutcome.NOT_OURS);
+    }
+
+    @Test
+    void beforeThePinsOnlyAnotherKeysTokenMayBeOurs() {
+        Settings own = Samples.SETTINGS;
+        var unheard = new NoticeUrls(new Settings(
+                own.exchangesByName(),
+                own.noticeUrl(),
+                own.signingSecretsById(),
+                "1",
+                Set.of(),
+                List.of("1"),
+                true,
+                false));
+        var out = new JsonOutput();
+        new NoticeUrls(Samples.settings(Map.of("12", new byte[] {2}), "12"))
+                .writeWin(Token.of(bid, 0), PriceFormat.STANDARD, out);
+        assertThat(read(unheard, out.toString())).isEqualTo(NoticeOutcome.UNSAVED);
+        assertThat(read(urls, out.toString())).isEqualTo(NoticeOutcome.NOT_OURS);
+
+        String url = winUrl(bid, "1");
+        for (int at = url.lastIndexOf('/') + 1; at < url.indexOf('?'); at++) {
+            var altered = new StringBuilder(url);
+            altered.setCharAt(at, url.charAt(at) == 'A' ? 'B' : 'A');
+            assertThat(read(unheard, altered.toString())).as("at %d", at).isEqualTo(NoticeOutcome.NOT_OURS);
+        }
     }
 
     @Test

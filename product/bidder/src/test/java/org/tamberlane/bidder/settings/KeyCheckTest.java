@@ -139,7 +139,7 @@ class KeyCheckTest {
     void aBidderThatLacksAPinnedKeyRefusesNoWinForGood() throws IOException {
         KeyCheck late = open("old");
         rotate(open("other"));
-        assertThat(late.inForce().get().hasEveryKey()).isFalse();
+        assertThat(late.inForce().get().hasHeardPins()).isFalse();
 
         late.hearLedger(0, pinsInFile());
 

@@ -33,6 +33,7 @@ public final class Tokens {
     private final TokenBytes plain = new TokenBytes();
     private final byte[] signature = new byte[Hmac.BYTES];
     private final Token verified = new Token();
+    private boolean namedOtherKey;
 
     // By length, since the JDK's base64 takes only whole arrays.
     private final byte[][] plainArrays = new byte[TokenBytes.MOST_BYTES][];
@@ -64,6 +65,7 @@ public final class Tokens {
      * @throws NewerFormatException if it is, but only a later version can read the rest
      */
     public @Nullable Token verify(Purpose purpose, byte[] text, int from, int to) {
+        namedOtherKey = false;
         if (to - from >= TokenBytes.MOST_BYTES) {
             return null;
         }
@@ -96,6 +98,11 @@ public final class Tokens {
         return verified;
     }
 
+    /** Whether the last text that {@link #verify} refused names a key by a number that none of these has. */
+    public boolean lastNamedOtherKey() {
+        return namedOtherKey;
+    }
+
     private @Nullable Key readKey(int end) {
         long length = plain.number();
         int from = plain.position;
@@ -107,6 +114,10 @@ public final class Tokens {
                 plain.position = to;
                 return key;
             }
+        }
+        namedOtherKey = length > 0 && length < end - from;
+        for (int at = from; namedOtherKey && at < from + length; at++) {
+            namedOtherKey = Character.isDigit(plain.bytes[at]);
         }
         return null;
     }
