@@ -1,7 +1,5 @@
 # A lost win that is sent again into a spool misses the restore's horizon
 
-This bug is open.
-
 **Found by** an independent tester, a model, in the [fix that renews the horizon](bug-restore-shortens-open-bids-horizon.md).
 
 **Promise.** A lost win that is sent again within a horizon of the restore is charged. One that got 503 is not refused for its age, however long it waits.
@@ -11,6 +9,8 @@ None went on record, and the bidder moved them to a `.refused` file. With bids f
 
 **Cause.** `RestoreWait.horizonLimitMillis` holds the books' horizon still, but `Outcomes.wasTakenInTime` still counts a forwarded win's age from its bid. So a notice that the books would have taken when the bidder did is refused once the horizon moves.
 
-**A possible repair.** Also count a released bid's win as taken in time if the backup would have taken it, and its bidder took it within a horizon of the restore.
+**Fix.** A lost bid whose notice a bidder took within a horizon of the restore has aged only until the restore (`RestoreWait.agedUntilMillis`). One function now says when the horizon stands still, for direct and forwarded notices. The archive of wins finds its repeats, as for any forwarded win.
 
-**Script.** `ops_spooled_resend_misses_restores_horizon`.
+**Cost.** None known. It comes under the same revision as the renewed horizon.
+
+**Tests.** `ops_spooled_resend_misses_restores_horizon`, and a case of `OpenBidsAtRestoreTest`. Both failed first.

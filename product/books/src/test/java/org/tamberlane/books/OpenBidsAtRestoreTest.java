@@ -44,7 +44,6 @@ import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.knownissues.KnownIssues;
 
 /** The bids that are open when a backup is restored, most of which the backup never knew. */
 class OpenBidsAtRestoreTest {
@@ -421,7 +420,21 @@ class OpenBidsAtRestoreTest {
         story.pass(isForwardedLate ? 120_000 : 0);
         story.notify(spooled(lost).in(takenBy));
 
-        KnownIssues.expectToFailIf(isForwardedLate, () -> assertThat(story.wins).hasSize(1));
+        assertThat(story.wins).hasSize(1);
+    }
+
+    @Test
+    void butNotOneThatWasSpooledAfterIt() throws IOException {
+        Bid lost = story.holder().want(1).bid();
+        story.pass(HOUR / 2);
+        restore(backUp(), NOON + HOUR / 2);
+        story.apply(new TimeCommand.Step(story.books.state().timeline().ledgerMillis(), 1, false, true, 1));
+        story.pass(HOUR + 60_000);
+
+        story.notify(
+                spooled(lost).in(new TakenBy(7, story.books.state().timeline().ledgerMillis(), true)));
+
+        assertThat(story.charged()).isZero();
     }
 
     @Test

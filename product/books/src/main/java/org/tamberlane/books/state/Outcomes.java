@@ -216,7 +216,8 @@ final class Outcomes {
     }
 
     private boolean wasTakenInTime(NoticeFields notice) {
-        long ageMillis = notice.takenStampMillis() - Terms.PERMIT_MILLIS - notice.stampMillis();
+        long takenMillis = notice.takenStampMillis() - Terms.PERMIT_MILLIS;
+        long ageMillis = timeline.restoreWait.agedUntilMillis(notice, takenMillis) - notice.stampMillis();
         long madeMillis = timeline.format() >= Format.LONG_BIDS_KEEP_WINDOW
                 ? Windows.permitStampMillis(notice.generation(), notice.stampMillis())
                 : notice.stampMillis();

@@ -261,13 +261,22 @@ final class RestoreWait {
 
     /** The horizon may not pass this stamp. */
     long horizonLimitMillis() {
-        if (stage != Stage.NO_RESTORE
-                && timeline.revision >= Format.RENEWED_HORIZON_REVISION
-                && timeline.ledgerMillis() - startMillis < timeline.settings().horizonMillis()) {
-            // Any win that the backup would have taken may be lost, and has a whole horizon in which to come again.
+        if (horizonStandsStillAt(timeline.ledgerMillis())) {
             return timeline.oldestStampMillis();
         }
         return stage == Stage.WINDOW ? openFromMillis : Long.MAX_VALUE;
+    }
+
+    /** The ledger time up to which a bid has aged, if its notice came at this one. */
+    long agedUntilMillis(NoticeFields bid, long millis) {
+        return hasReleased(bid) && horizonStandsStillAt(millis) ? Math.min(millis, startMillis) : millis;
+    }
+
+    /** Any win that the backup would have taken may be lost, and has a whole horizon in which to come again. */
+    private boolean horizonStandsStillAt(long millis) {
+        return stage != Stage.NO_RESTORE
+                && timeline.revision >= Format.RENEWED_HORIZON_REVISION
+                && millis - startMillis < timeline.settings().horizonMillis();
     }
 
     void write(WireWriter out) {
