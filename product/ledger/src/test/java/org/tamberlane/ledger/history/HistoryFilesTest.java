@@ -56,7 +56,7 @@ class HistoryFilesTest {
                     files.flush();
                 });
                 while (!hasBegun.get()) {
-                    Thread.yield();
+                    Thread.onSpinWait();
                 }
 
                 assertThat(files.recall(address)).isEqualTo(RECORD);
