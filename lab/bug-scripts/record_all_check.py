@@ -19,7 +19,8 @@ from decimal import ROUND_DOWN, Decimal
 from pathlib import Path
 from zoneinfo import ZoneInfo
 
-from record_check import Steps, cost_histories
+from record_check import Steps
+from record_prices import Terms, best_reading, effect
 
 INF, MICRO = math.inf, Decimal("1e-6")
 MONEY = ("daily_budget", "total_budget", "bid_cpm", "min_bid_cpm")
@@ -555,7 +556,7 @@ def check_bids(log, asks, objects, faults, rates, models, setup):
                 cpm * max(r["value"] for r in its_rates) >= Decimal(str(bid["floor"])),
                 what,
             )
-            reserves = [math.ceil(cpm * r["value"] * 10**6 * Decimal(str(bid["qty"]))) for r in its_rates]
+            terms = [Terms(bid, rate["value"]) for rate in its_rates]
             days = {
                 datetime.fromtimestamp(setup["wall"] + t, zone).date().isoformat()
                 for t in (ask["t0"] - 0.15, ask["t1"] + 0.05)
@@ -563,8 +564,8 @@ def check_bids(log, asks, objects, faults, rates, models, setup):
             window = 30 + min(windows) if needed else 2 * bid["exp"]
             bids[bid["id"]] = bid | {
                 "ask": ask,
-                "reserves": reserves,
-                "reserve": min(reserves),
+                "terms": terms,
+                "reserve": min(each.reserve for each in terms),
                 "days": days,
                 "long": bool(needed),
             }
@@ -588,24 +589,6 @@ def check_bids(log, asks, objects, faults, rates, models, setup):
     return bids
 
 
-def effect(bid, notice, reserve):
-    """What a win notice says: how much it says, its cost in nano-dollars, and its bill in the exchange's currency."""
-    if notice.get("loss") or notice["price"] == "AUDIT" or bid["ask"]["test"]:
-        return None
-    price, qty = Decimal(notice["price"]) if re.fullmatch(r"[\d.]+", notice["price"]) else None, Decimal(
-        str(bid["qty"])
-    )
-    counted = notice["qty"] is None or notice["qty"][0].isdigit()
-    number = Decimal(notice["qty"]) if notice["qty"] and counted else qty
-    if price is None or (price == 0 and (bid["ask"]["at"] == 1 or bid["floor"])):
-        kind, price = "unpriced", Decimal(bid["cpm"])
-    else:
-        kind = "zero" if price == 0 else "whole" if counted else "uncounted"
-    exact = bid["ask"]["x"] != "euro" and kind != "unpriced"
-    cost = math.ceil(price * 10**6 * number if exact else reserve * price * number / (Decimal(bid["cpm"]) * qty))
-    return kind, cost, math.ceil(price * number * 10**6)
-
-
 def check_wins(log, faults, bids, objects, setup):
     rows, horizon = log["end-wins"][-1]["reply"], setup["options"]["horizon"]
     for row in rows:
@@ -624,7 +607,7 @@ def check_wins(log, faults, bids, objects, setup):
         bids[told["bid"]].setdefault("told", []).extend([told] * told["frees"])
         bids[told["bid"]]["lost"] = min(bids[told["bid"]]["lost"], told["t0"] if told["frees"] else INF)
     for bid in bids.values():
-        ask, its, euro = bid["ask"], bid["lines"], bid["ask"]["x"] == "euro"
+        ask, its = bid["ask"], bid["lines"]
         story = lambda: {
             "bid": (
                 bid["id"],
@@ -644,22 +627,15 @@ def check_wins(log, faults, bids, objects, setup):
             ],
             "faults": faults.story(ask["t0"] - 1, max([ask["t0"]] + [n["t1"] for n in bid["notices"]]) + 20),
         }
-        costs = list(itertools.accumulate(r["n"][0] for r in its))
-        if its and len(bid["reserves"]) > 1:
-            miss = lambda r: sum(
-                min((abs(e[1] - c) for n in bid["notices"] if (e := effect(bid, n, r))), default=0) for c in costs
-            )
-            if any(costs):
-                bid["reserve"] = min(bid["reserves"], key=miss)
-        reserve, effects, timely = bid["reserve"], {}, []
+        effects, timely = {}, []
         end = ask["t0"] + horizon + 30 * bid["long"]
         for n in bid["notices"]:
-            said = n["effect"] = effect(bid, n, reserve)
+            said = n["effect"] = effect(bid, n)
             if n["status"] == 410:
                 rule("M4 W12 410 only past the horizon", n["t1"] > end, story)
             if not said or n["status"] == 410 or n["ts"] is None:
                 continue
-            e = effects.setdefault(said[:2], {"sent": INF, "acked": INF, "owed": False, "bill": said[2]})
+            e = effects.setdefault(said, {"sent": INF, "acked": INF, "owed": False})
             e["sent"], arrived, node = min(e["sent"], n["t0"]), faults.arrival(n), n["node"]
             in_horizon = max(arrived, n["t1"] if n["status"] else 0) < end - 1
             sick = faults.during(n["t0"], arrived + 10, node, ["hang", "full"])
@@ -717,18 +693,23 @@ def check_wins(log, faults, bids, objects, setup):
             len({r["day"] for r in its if "after_final_day" not in r["flags"]}) <= 1,
             story,
         )
-        near = lambda c: next(
-            (e[1] for e in sorted(effects, key=lambda e: abs(e[1] - c)) if abs(e[1] - c) <= 2 * euro), c
-        )
-        history = tuple(c for c, _ in itertools.groupby(map(near, costs)))
-        rule("M11 E53 R34 the costs follow from the notices", history in cost_histories(effects), story)
-        bills = [e["bill"] for said, e in effects.items() if abs(said[1] - cost) <= 2 * euro]
-        billed = sum(nanos(r["exchange_cost"]) for r in its)
-        rule("E55 a bid's lines sum to its bill, within 2 nanos", any(abs(billed - b) <= 2 for b in bills), story)
-        if euro and any(said[0] == "whole" and e["owed"] and abs(said[1] - cost) <= 2 for said, e in effects.items()):
-            rule("E55 a bid's lines sum exactly to its bill, once that is stated?", billed in bills, story)
-        rule("M5 never charged above the bid", 0 <= charged <= min(cost, reserve if any(costs) else INF), story)
-        rule("M5 `above_bid` is flagged", ("above_bid" in first["flags"]) == (first["n"][0] > reserve), story)
+        paid = [(said, name.endswith("?")) for said, name in timely if bid["lost"] == INF]
+        reading = best_reading(bid["terms"], effects, its, paid)
+        reserve = bid["reserve"] = reading.terms.reserve if reading else bid["reserve"]
+        bid["uncovered"] = uncovered = reading.uncovered if reading else min(cost, reserve) - charged
+        figures["wins"] += 1
+        if not rule("R14 M38 a win whose notices all got 410 is not on record", effects, story):
+            continue
+        if not rule("M11 M15 E53 R34 the costs follow from the notices", reading, story):
+            continue
+        rule("E55 a bid's lines sum to its bill, within 2 nanos", reading.bill_error <= 2, story)
+        if reading.is_settled:
+            rule("E55 a bid's lines sum exactly to its bill, once that is stated", not reading.bill_error, story)
+        rule("M5 M15 never charged above the bid for the number stated", reading.within_bid, story)
+        rule("M5 `above_bid` is flagged", reading.flags_above_bid, story)
+        rule("M6 `unpriced` is flagged", reading.flags_unpriced, story)
+        rule("R34 E53 a joined cost is rounded once?", reading.rounded_once, story)
+        figures["wins with joined figures"] += reading.is_joined
         rule(
             "M9 W29 W30 `after_loss` only after a final loss",
             "after_loss" not in first["flags"] or bid["lost"] < INF,
@@ -739,13 +720,8 @@ def check_wins(log, faults, bids, objects, setup):
         rule(
             "M29 W16 a win has its bid's day", "after_final_day" in first["flags"] or first["day"] in bid["days"], story
         )
-        uncovered = min(cost, reserve) - charged
         for said, name in timely if bid["lost"] == INF else []:
-            rule(
-                name,
-                uncovered <= 0 or (near(cost) != said[1] and charged >= min(said[1], cost, reserve) - 2 * euro),
-                story,
-            )
+            rule(name, reading.charges(said, name.endswith("?")), story)
             if "acknowledged" in name and len(its) == 1:
                 rule("M33 W10 a win acknowledged in its window is not late", "late" not in first["flags"], story)
         if "late" in first["flags"] and not any("after_final_day" in r["flags"] for r in its):
@@ -761,8 +737,6 @@ def check_wins(log, faults, bids, objects, setup):
             t["t1"] + 1.5 < sent < bid["until"] and not faults.during(t["t0"] - 5, sent) for t in told
         ):
             rule("M9 W27 W32 a win after a final loss is flagged so", "after_loss" in first["flags"], story)
-        bid["uncovered"] = uncovered
-        figures["wins"] += 1
         figures["late wins"] += "late" in first["flags"]
         figures["written off as late"] += uncovered > 0
         figures["corrections"] += len(its) - 1
@@ -946,13 +920,13 @@ def check_spend(log, rows, bids, objects, faults, setup):
             own["above"] += sum(r["n"][2] for r in bid["lines"]) - bid["uncovered"]
             own["loss" if "after_loss" in bid["lines"][0]["flags"] else "window"] += bid["uncovered"]
         elif prices := [
-            min(e[1], r)
+            terms.due(n["effect"])
             for n in bid["notices"]
-            for r in (min(bid["reserves"]), max(bid["reserves"]))
-            if (e := effect(bid, n, r)) and n["status"] != 204
+            for terms in bid["terms"]
+            if n["effect"] and n["status"] != 204
         ]:
             own["least"] += min(prices) * any(n["status"] == 410 and n["effect"] for n in bid["notices"])
-            own["most"] += max(prices) + 1
+            own["most"] += max(prices)
     for name, own in sums.items():
         rule(
             "R13 M33 each kind of write-off sums the win log",

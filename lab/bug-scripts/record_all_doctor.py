@@ -7,6 +7,7 @@
 import copy
 import os
 import sys
+from collections import Counter
 from decimal import Decimal
 from pathlib import Path
 
@@ -57,11 +58,38 @@ def a_win_is_charged_twice(log):
     change_line(log, lambda row: True, lambda rows, at: rows.insert(at, dict(rows[at])))
 
 
-@case("M11 E53 R34")
+@case("M11 M15 E53 R34")
 def a_euro_win_costs_a_millionth_more(log):
     more = lambda row: row | {k: str(Decimal(row[k]) + Decimal("1e-6")) for k in ("cost", "charged")}
     holds = lambda row: row["exchange"] == "euro" and row["campaign"][0] == "a" and not row["flags"]
     change_line(log, holds, lambda rows, at: rows.__setitem__(at, more(rows[at])))
+
+
+def sole_notices(log, holds):
+    """The acknowledged notices of wins that had no other, for bids of several impressions."""
+    screens = {bid["id"] for ask in bids(log) for bid in ask["bids"] if bid["qty"] > 1}
+    counts = Counter(n["bid"] for n in log["notice"])
+    its = (n for n in log["notice"] if n["bid"] in screens and counts[n["bid"]] == 1 and n["status"] == 204)
+    return {n["bid"]: n for n in its if not n.get("loss") and holds(n)}
+
+
+@case("M5 M15 never charged above the bid")
+def a_price_above_the_bid_is_charged_for_fewer_impressions(log):
+    its = sole_notices(log, lambda n: n["qty"] == "1")
+    holds = lambda row: row["bid_id"] in its and "above_bid" in row["flags"]
+    change_line(log, holds, lambda rows, at: rows[at].update(charged=rows[at]["cost"], written_off="0"))
+
+
+@case("M11 M15 E53 R34")
+def a_later_multiplier_is_not_joined(log):
+    first, *_ = sole_notices(log, lambda n: n["qty"][0] == "$" and "." in n["price"]).values()
+    log["notice"].append(first | {"price": "", "qty": "1"} | {k: first[k] + 1 for k in ("t0", "ts", "t1")})
+
+
+@case("R14 M38")
+def a_refused_win_is_charged(log):
+    first, *_ = sole_notices(log, lambda n: "." in n["price"]).values()
+    first["status"] = 410
 
 
 @case("R13 W9")

@@ -121,7 +121,7 @@ FORGERIES: list[tuple[str, Callable[[Record], None]]] = [
     ("B3 an acknowledged win is on record", lambda r: rewrite_win(r, lambda line: [])),
     ("B3 one line for a win", lambda r: rewrite_win(r, lambda line: [line, line])),
     (
-        "M11 the costs follow from the notices",
+        "M11 M15 the costs follow from the notices",
         lambda r: rewrite_win(r, lambda line: [line | {"cost": "0.000000001", "charged": "0.000000001"}]),
     ),
     (
