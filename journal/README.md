@@ -641,6 +641,7 @@ The project's README says which are still open.
 | [bug-alias-read-as-its-name](bug-alias-read-as-its-name.md) | A YAML alias in the fleet file is read as its own name |
 | [bug-alias-within-anchor-is-lost](bug-alias-within-anchor-is-lost.md) | An alias within an anchor is lost |
 | [bug-backup-replaces-later-history](bug-backup-replaces-later-history.md) | After a restore of an older backup, `ledger backup` replaces the newer one |
+| [bug-charged-win-gets-410](bug-charged-win-gets-410.md) | A win that is charged gets 410 |
 | [bug-console-approves-colleagues-new-ad](bug-console-approves-colleagues-new-ad.md) | The console approves an ad that a colleague has replaced |
 | [bug-console-drops-rejection](bug-console-drops-rejection.md) | The console drops a rejection when a colleague changes the ad's weight |
 | [bug-console-replaces-colleagues-ads](bug-console-replaces-colleagues-ads.md) | After a 412, the console's next save replaced a colleague's ads |

@@ -16,6 +16,7 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 - After an outage over midnight, bids can be dated yesterday for one round trip. If the link ports were cut before it, that [lasts up to 3 s](bug-new-leader-bids-on-ended-date.md) (`ledger_new_leader_bids_on_ended_date`).
 - A refused win of a group's final day counts against today, unless its own shard's share of that day covers it.
 - A leader that has read a snapshot since a bidder's death keeps small paced campaigns from bidding for minutes (`PacingTest`). One that has read it just after midnight can let a rush take 1.7% of a budget, and not 1.5%, which has no test.
+- A win whose price and multiplier come in separate notices can cost 2 nano-dollars more than its bill, as it is rounded twice. `record_check.py` saw 2 in 32,548 wins, both charged less than their bills.
 - In a month past the history, a group's `limit` can be below the sum of its days after a cut.
 
 ## Cuts and writes
