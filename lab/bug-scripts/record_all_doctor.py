@@ -75,14 +75,21 @@ def sole_notices(log, holds):
 
 @case("M5 M15 never charged above the bid")
 def a_price_above_the_bid_is_charged_for_fewer_impressions(log):
-    its = sole_notices(log, lambda n: n["qty"] == "1")
-    holds = lambda row: row["bid_id"] in its and "above_bid" in row["flags"]
-    change_line(log, holds, lambda rows, at: rows[at].update(charged=rows[at]["cost"], written_off="0"))
+    its = sole_notices(log, lambda n: "." in n["price"])
+    cpms = {bid["id"]: Decimal(bid["cpm"]) for ask in bids(log) for bid in ask["bids"]}
+
+    def raise_price(rows, at):
+        price = cpms[rows[at]["bid_id"]] * Decimal("1.5")
+        its[rows[at]["bid_id"]].update(price=str(price), qty="1")
+        rows[at].update(dict.fromkeys(("cost", "charged", "exchange_cost"), str(price / 1000)), flags=["above_bid"])
+
+    change_line(log, lambda row: row["bid_id"] in its and row["exchange"] != "euro" and not row["flags"], raise_price)
 
 
 @case("M11 M15 E53 R34")
 def a_later_multiplier_is_not_joined(log):
-    first, *_ = sole_notices(log, lambda n: n["qty"][0] == "$" and "." in n["price"]).values()
+    first, *_ = sole_notices(log, lambda n: "." in n["price"]).values()
+    first["qty"] = "${AUCTION_MULTIPLIER}"
     log["notice"].append(first | {"price": "", "qty": "1"} | {k: first[k] + 1 for k in ("t0", "ts", "t1")})
 
 
