@@ -21,3 +21,5 @@ The first shard's copies kept 1.5 MB, so most of the second's wins stayed in mem
 **Tests.** `SpoolRoomTest`, written with the fix. The script failed first, and now loses none of 26,000 wins.
 
 **Cost.** On a nearly full disk, wins are stored once, as they were before the copies.
+
+**One untraced failure.** In a run of the long list, at a load average of 60, the script reported all 26,000 wins lost, though both spools were whole on the disk before the kill. Its logs were not kept. The script did not require the restarted bidder to come up, and read a missing metric as an empty spool, which would give just that. It now requires readiness, and shows the log otherwise. Nine more runs lost nothing, eight of them with that change and side by side.

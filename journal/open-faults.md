@@ -4,6 +4,7 @@ Readers and testers, which were models, listed these for 996f03a2 or while it wa
 
 ## Wins and money
 
+- `spool_copies_crowd_out_other_shard` once found none of its spooled wins on record, [probably as the bidder had not come up](bug-spool-copies-crowd-out-other-shard.md). It is untraced.
 - A `*.recent` page has no sums, nor has an older build's spool file, so those claim nothing while they can't be read.
 - A spool file whose sectors are dead in both copies claims its wins' money for ever, and keeps their day from becoming final, until an operator deletes it.
 - `ledger backup` replaces a backup that is ahead only by edits, if it is less than a second later than the one restored, or the ledger is on an old disk. It also does so once a ledger on an old disk has as many wins again.

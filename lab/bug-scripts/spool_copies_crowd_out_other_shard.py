@@ -71,8 +71,7 @@ def check() -> str:
             fleet.kill(bidder, broker)
             broker.signal(SIGCONT)
             fleet.start(broker)
-            fleet.launch(bidder)
-            eventually(lambda: fleet.is_ready(bidder), 30)
+            fleet.start(bidder)
             drained = eventually(lambda: not fleet.metric(bidder, "tamberlane_bidder_spool_bytes"), 60)
             require(drained, "set-up: the spool did not drain")
             logged = {win["bid_id"] for win in fleet.wins()}
