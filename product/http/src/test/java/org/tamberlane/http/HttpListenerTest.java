@@ -361,7 +361,7 @@ class HttpListenerTest extends ListenerRig {
 
     @Test
     void aFailedOrStalledHandshakeAffectsNobodyElse() throws Exception {
-        assumeTrue(https);
+        assumeTrue(https, "this case is only for HTTPS");
         try (var stalled = new RawClient(connectTcp());
                 var plain = new RawClient(connectTcp())) {
             stalled.send("\026\003\001");
@@ -375,7 +375,7 @@ class HttpListenerTest extends ListenerRig {
 
     @Test
     void speaksBothVersionsOfTlsAndFollowsAKeyUpdate() throws Exception {
-        assumeTrue(https);
+        assumeTrue(https, "this case is only for HTTPS");
         RawClient old = connect();
         ((SSLSocket) old.socket).setEnabledProtocols(new String[] {"TLSv1.2"});
         assertThat(old.send(echo("a")).read().body()).isEqualTo("a");
@@ -388,7 +388,7 @@ class HttpListenerTest extends ListenerRig {
 
     @Test
     void aRequestIsNotAsOldAsAKeyUpdateBeforeIt() throws Exception {
-        assumeTrue(https);
+        assumeTrue(https, "this case is only for HTTPS");
         RawClient client = connect();
         assertThat(client.send(echo("a")).read().body()).isEqualTo("a");
         ((SSLSocket) client.socket).startHandshake();
@@ -718,7 +718,7 @@ class HttpListenerTest extends ListenerRig {
 
     @Test
     void aLargeResponseThatIsCancelledAfterEncryptionIsANoBid() throws Exception {
-        assumeTrue(https);
+        assumeTrue(https, "this case is only for HTTPS");
         RawClient client = connect();
         // The deadlines rise by steps that are shorter than the encryption takes, so some fall inside it.
         for (int micros = 0; micros < 4_000; micros += 50) {

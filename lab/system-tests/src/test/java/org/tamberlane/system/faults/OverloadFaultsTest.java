@@ -64,11 +64,12 @@ class OverloadFaultsTest {
             assertThat(mean(run, "notices_total", "kind=\"win\",outcome=\"unsaved\""))
                     .isZero();
             run.auditWithoutFault();
-            assumeTrue(recoveredInTime, "a known issue: the spools took over 60 s to drain");
+            // Last, so that lab/runner can tell this known issue from any other failure.
+            assertThat(recoveredInTime).as("the spools drained within 60 s").isTrue();
         }
     }
 
-    /** False if it took over 60 s, which only spools that lasted for 50 may excuse. Bids need a few more to return. */
+    /** False if slow spools made it take over 60 s. It then waits as long again, so that the run is still audited. */
     private static boolean awaitRecovery(FaultRun run) throws Exception {
         long startNanos = System.nanoTime();
         var spooledNanos = new AtomicLong();

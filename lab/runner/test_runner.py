@@ -1,0 +1,82 @@
+import os
+import random
+import tempfile
+import unittest
+from itertools import combinations
+from pathlib import Path
+
+from .jobs import LOGS, Job, TestClass
+from .outcomes import outcome
+from .schedule import Schedule
+from .times import Time, Times
+
+
+def play(jobs, times, processors, takes=None):
+    """Each job's start, end and processors."""
+    schedule, now, runs, running = Schedule(jobs, times, list(range(processors))), 0, {}, set()
+    while not schedule.is_done:
+        for job, taken in schedule.starts(now):
+            runs[job] = now, now + (takes or times).of(job).seconds, set(taken)
+            running.add(job)
+        ended = min(running, key=lambda job: (runs[job][1], job.name))
+        now = runs[ended][1]
+        running.remove(ended)
+        schedule.end(ended)
+    return runs
+
+
+class ScheduleTest(unittest.TestCase):
+    def test_a_timed_job_has_its_processors_to_itself_however_wrong_the_times_are(self):
+        for seed in range(200):
+            dice = random.Random(seed)
+            machine = dice.choice([1, 2, 4, 6, 32])
+            jobs = [Job(str(n), (), dice.choice([2, 4, 6, 16]), is_timed=dice.random() < 0.7) for n in range(20)]
+            recorded, real = (
+                Times({job.name: Time(dice.randrange(300), dice.randrange(900)) for job in jobs}) for _ in range(2)
+            )
+            runs = play(jobs, recorded, machine, real)
+            self.assertEqual(set(runs), set(jobs))
+            for job in jobs:
+                self.assertTrue(not job.is_timed or len(runs[job][2]) == min(job.processors, machine))
+            for one, other in combinations(jobs, 2):
+                if (one.is_timed or other.is_timed) and runs[one][0] < runs[other][1] and runs[other][0] < runs[one][1]:
+                    self.assertFalse(runs[one][2] & runs[other][2], seed)
+
+    def test_only_a_job_that_delays_no_longer_one_passes_it(self):
+        wanted = {"first": (100, 10), "second": (100, 10), "third": (100, 10), "waits": (90, 12), "short": (50, 2)}
+        jobs = {name: Job(name, (), processors) for name, (_, processors) in wanted.items()}
+        times = Times({name: Time(seconds, 0) for name, (seconds, _) in wanted.items()})
+        self.assertEqual(play(list(jobs.values()), times, 32)[jobs["short"]][0], 0)
+
+        wanted = {"first": (100, 10), "second": (300, 10), "third": (300, 10), "waits": (90, 12), "short": (80, 2)}
+        times = Times({name: Time(seconds, 0) for name, (seconds, _) in wanted.items()})
+        schedule = Schedule(list(jobs.values()), times, list(range(32)))
+        starts = schedule.starts(0)
+        self.assertEqual({next(starts)[0].name for _ in range(3)}, {"first", "second", "third"})
+        self.assertEqual(list(schedule.starts(30)), [])
+
+
+class OutcomeTest(unittest.TestCase):
+    def setUp(self):
+        self.addCleanup(os.chdir, os.getcwd())
+        os.chdir(self.enterContext(tempfile.TemporaryDirectory()))
+        LOGS.mkdir(parents=True)
+        Path("target/surefire-reports").mkdir()
+
+    def judge(self, name, status, output, case, may_skip=None):
+        job = Job(name, (), classes=(TestClass(Path(), "T", frozenset()),))
+        job.log.write_text(output)
+        Path("target/surefire-reports/TEST-T.xml").write_text(f'<suite><testcase name="a">{case}</testcase></suite>')
+        return outcome(job, status, may_skip).verdict
+
+    def test_a_skip_needs_an_allowed_reason(self):
+        skip = '<skipped message="Assumption failed: only for HTTPS"/>'
+        self.assertEqual(self.judge("http", 0, "", skip, ["only for HTTPS"]), "ok")
+        self.assertEqual(self.judge("http", 0, "", skip, ["needs 8 processors"]), "FAILED")
+
+    def test_a_known_failure_covers_only_its_own_symptom(self):
+        job, failure = "system.faults.OverloadFaultsTest", '<failure message="no"/>'
+        slow = "java.lang.AssertionError: \n[the spools drained within 60 s] \n"
+        self.assertEqual(self.judge(job, 1, slow, failure), "known")
+        self.assertEqual(self.judge(job, 1, "java.lang.AssertionError: [the audit]", failure), "FAILED")
+        self.assertEqual(self.judge("other", 1, slow, failure), "FAILED")
