@@ -29,3 +29,13 @@ The present keys are tried first, so a URL without a seal is read as before.
 **Tests.** `NoticeUrlsTest.aPriceIsReadWithTheKeysOfItsBidThoughTheyHaveBeenReplaced`, which was expected to fail, and `theKeysOfOneBidSetNoOthersPrice`.
 
 **Cost.** Only at an exchange that encrypts: 92 characters, one HMAC and a little garbage for each win URL, which we did not time. Whoever has a signing key and one of its URLs has the price keys too. Bids of an older build have no seal. Keys that are installed before the exchange uses them still read nothing until it does.
+
+## Keys that come before the exchange uses them
+
+With one pair of keys in the settings, no moment was right for a change. Installed early, the new pair read nothing until the exchange switched, and installed late it read nothing afterwards. Each win in between was charged at its bid. The seal did not help, since it holds the keys that were installed at the bid.
+
+`price_encryption` now takes a list of two pairs, and a price's own signature says which one applies. The URL has a seal for each pair. Sealing only the first would have made the order matter, and an operator who guessed it wrongly would have lost the prices of open bids on removing the old pair. The second seal has a pad of its own, since two pairs under one pad give each other away. A bidder of 0.3.0-beta.3 reads the first seal and passes over the second.
+
+**Tests.** `NoticeUrlsTest.eitherOfTwoPairsOfKeysReadsAPriceAndStillDoesOnceBothAreGone` and `eachPairIsSealedUnderAPadOfItsOwn`. The old code has no way to state two pairs, so they could not be run against it.
+
+**Cost.** 92 more characters in each win URL while two pairs are listed.

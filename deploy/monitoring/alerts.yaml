@@ -141,7 +141,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "Over 5% of the wins from {{ $labels.exchange }} have no readable price, and are charged at the bid."
+          summary: "Over 5% of the wins from {{ $labels.exchange }} have no price that can be believed."
       - alert: WinsRefused
         expr: sum by (outcome) (increase(tamberlane_bidder_notices_total{kind="win", outcome=~"not_ours|gone|unsaved|malformed"}[10m])) > 0
         labels: {severity: ticket}

@@ -37,9 +37,10 @@ def effect(bid: Json, notice: Json) -> Said | None:
     stated = str(bid["qty"]) if notice["qty"] is None else notice["qty"]
     number = Decimal(stated) if stated[0].isdigit() else None
     floor, first_price = Decimal(str(bid["floor"])), bid["ask"]["at"] == 1
-    if price is None or price > 10**6 or (price == 0 and (first_price or floor)):
+    if price is None or price > 10**6:
         return Said("unpriced", None, number)
-    if first_price and price < min(floor, Decimal(bid["cpm"]) / 500):
+    is_doubted_zero = price == 0 and (first_price or floor)
+    if is_doubted_zero or (first_price and price < min(floor, Decimal(bid["cpm"]) / 500)):
         return Said("unpriced", price, number)
     return Said("zero" if price == 0 else "whole" if number else "uncounted", price, number)
 
@@ -76,7 +77,8 @@ class Terms:
             return notice._replace(number=notice.number or win.number)
         kept = win._replace(number=win.number or notice.number)
         if win.kind == notice.kind == "unpriced":
-            return min(kept, Said("unpriced", notice.price or win.price, notice.number or win.number), key=self.cost)
+            price = win.price if notice.price is None else notice.price
+            return min(kept, Said("unpriced", price, notice.number or win.number), key=self.cost)
         return kept
 
     def steps(self, last: Step | None, notice: Said) -> set[Step]:

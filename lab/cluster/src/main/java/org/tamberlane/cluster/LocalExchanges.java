@@ -56,8 +56,8 @@ final class LocalExchanges {
                     keyFiles.set(index, beside(file, keyFiles.path(index)));
                 }
             }
-            if (exchange.get("price_encryption") instanceof ObjectNode keyFiles) {
-                keyFiles.properties().forEach(entry -> entry.setValue(beside(file, entry.getValue())));
+            for (JsonNode pair : exchange.path("price_encryption").findParents("encryption_key_file")) {
+                pair.properties().forEach(entry -> entry.setValue(beside(file, entry.getValue())));
             }
             exchanges.add((ObjectNode) exchange);
         }

@@ -86,7 +86,7 @@ class NoticeRulingsTest {
                             tuple(id(aboveBid), BID, 6_000_000L),
                             tuple(id(noPrice), BID, 0L),
                             tuple(id(auditedThenWon), 1_000_000L, 0L),
-                            tuple(id(firstPriceZero), BID, 0L),
+                            tuple(id(firstPriceZero), 0L, 0L),
                             tuple(id(zeroAtFirst), 0L, 0L),
                             tuple(id(zeroAtFirst), 3_000_000L, 0L),
                             tuple(id(fewerViewers), 30 * BID, 0L),

@@ -41,9 +41,7 @@ final class OpenBid {
             lossSent = Math.min(lossSent, sent);
             return;
         }
-        cost = bid.impIndex() < 0
-                ? attempt.clearingNanoUsd()
-                : request.imps().get(bid.impIndex()).costNanoUsd(bid.priceNanoUsd(), attempt.clearingNanoUsd());
+        cost = attempt.clearingNanoUsd();
         winSent = Math.min(winSent, sent);
         switch (attempt.status()) {
             case 204 -> acknowledged = Math.min(acknowledged, answered);

@@ -88,7 +88,7 @@ public final class IdealBidder {
         long wait = outcome.won() || request.finalLosses()
                 ? Math.min(window, workload.noticeDelayMillis(request, outcome, now / 1_000_000) * 1_000_000L)
                 : window;
-        long cost = outcome.won() ? request.imps().get(slot).costNanoUsd(price, outcome.clearingNanoUsd(price)) : 0;
+        long cost = outcome.won() ? outcome.clearingNanoUsd(price) : 0;
         counter.bid(place, price, now + wait + (wait < window ? 0 : graceNanos), cost);
         bids[place]++;
         Pace pace = paces[place];

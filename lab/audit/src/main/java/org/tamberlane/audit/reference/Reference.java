@@ -99,9 +99,7 @@ public final class Reference {
                 Outcome outcome = workload.outcome(request, bid.impIndex(), bid.priceNanoUsd());
                 bids[place]++;
                 long price = bid.priceNanoUsd();
-                spend[place] += bid.won()
-                        ? request.imps().get(bid.impIndex()).costNanoUsd(price, outcome.clearingNanoUsd(price))
-                        : 0;
+                spend[place] += bid.won() ? outcome.clearingNanoUsd(price) : 0;
                 leads[place] = Math.max(leads[place], sameHold.lead(place, spend[place], now));
             }
         }

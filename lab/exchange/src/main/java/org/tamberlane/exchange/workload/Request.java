@@ -25,12 +25,7 @@ public record Request(
     public static final int LEAST_TMAX_MILLIS = 80;
 
     /** An ad slot, whose id is its position counted from 1. Its floor is for one impression. */
-    public record Imp(List<String> sizes, long floorNanoUsd) {
-        /** Requests announce a first-price auction, so a price of zero, or one under the floor that is too low for a discount, counts as the bid. */
-        public long costNanoUsd(long bidNanoUsd, long noticeNanoUsd) {
-            return noticeNanoUsd < Math.max(1, Math.min(floorNanoUsd, bidNanoUsd / 500)) ? bidNanoUsd : noticeNanoUsd;
-        }
-    }
+    public record Imp(List<String> sizes, long floorNanoUsd) {}
 
     public List<String> usableSegments() {
         return optedOut ? List.of() : segments;

@@ -6,10 +6,9 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
-import java.util.Objects;
+import java.util.List;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Google's price encryption. A message is web-safe base64 of {@code iv(16) | price ^ pad(8) | signature(4)}, where the
@@ -24,60 +23,67 @@ public final class PriceCipher {
     private static final int KEY_BYTES = 32;
 
     /** For an exchange whose keys have left the settings. It reads nothing. */
-    static final PriceCipher KEYLESS = new PriceCipher();
+    static final PriceCipher KEYLESS = new PriceCipher(List.of());
 
-    private final @Nullable SecretKeySpec encryptionKey;
-    private final @Nullable SecretKeySpec integrityKey;
+    /** Each is an encryption key and then its integrity key. */
+    private final List<byte[]> pairs;
 
-    private PriceCipher() {
-        encryptionKey = null;
-        integrityKey = null;
+    private PriceCipher(List<byte[]> pairs) {
+        this.pairs = pairs;
     }
 
     /** Takes the keys as the exchange hands them out, in hex or in base64 of either alphabet. */
     public PriceCipher(String encryptionKey, String integrityKey) {
-        this.encryptionKey = key(encryptionKey, "encryption");
-        this.integrityKey = key(integrityKey, "integrity");
+        this(ByteBuffer.allocate(2 * KEY_BYTES)
+                .put(key(encryptionKey, "encryption"))
+                .put(key(integrityKey, "integrity"))
+                .array());
     }
 
-    /** From the {@link #keys} of another. */
-    public PriceCipher(byte[] keys) {
-        encryptionKey = new SecretKeySpec(keys, 0, KEY_BYTES, HMAC);
-        integrityKey = new SecretKeySpec(keys, KEY_BYTES, KEY_BYTES, HMAC);
+    /** From one of the {@link #pairs} of another. */
+    public PriceCipher(byte[] pair) {
+        this(List.of(pair));
     }
 
-    /** Both keys, in a new array. */
-    public byte[] keys() {
-        return ByteBuffer.allocate(2 * KEY_BYTES)
-                .put(Objects.requireNonNull(encryptionKey).getEncoded())
-                .put(Objects.requireNonNull(integrityKey).getEncoded())
-                .array();
+    /** Reads what any of these reads, for an exchange that is about to change its keys. */
+    public static PriceCipher anyOf(List<PriceCipher> ciphers) {
+        return new PriceCipher(
+                ciphers.stream().flatMap(cipher -> cipher.pairs.stream()).toList());
+    }
+
+    /** The caller must not change them. */
+    public List<byte[]> pairs() {
+        return pairs;
     }
 
     /** The number in the message, or a negative one if it is malformed or was not signed with these keys. */
     long decrypt(String text) {
         byte[] message = base64(text);
-        if (encryptionKey == null || integrityKey == null || message.length != SIGNATURE_AT + SIGNATURE_BYTES) {
+        if (message.length != SIGNATURE_AT + SIGNATURE_BYTES) {
             return -1;
         }
         byte[] iv = Arrays.copyOf(message, IV_BYTES);
-        long price = ByteBuffer.wrap(message).getLong(IV_BYTES)
-                ^ ByteBuffer.wrap(hmac(encryptionKey, iv)).getLong();
-        byte[] signed = ByteBuffer.allocate(SIGNATURE_AT).putLong(price).put(iv).array();
-        boolean genuine = MessageDigest.isEqual(
-                Arrays.copyOf(hmac(integrityKey, signed), SIGNATURE_BYTES),
-                Arrays.copyOfRange(message, SIGNATURE_AT, message.length));
-        return genuine ? price : -1;
+        byte[] signature = Arrays.copyOfRange(message, SIGNATURE_AT, message.length);
+        for (byte[] pair : pairs) {
+            long price = ByteBuffer.wrap(message).getLong(IV_BYTES)
+                    ^ ByteBuffer.wrap(hmac(pair, 0, iv)).getLong();
+            byte[] signed =
+                    ByteBuffer.allocate(SIGNATURE_AT).putLong(price).put(iv).array();
+            if (MessageDigest.isEqual(Arrays.copyOf(hmac(pair, KEY_BYTES, signed), SIGNATURE_BYTES), signature)) {
+                return price;
+            }
+        }
+        return -1;
     }
 
-    private static SecretKeySpec key(String text, String purpose) {
+    private static byte[] key(String text, String purpose) {
         String digits = text.strip();
         boolean isHex = digits.length() == 2 * KEY_BYTES && digits.chars().allMatch(HexFormat::isHexDigit);
         byte[] key = isHex ? HexFormat.of().parseHex(digits) : base64(digits);
         if (key.length != KEY_BYTES) {
             throw new IllegalArgumentException("the price " + purpose + " key is not base64 or hex of 32 bytes");
         }
-        return new SecretKeySpec(key, HMAC);
+        return key;
     }
 
     /** Empty if the text is not base64. Google pads with dots in some places. */
@@ -90,10 +96,10 @@ public final class PriceCipher {
         }
     }
 
-    private static byte[] hmac(SecretKeySpec key, byte[] data) {
+    private static byte[] hmac(byte[] pair, int keyFrom, byte[] data) {
         try {
             Mac mac = Mac.getInstance(HMAC);
-            mac.init(key);
+            mac.init(new SecretKeySpec(pair, keyFrom, KEY_BYTES, HMAC));
             return mac.doFinal(data);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("every JDK has " + HMAC, e);

@@ -57,11 +57,11 @@ public final class Exchange {
 
     static Exchange of(ExchangeConfig config, int tcfVendorId) {
         try {
-            ExchangeConfig.PriceEncryption keys = config.priceEncryption();
-            PriceCipher cipher = keys == null
-                    ? null
-                    : new PriceCipher(
-                            keys.encryptionKey().text(), keys.integrityKey().text());
+            List<PriceCipher> pairs = config.priceEncryption().stream()
+                    .map(keys -> new PriceCipher(
+                            keys.encryptionKey().text(), keys.integrityKey().text()))
+                    .toList();
+            PriceCipher cipher = pairs.isEmpty() ? null : PriceCipher.anyOf(pairs);
             var auction = new ExchangeSettings(
                     config.name(),
                     config.seat(),

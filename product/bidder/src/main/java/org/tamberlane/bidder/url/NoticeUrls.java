@@ -30,7 +30,7 @@ import org.tamberlane.escrow.wire.NewerFormatException;
 /**
  * Writes and reads notice URLs, for one thread: {@code /win/TOKEN?price=MACRO} and {@code /loss/TOKEN?reason=MACRO}.
  * A win of more or less than one impression adds {@code ;qty=MACRO}, and one at an exchange that marks its scanner's calls
- * {@code ;scan=MACRO}. An encrypted price adds its {@link SealedPriceKeys sealed keys} as {@code ;seal=}. They have no ampersand, so they stand unescaped in XML.
+ * {@code ;scan=MACRO}. An encrypted price adds its {@link SealedPriceKeys sealed keys}, a {@code ;seal=} for each pair. They have no ampersand, so they stand unescaped in XML.
  */
 public final class NoticeUrls {
     public static final String WIN = "win";
@@ -73,7 +73,7 @@ public final class NoticeUrls {
             out.raw(";scan=").raw(price.verificationMacro());
         }
         if (price.cipher() != null) {
-            out.raw(";seal=").raw(priceKeys.seal(price.cipher(), signed));
+            priceKeys.write(price.cipher(), signed, out);
         }
         out.raw(END);
     }
@@ -159,16 +159,13 @@ public final class NoticeUrls {
                 return NoticeOutcome.NOT_BILLABLE;
             }
             if (cpmNanoUsd == PriceFormat.UNREADABLE && price.cipher() != null) {
-                for (PriceCipher ofBid :
-                        priceKeys.open(target, target.attachedValueFrom("seal", target.valueTo(scanFrom)))) {
-                    var asBid = new PriceFormat(price.macro(), price.unit(), ofBid);
-                    cpmNanoUsd = Math.max(cpmNanoUsd, asBid.read(terms, priceFrom, priceTo));
-                }
+                PriceCipher ofBid = priceKeys.open(target, target.valueTo(scanFrom));
+                cpmNanoUsd = new PriceFormat(price.macro(), price.unit(), ofBid).read(terms, priceFrom, priceTo);
             }
         }
         // A price under the least is a deep discount or a wrong unit. Older books would not count the bid beside it.
         boolean doubted = cpmNanoUsd < token.leastCpmNanoUsd;
-        if (cpmNanoUsd < 0 || (doubted && (cpmNanoUsd == 0 || format < Format.DOUBTED_PRICES))) {
+        if (cpmNanoUsd < 0 || (doubted && format < Format.DOUBTED_PRICES)) {
             long costNanoUsd = atBid(BidField.RESERVED, millionths, token);
             token.setOutcome(Notice.Kind.UNPRICED_WIN, costNanoUsd, token.bidTimeMillis(), wallMillis)
                     .setBilled(atBid(BidField.FOREIGN_COST, millionths, token));

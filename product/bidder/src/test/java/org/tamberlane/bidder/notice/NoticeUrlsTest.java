@@ -1,5 +1,6 @@
 package org.tamberlane.bidder.notice;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
@@ -11,6 +12,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.notice.PriceCipher;
 import org.tamberlane.auction.notice.PriceFormat;
@@ -29,6 +31,11 @@ import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.wire.Format;
 
 class NoticeUrlsTest {
+    // Google's published example.
+    private static final PriceCipher GOOGLES_KEYS = new PriceCipher(
+            "skU7Ax_NL5pPAFyKdkfZjZz2-VhIN8bjj1rVFOaJ_5o=", "arO23ykdNqUQ5LEoQ0FVmPkBd7xB5CO89PDZlSjpFxo=");
+    private static final String GOOGLES_100 = "YWJjMTIzZGVmNDU2Z2hpN7fhCuPemCce_6msaw";
+
     private final NoticeUrls urls = new NoticeUrls(Samples.SETTINGS);
     private final Bid bid = Samples.bid(1, "plain", 1_000_000);
 
@@ -131,6 +138,29 @@ class NoticeUrlsTest {
                 .isEqualTo(100_000);
     }
 
+    /** The exchange encrypts with Google's pair, which is the first or the second in the settings. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void eitherOfTwoPairsOfKeysReadsAPriceAndStillDoesOnceBothAreGone(boolean usedPairIsFirst) {
+        List<PriceCipher> pairs = List.of(GOOGLES_KEYS, new PriceCipher("Q".repeat(43), "U".repeat(43)));
+        var format = new PriceFormat(
+                "${P}", PriceUnit.IMPRESSION_MICROS, PriceCipher.anyOf(usedPairIsFirst ? pairs : pairs.reversed()));
+        assertThat(format.read(GOOGLES_100.getBytes(US_ASCII), 0, GOOGLES_100.length()))
+                .isEqualTo(100_000_000);
+
+        String url = winUrl(Samples.bid(1, "encrypted", 1_000_000), format).replace("${P}", GOOGLES_100);
+        assertThat(((Notice) read(urls, url)).costNanoUsd()).isEqualTo(100_000);
+    }
+
+    /** Under one pad, whoever knew one pair could work out the other. */
+    @Test
+    void eachPairIsSealedUnderAPadOfItsOwn() {
+        var twice = new PriceFormat("${P}", PriceUnit.CPM, PriceCipher.anyOf(List.of(GOOGLES_KEYS, GOOGLES_KEYS)));
+        assertThat(winUrl(bid, twice).replace(";end", "").split(";seal=", -1))
+                .hasSize(3)
+                .doesNotHaveDuplicates();
+    }
+
     /** Keys may have been replaced because they leaked. */
     @Test
     void theKeysOfOneBidSetNoOthersPrice() {
@@ -142,13 +172,10 @@ class NoticeUrlsTest {
         }
     }
 
-    /** The keys and the price of 100 are Google's published example. */
     private String underGooglesKeys(int number, String exchange, String scanMacro) {
-        var keys = new PriceCipher(
-                "skU7Ax_NL5pPAFyKdkfZjZz2-VhIN8bjj1rVFOaJ_5o=", "arO23ykdNqUQ5LEoQ0FVmPkBd7xB5CO89PDZlSjpFxo=");
-        var format = new PriceFormat("${P}", PriceUnit.IMPRESSION_MICROS, keys, scanMacro);
+        var format = new PriceFormat("${P}", PriceUnit.IMPRESSION_MICROS, GOOGLES_KEYS, scanMacro);
         return winUrl(Samples.bid(number, exchange, 1_000_000), format)
-                .replace("${P}", "YWJjMTIzZGVmNDU2Z2hpN7fhCuPemCce_6msaw")
+                .replace("${P}", GOOGLES_100)
                 .replace("${V}", "0");
     }
 
@@ -185,7 +212,7 @@ class NoticeUrlsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "0, 8, UNPRICED_WIN, 2500000",
+        "0, 8, UNPRICED_WIN, 0",
         "0.999, 8, UNPRICED_WIN, 999000",
         "0.999, 7, UNPRICED_WIN, 2500000",
         "1, 8, WIN, 1000000",

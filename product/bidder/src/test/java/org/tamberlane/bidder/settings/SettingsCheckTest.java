@@ -31,12 +31,16 @@ class SettingsCheckTest {
             verification_macro: "<SCAN>" | a verification macro
             price_macro: "<PRICE>" | a price macro is
             price_unit: cpm;price_encryption: {encryption_key_file: bad, integrity_key_file: bad} | is not base64
+            price_unit: cpm;price_encryption: [PAIR, PAIR] | is valid
+            price_unit: cpm;price_encryption: [PAIR, {encryption_key_file: bad, integrity_key_file: bad}] | is not base64
             """)
     void configCheckRefusesWhatABidderWould(String settings, String verdict, @TempDir Path dir) throws IOException {
-        String lines = ("  - name: default;" + settings).replace(";", "\n    ") + "\n";
+        String whole = settings.replace("PAIR", "{encryption_key_file: good, integrity_key_file: good}");
+        String lines = ("  - name: default;" + whole).replace(";", "\n    ") + "\n";
         String example = Files.readString(Path.of("../../deploy/fleet.example.yaml"));
         Path file = Files.writeString(dir.resolve("fleet.yaml"), example.replace("  - name: default\n", lines));
         Files.writeString(dir.resolve("bad"), "not base64 at all!");
+        Files.writeString(dir.resolve("good"), "A".repeat(43));
         Credentials.createMissing(FleetConfig.read(file));
 
         assertThat(configCheck(file)).contains(verdict);

@@ -15,6 +15,7 @@ import org.tamberlane.campaign.ExchangeRules;
  * @param eidSources the sources in {@code user.eids} whose ids are used, in lower case
  * @param bidExt a JSON object, written as the {@code ext} of each bid
  * @param priceMacro written as it is into notice URLs, such as {@code ${AUCTION_PRICE}}
+ * @param priceEncryption empty if prices are plain
  * @param verificationMacro written into notice URLs too, for the exchange to mark its scanner's calls
  * @param categoryMap the public categories that each of its own codes stands for
  * @param readyPath where the bid port says whether this bidder is ready
@@ -33,7 +34,7 @@ public record ExchangeConfig(
         @Nullable String bidExt,
         String priceMacro,
         PriceUnit priceUnit,
-        @Nullable PriceEncryption priceEncryption,
+        List<PriceEncryption> priceEncryption,
         @Nullable String verificationMacro,
         Map<String, List<String>> categoryMap,
         ExchangeRules rules,
@@ -51,5 +52,8 @@ public record ExchangeConfig(
     }
 
     /** The two keys of Google's price encryption, each in web-safe base64. */
-    public record PriceEncryption(Secret encryptionKey, Secret integrityKey) {}
+    public record PriceEncryption(Secret encryptionKey, Secret integrityKey) {
+        /** The pair in use, and the one that is to replace it. Each makes every win URL longer. */
+        public static final int MOST_PAIRS = 2;
+    }
 }

@@ -52,10 +52,10 @@ final class ExchangeReader {
         Duration defaultTmax = exchange.get("default_tmax").or(Duration.ofMillis(80), s -> s.duration("1ms", "60s"));
         exchange.get("network_allowance")
                 .require(allowance.compareTo(defaultTmax) < 0, "must be shorter than default_tmax");
-        PriceEncryption encryption = exchange.get("price_encryption").optional(ExchangeReader::encryption);
+        List<PriceEncryption> encryption = exchange.get("price_encryption").or(List.of(), ExchangeReader::pairsOfKeys);
         exchange.get("price_unit")
                 .require(
-                        encryption == null || !exchange.get("price_unit").isAbsent(),
+                        encryption.isEmpty() || !exchange.get("price_unit").isAbsent(),
                         "is required with price_encryption, since a wrong guess is off a thousandfold");
         return new ExchangeConfig(
                 exchange.get("name").name(),
@@ -132,7 +132,15 @@ final class ExchangeReader {
         return setting.value().toString();
     }
 
-    private static PriceEncryption encryption(Setting keys) {
+    private static List<PriceEncryption> pairsOfKeys(Setting oneOrList) {
+        if (!oneOrList.value().isArray()) {
+            return List.of(pairOfKeys(oneOrList));
+        }
+        oneOrList.require(oneOrList.value().size() <= PriceEncryption.MOST_PAIRS, "must list one or two pairs of keys");
+        return oneOrList.list(ExchangeReader::pairOfKeys);
+    }
+
+    private static PriceEncryption pairOfKeys(Setting keys) {
         keys.allowing("encryption_key_file", "integrity_key_file");
         return new PriceEncryption(
                 keys.get("encryption_key_file").secret(LEAST_KEY_LENGTH),

@@ -116,8 +116,7 @@ public record FleetConfig(
                 signing.keys().forEach(key -> secrets.add(key.secret()));
                 for (ExchangeConfig exchange : exchanges) {
                     secrets.addAll(exchange.keys());
-                    ExchangeConfig.PriceEncryption encryption = exchange.priceEncryption();
-                    if (encryption != null) {
+                    for (ExchangeConfig.PriceEncryption encryption : exchange.priceEncryption()) {
                         secrets.addAll(List.of(encryption.encryptionKey(), encryption.integrityKey()));
                     }
                 }

@@ -118,6 +118,8 @@ class FleetConfigTest {
             final_losses: true    | bid_ext: 3                  | exchanges[1].bid_ext: must be an object
             final_losses: true    | price_step: 0.05            | exchanges[1].price_step: must be a power of ten
             final_losses: true    | price_encryption: {encryption_key_file: a, integrity_key_file: b} | exchanges[1].price_unit: is required
+            final_losses: true    | price_encryption: [{}, {}, {}] | exchanges[1].price_encryption: must list one or two pairs
+            final_losses: true    | price_encryption: [] | exchanges[1].price_encryption: must be a list of one or more
             sign_with: 1          | sign_with: 2                | signing.sign_with: no key
             role: write           | role: root                  | admin_tokens[1].role: must be one of read, write, operate
             token-campaigns       | token-finance               | admin_tokens[1].file: the token file
