@@ -487,6 +487,7 @@ paths:
       x-role: write
       parameters:
         - {name: default, in: query, description: The factor of an imp that has no row, schema: {type: number, minimum: 0, maximum: 1, default: 1}}
+        - {name: force, in: query, description: Allows a file with no rows to empty the model, schema: {type: boolean}}
         - $ref: "#/components/parameters/If-Match"
         - $ref: "#/components/parameters/Idempotency-Key"
       requestBody:
@@ -728,6 +729,8 @@ paths:
       x-role: write
       parameters:
         - {name: ttl, in: query, description: "Empties it after this long, such as 30d", schema: {type: string}}
+        - {name: id_type, in: query, description: "What the ids are, as only a device's letter case is ignored. Needed if an id has a capital letter and is no UUID or hex number", schema: {type: string, enum: [device, user]}}
+        - {name: force, in: query, description: Allows a body with no usable id to empty the audience, schema: {type: boolean}}
         - $ref: "#/components/parameters/If-Match"
         - $ref: "#/components/parameters/Idempotency-Key"
         - $ref: "#/components/parameters/Tamberlane-Fence"
@@ -1427,6 +1430,7 @@ components:
       required: [type, title, status, detail]
       properties:
         row: {type: integer, description: "Of a model's file, whose header is row 1"}
+        line: {type: integer, description: Of a list of ids}
         type: {type: string}
         title: {type: string}
         status: {type: integer}

@@ -59,6 +59,17 @@ class ModelsTest extends ApiTest {
     }
 
     @Test
+    void onlyAForcedUploadEmptiesAModel() {
+        put("m", "country,factor\n").expect(201);
+        put("m", SMALL).expect(200);
+        assertThat(put("m", "country,factor\n\n").expect(409).text("detail")).contains("force=true");
+        put("m", "country,factor\n", "If-Match", "\"1\"").expect(412);
+        assertThat(api.get("/v1/models/m").text("version")).isEqualTo("2");
+        assertThat(put("m?force=true", "country,factor\n").expect(200).text("rows"))
+                .isEqualTo("0");
+    }
+
+    @Test
     void aMillionRowsAreTheMost() {
         var csv = new StringBuilder("deal,hour_of_week,factor\n");
         for (int row = 0; row < 1_000_000; row++) {

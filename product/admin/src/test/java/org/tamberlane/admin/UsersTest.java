@@ -122,7 +122,7 @@ class UsersTest {
     @Test
     void anErasureSparesTheIdThatDiffersInCase() throws IOException {
         api = TestUsers.api(dir);
-        assertThat(upload("a", "Kx7Qa\nkx7qa").text("members")).isEqualTo("2");
+        assertThat(uploadWith("id_type=user", "Kx7Qa\nkx7qa").text("members")).isEqualTo("2");
         api.call("DELETE", "/v1/users/Kx7Qa", "").expect(200);
         assertThat(members()).isEqualTo("1");
     }
@@ -139,6 +139,41 @@ class UsersTest {
 
         upload("a", "tv-x1\ncat", "If-Match", before).expect(412);
         upload("b", "cat", "If-Match", ofOther).expect(200);
+    }
+
+    @Test
+    void anIdWhoseCapitalsMayMatterNeedsItsType() throws IOException {
+        api = TestUsers.api(dir);
+        upload("a", "ID\ntv-x1\nNULL\n9774D56D682E549C\n6D92078A-8246-4BA4-AE5B-76104861E7DC")
+                .expect(200);
+        TestApi.Answer refusal = upload("a", "ann\nTv-X1").expect(400);
+        assertThat(refusal.text("field")).isEqualTo("id_type");
+        assertThat(refusal.text("line")).isEqualTo("2");
+        uploadWith("id_type=cookie", "ann").expect(400);
+        assertThat(members()).isEqualTo("3");
+    }
+
+    @Test
+    void anErasureInAnyCaseDeletesAListedDevice() throws IOException {
+        api = TestUsers.api(dir);
+        assertThat(uploadWith("id_type=device", "Tv-X1\ntv-x1\nann").text("members"))
+                .isEqualTo("2");
+        api.call("DELETE", "/v1/users/TV-X1", "").expect(200);
+        assertThat(members()).isEqualTo("1");
+    }
+
+    @Test
+    void onlyAForcedUploadEmptiesAList() throws IOException {
+        api = TestUsers.api(dir);
+        upload("a", "", "Idempotency-Key", "k").expect(200);
+        upload("a", "ifa\n").expect(200);
+        upload("a", "ann").expect(200);
+        upload("a", "", "Idempotency-Key", "k").expect(200);
+        for (String file : List.of("", "\uFEFF\r\n", "ifa\n", "ifa\nnull\n0\n")) {
+            assertThat(upload("a", file).expect(409).text("detail")).contains("force=true");
+        }
+        assertThat(members()).isEqualTo("1");
+        assertThat(uploadWith("force=true", "").expect(200).text("members")).isEqualTo("0");
     }
 
     @Test
@@ -167,6 +202,10 @@ class UsersTest {
 
     private TestApi.Answer upload(String id, String ids, String... headers) {
         return api.call("PUT", "/v1/audiences/" + id + "/members", ids, headers);
+    }
+
+    private TestApi.Answer uploadWith(String query, String ids) {
+        return api.call("PUT", "/v1/audiences/a/members?" + query, ids);
     }
 
     private TestApi.Answer erase(String... headers) {

@@ -37,6 +37,8 @@ class FlawsTest {
         blocked_categories => IAB7 Health         => only codes
         blocked_categories => '#BEZUG!'           => error value
         blocked_segments   => Err:502             => error value
+        blocked_segments   => Ошибка:502          => error value
+        blocked_segments   => Err :502            => error value
         blocked_segments   => kids, teens         => several ids
         cities             => \u200b              => invisible
         """)

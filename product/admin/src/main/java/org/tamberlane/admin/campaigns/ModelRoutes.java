@@ -68,7 +68,7 @@ public final class ModelRoutes {
                 Route.get("/v1/models", this::list),
                 Route.get("/v1/models/{id}", this::get),
                 Route.get("/v1/models/{id}/rows", this::rows, "format"),
-                Route.write("PUT", "/v1/models/{id}", this::put, "default"),
+                Route.write("PUT", "/v1/models/{id}", this::put, "default", "force"),
                 Route.write("DELETE", "/v1/models/{id}", this::delete).in(Lane.SEARCH));
     }
 
@@ -132,6 +132,7 @@ public final class ModelRoutes {
         Factor byDefault = call.query()
                 .parsed("default", "a number from 0 to 1", Factor::parse)
                 .orElse(Factor.ONE);
+        boolean mayEmpty = call.query().flag("force");
         InputStream body = call.body(ModelFile.MAX_MIB);
         home.catchUpOrRefuse();
         if (home.position() == null) {
@@ -143,11 +144,16 @@ public final class ModelRoutes {
             throw full();
         }
         long key = EditKeys.of(call, TextNode.valueOf(name + ' ' + UUID.nameUUIDFromBytes(model)));
-        WriteOutcome outcome = commit(call, fence, key, model);
+        ModelCodec.Header header = ModelCodec.header(new ByteArrayInputStream(model));
+        boolean mustHaveNoRows = header.rows() == 0
+                && !mayEmpty
+                && !home.read(books -> books.state().knowsKey(key));
+        WriteOutcome outcome =
+                commit(call, fence, key, model, mustHaveNoRows ? versionWithNoRows(call) : basedOnVersion(call));
         send(
                 call,
                 outcome.kind() == WriteOutcome.Kind.CREATED ? 201 : 200,
-                json(name, outcome.version(), ModelCodec.header(new ByteArrayInputStream(model)), model.length));
+                json(name, outcome.version(), header, model.length));
     }
 
     private void delete(Call call) throws IOException {
@@ -156,7 +162,7 @@ public final class ModelRoutes {
         long key = EditKeys.of(call, TextNode.valueOf(call.id()));
         if (!home.read(books -> books.state().knowsKey(key))) {
             requireUnused(existing(call).name());
-            commit(call, fence, key, null);
+            commit(call, fence, key, null, basedOnVersion(call));
         }
         call.reply()
                 .json(200, Json.MAPPER.createObjectNode().put("name", call.id()).put("deleted", true));
@@ -172,11 +178,28 @@ public final class ModelRoutes {
                 });
     }
 
-    private WriteOutcome commit(Call call, Fence fence, long key, byte @Nullable [] model) {
+    private long basedOnVersion(Call call) {
         LongPredicate allowsVersion = call.versionCondition();
         long seen = stored(home, call.id()).map(each -> each.version).orElse(CampaignWrite.ABSENT);
-        long basedOn =
-                allowsVersion == null ? CampaignWrite.ANY_VERSION : allowsVersion.test(seen) ? seen : Long.MAX_VALUE;
+        return allowsVersion == null ? CampaignWrite.ANY_VERSION : allowsVersion.test(seen) ? seen : Long.MAX_VALUE;
+    }
+
+    /** A failed export leaves only a header. The books hold the write to this version, so no table slips in before it. */
+    private long versionWithNoRows(Call call) {
+        Optional<ModelTable.Stored> seen = stored(home, call.id());
+        long version = seen.map(each -> each.version).orElse(CampaignWrite.ABSENT);
+        LongPredicate allowsVersion = call.versionCondition();
+        if (allowsVersion != null && !allowsVersion.test(version)) {
+            return Long.MAX_VALUE;
+        }
+        int rows = seen.map(each -> Objects.requireNonNull(each.header).rows()).orElse(0);
+        if (rows > 0) {
+            throw Problem.wouldEmpty("the upload has no rows, and the model has %,d".formatted(rows));
+        }
+        return version;
+    }
+
+    private WriteOutcome commit(Call call, Fence fence, long key, byte @Nullable [] model, long basedOn) {
         while (true) {
             EditPosition position = fence.at(home);
             if (model == null) {

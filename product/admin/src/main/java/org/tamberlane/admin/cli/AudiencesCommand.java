@@ -34,6 +34,18 @@ public final class AudiencesCommand implements Subcommand {
                 description = "Empties it after this long, such as 30d. Default: never.")
         private @Nullable String ttl;
 
+        @Option(
+                names = "--id-type",
+                paramLabel = "device|user",
+                description = "What the ids are, as only a device's letter case is ignored. "
+                        + "Needed if an id has a capital letter and is no UUID or hex number.")
+        private @Nullable String idType;
+
+        @Option(
+                names = {"-y", "--yes"},
+                description = "Empty the audience if the file has no ids.")
+        private boolean yes;
+
         @Override
         protected void run(AdminClient client) throws IOException, InterruptedException {
             if (!Value.isId(name)) {
@@ -44,7 +56,16 @@ public final class AudiencesCommand implements Subcommand {
             }
             HttpRequest.BodyPublisher body = HttpRequest.BodyPublishers.ofFile(file);
             try (InputStream answer = client.put(
-                    AdminClient.path("/v1/audiences/" + name + "/members", "ttl", ttl), "text/plain", body)) {
+                    AdminClient.path(
+                            "/v1/audiences/" + name + "/members",
+                            "ttl",
+                            ttl,
+                            "id_type",
+                            idType,
+                            "force",
+                            yes ? true : null),
+                    "text/plain",
+                    body)) {
                 out().printf(
                                 "%s has %,d members. GET /v1/audiences/%s shows when it is in force in every region.%n",
                                 name,

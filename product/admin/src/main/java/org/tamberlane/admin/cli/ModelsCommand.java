@@ -36,6 +36,11 @@ public final class ModelsCommand implements Subcommand {
         @Option(names = "--default", paramLabel = "FACTOR", description = "For an imp that has no row. Default: 1.")
         private String byDefault = "1";
 
+        @Option(
+                names = {"-y", "--yes"},
+                description = "Empty the model if the file has no rows.")
+        private boolean yes;
+
         @Override
         protected void run(AdminClient client) throws InterruptedException {
             if (!Value.isId(name)) {
@@ -44,7 +49,7 @@ public final class ModelsCommand implements Subcommand {
             }
             byte[] bytes = ImportCommand.read(file);
             try (InputStream answer = client.put(
-                    AdminClient.path("/v1/models/" + name, "default", byDefault),
+                    AdminClient.path("/v1/models/" + name, "default", byDefault, "force", yes ? true : null),
                     "text/csv",
                     BodyPublishers.ofByteArray(bytes))) {
                 JsonNode model = Json.MAPPER.readTree(answer);

@@ -61,6 +61,14 @@ public final class Problem extends RuntimeException {
         return new Problem(Status.BAD_REQUEST, field + " " + reason).about(field);
     }
 
+    /** Refuses an upload with nothing in it, which would replace something. */
+    public static Problem wouldEmpty(String reason) {
+        return new Problem(
+                        Status.CONFLICT,
+                        reason + ", so nothing was changed; to empty it, add force=true (--yes in a command)")
+                .about("force");
+    }
+
     public static Problem noCampaign(String id) {
         return new Problem(Status.NOT_FOUND, "there is no campaign with the id '" + id + "'").about("id");
     }

@@ -10,8 +10,8 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.campaign.file.FormulaGuard;
 import org.tamberlane.campaign.meaning.Damage;
@@ -22,22 +22,35 @@ final class IdFile {
     static final int MOST_IDS = 20_000_000;
 
     private static final int LONGEST_LINE = 1_024;
-    private static final Pattern HEADING =
-            Pattern.compile("(?i)((user|device|mobile|advertising|buyer|cookie)[ _-]?)*u?ids?|ifa|idfa|[ag]aid|maid");
+    private static final Pattern HEADING = Pattern.compile(
+            "(?i)((user|device|mobile|advertising|ad|buyer|cookie|customer|visitor)[ ._-]?)*(u?ids?|ifas?|idfas?|[ag]aids?|maids?)");
 
-    private final ToLongFunction<String> hasher;
+    /** A Markdown fence or emphasis, a closing tag, or bare brackets such as those of a JSON array. */
+    private static final Pattern MARKUP = Pattern.compile("(?:`|~~~|</).*|\\*\\*.+\\*\\*|<.*</\\w+>|[\\[\\]{}]+");
+
+    /** What the uploader says that its ids are. */
+    enum IdType {
+        DEVICE,
+        USER
+    }
+
+    private final UserHasher hasher;
+    private final @Nullable IdType type;
     private final int mostIds;
     private final LongArrayList users = new LongArrayList();
     private long lines;
+    private boolean hasHadText;
 
-    private IdFile(ToLongFunction<String> hasher, int mostIds) {
+    private IdFile(UserHasher hasher, @Nullable IdType type, int mostIds) {
         this.hasher = hasher;
+        this.type = type;
         this.mostIds = mostIds;
     }
 
     /** Their hashes, sorted and each once. Ids that name nobody are left out. */
-    static LongArrayList read(InputStream body, ToLongFunction<String> hasher, int mostIds) throws IOException {
-        var file = new IdFile(hasher, mostIds);
+    static LongArrayList read(InputStream body, UserHasher hasher, @Nullable IdType type, int mostIds)
+            throws IOException {
+        var file = new IdFile(hasher, type, mostIds);
         Reader text = decode(new BufferedInputStream(body));
         var line = new StringBuilder();
         var chars = new char[1 << 13];
@@ -72,7 +85,12 @@ final class IdFile {
             id = id.substring(1, id.length() - 1).replace("\"\"", "\"").strip();
         }
         id = id.startsWith("=\"") ? FormulaGuard.remove(id) : requirePlain(id);
-        if (lines == 1 && HEADING.matcher(id).matches()) {
+        if (id.isEmpty()) {
+            return;
+        }
+        boolean isHeading = !hasHadText && HEADING.matcher(id).matches();
+        hasHadText = true;
+        if (isHeading) {
             return;
         }
         if (id.length() > UserHasher.MOST_ID_BYTES) {
@@ -86,7 +104,14 @@ final class IdFile {
                         "is not one id: it has a space, comma, semicolon or quote, or a character that is not printable ASCII");
             }
         }
-        long user = hasher.applyAsLong(id);
+        long user = type == IdType.DEVICE ? hasher.hashOfDevice(id) : hasher.hash(id);
+        if (type == null && hasher.wasCaseInDoubt()) {
+            throw refusal(
+                            Problem.Status.BAD_REQUEST,
+                            "has a capital letter and is no UUID or hex number, so add id_type=device if letter case is to be "
+                                    + "ignored, or id_type=user if it matters (--id-type in a command)")
+                    .about("id_type");
+        }
         if (user != UserHasher.NO_USER && users.add(user) && users.size() > mostIds) {
             throw refusal(Problem.Status.TOO_LARGE, "is past the limit of %,d ids in a list".formatted(mostIds));
         }
@@ -99,6 +124,14 @@ final class IdFile {
         }
         if (id.startsWith("'")) {
             throw doubt("starts with an apostrophe, as a spreadsheet's mark for text does");
+        }
+        if (id.startsWith("=")) {
+            throw doubt("is a spreadsheet's formula");
+        }
+        if (!id.isEmpty()
+                && !Character.isLetterOrDigit(id.charAt(0))
+                && MARKUP.matcher(id).matches()) {
+            throw doubt("is markup, such as a Markdown fence or a bracket of JSON");
         }
         if (Damage.isRewrittenId(id)) {
             throw doubt("is a number or an error value such as a spreadsheet puts in place of an id");

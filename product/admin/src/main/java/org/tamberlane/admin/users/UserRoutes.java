@@ -64,7 +64,7 @@ public final class UserRoutes {
                 Route.get("/v1/audiences", this::list, "after", "limit"),
                 Route.get("/v1/audiences/{id}", this::get),
                 Route.write("DELETE", "/v1/audiences/{id}", this::remove).in(Lane.EDIT),
-                Route.write("PUT", "/v1/audiences/{id}/members", this::upload, "ttl"),
+                Route.write("PUT", "/v1/audiences/{id}/members", this::upload, "ttl", "id_type", "force"),
                 new ErasureRoute(home, stalls).route());
     }
 
@@ -118,6 +118,9 @@ public final class UserRoutes {
         Duration ttl = call.query()
                 .parsed("ttl", "a time from 1s to 3650d, such as 30d", UserRoutes::ttl)
                 .orElse(Duration.ZERO);
+        IdFile.IdType type =
+                call.query().choice("id_type", IdFile.IdType.values()).orElse(null);
+        boolean mayEmpty = call.query().flag("force");
         if (call.contentType().contains("json") || call.contentType().startsWith("multipart/")) {
             throw new Problem(Problem.Status.UNSUPPORTED_TYPE, "send one id a line, as text/plain")
                     .about("Content-Type");
@@ -129,8 +132,7 @@ public final class UserRoutes {
                 home.nowMillis(), home.read(state -> state.users().erasures().latestMillis()) + 1);
         long erasureMark = home.read(state -> state.userEdits().erasureMark());
         call.ticket().moveTo(Lane.AUDIENCE, 0);
-        boolean foldsHex = home.hasFormat(Format.OTHER_USERS);
-        LongArrayList users = IdFile.read(call.body(MAX_MIB), user -> hasher.hash(user, foldsHex), IdFile.MOST_IDS);
+        LongArrayList users = IdFile.read(call.body(MAX_MIB), hasher, type, IdFile.MOST_IDS);
         long key = EditKeys.of(
                 call,
                 TextNode.valueOf("audience %s %s %d"
@@ -142,7 +144,7 @@ public final class UserRoutes {
                 // If it is late, it could list a user again who was erased after it was sent.
                 fence.requireWaiting();
             }
-            long version = basedOnVersion(call);
+            long version = users.isEmpty() && !mayEmpty ? versionWithNoMembers(call) : basedOnVersion(call);
             long list = Profile.keyOf(UUID.randomUUID().toString());
             int pages = addPages(id, list, beganMillis, users);
             boolean isDone = home.commit(
@@ -211,6 +213,20 @@ public final class UserRoutes {
         LongPredicate allowed = call.versionCondition();
         long version = home.read(state -> state.users().versionOf(call.id()));
         return allowed == null ? CampaignWrite.ANY_VERSION : allowed.test(version) ? version : Long.MAX_VALUE;
+    }
+
+    /** A failed export leaves an empty file. The books hold the write to this version, so no list slips in before it. */
+    private long versionWithNoMembers(Call call) {
+        long version = home.read(state -> state.users().versionOf(call.id()));
+        requireVersion(call);
+        long members = home.read(state -> state.users()
+                .audience(call.id())
+                .map(audience -> state.users().membersOf(audience.listInForce()))
+                .orElse(0L));
+        if (members > 0) {
+            throw Problem.wouldEmpty("the upload has no usable id, and the audience has %,d".formatted(members));
+        }
+        return version;
     }
 
     private void requireVersion(Call call) {

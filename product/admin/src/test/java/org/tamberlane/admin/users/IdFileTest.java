@@ -47,7 +47,7 @@ class IdFileTest {
     }
 
     @Test
-    void anIdThatASpreadsheetRewroteIsRefusedUnlessItIsMarkedAsText() throws IOException {
+    void whatASpreadsheetOrMarkupLeavesIsRefusedUnlessItIsMarkedAsText() throws IOException {
         for (String id : List.of(
                 "1.23457E+18",
                 "1.2345678901234568e+18",
@@ -57,6 +57,29 @@ class IdFileTest {
                 "1.23E18",
                 "#N/A",
                 "#VALUE!",
+                "#value!",
+                "#DEEL/0!",
+                "#Name?",
+                "#?/?",
+                "#####",
+                "Err:504",
+                "err:504",
+                "Fehler:502",
+                "Errore:511",
+                "Fout:522",
+                "Chyba:508",
+                "B??d:504",
+                "ERROR",
+                "Loading...",
+                "=A2",
+                "=#REF!",
+                "```",
+                "```csv",
+                "~~~",
+                "`ann`",
+                "**ann**",
+                "<td>ann</td>",
+                "[]",
                 "'007")) {
             assertThatThrownBy(() -> read(("a\n" + id).getBytes(UTF_8)))
                     .hasMessageContaining("line 2 ")
@@ -68,6 +91,20 @@ class IdFileTest {
     }
 
     @Test
+    void idsThatOnlyResembleDamageAreTaken() throws IOException {
+        for (String id : List.of("user:504", "#a1b2", "+ab/cd==", "_x9", "~x9", "errol", "{" + ID + "}")) {
+            assertThat(read(id.getBytes(UTF_8))).containsExactly(hasher.hash(id));
+        }
+    }
+
+    @Test
+    void aHeadingAloneIsNoMember() throws IOException {
+        for (String file : List.of("\n\nifa\n", "device.ifa", "device_ifa", "Customer ID", "adid")) {
+            assertThat(read(file.getBytes(UTF_8))).as(file).isEmpty();
+        }
+    }
+
+    @Test
     void barsSeparateColumnsUnlessTheIdIsMarkedAsText() throws IOException {
         for (String line : List.of("ann|2026-01-01", "\"ann|1\"", "\"ann\"|\"1\"", "'ann'|'1'")) {
             assertThatThrownBy(() -> read(("a\n" + line).getBytes(UTF_8))).hasMessageContaining("line 2 ");
@@ -76,6 +113,7 @@ class IdFileTest {
     }
 
     private long[] read(byte[] file) throws IOException {
-        return IdFile.read(new ByteArrayInputStream(file), hasher::hash, 3).toLongArray();
+        return IdFile.read(new ByteArrayInputStream(file), hasher, IdFile.IdType.USER, 3)
+                .toLongArray();
     }
 }

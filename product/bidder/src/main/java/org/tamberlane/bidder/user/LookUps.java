@@ -183,6 +183,9 @@ public final class LookUps implements User.Profiles {
             if (count > 0) {
                 filed.add(spellings[keyed.placeOfWins()]);
             }
+            if (keyed.placeOfDevice() >= 0) {
+                filed.add(spellings[keyed.placeOfDevice()]);
+            }
         }
     }
 

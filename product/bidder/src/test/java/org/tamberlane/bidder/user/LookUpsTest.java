@@ -115,6 +115,7 @@ class LookUpsTest implements StoreReader, Postponed {
 
     @Test
     void aWinIsFiledUnderEachIdAndCountsOnceOrElseNoCapPasses() {
+        context.user.setIds((kind, _) -> kind == User.IdKind.EXTENDED ? ids : List.of());
         long cap = Profile.keyOf("cap");
         List.of("a", "b").forEach(id -> stored.put(HASHER.hash(id), entry(Profile.head(cap, 24), 5)));
         ids = Stream.of("a", "b", "a", "null", "c", "d").map(Text::of).toList();
@@ -147,6 +148,8 @@ class LookUpsTest implements StoreReader, Postponed {
             long filed = context.user.hash();
             assertThat(HASHER.erasedWith(id)).as(id).contains(filed);
             spellings.forEach(other -> assertThat(HASHER.spellings(other, true)).contains(filed));
+            List<Long> all = List.of(filed, context.user.otherHash(0));
+            spellings.forEach(other -> assertThat(HASHER.erasedWith(other)).containsAnyElementsOf(all));
         }
     }
 

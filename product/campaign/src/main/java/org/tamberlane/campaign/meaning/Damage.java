@@ -7,9 +7,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Knows text that a spreadsheet or a wrong encoding has damaged. Each answer reads on from a field's name. */
 public final class Damage {
-    /** As in #N/A, #NV, #BEZUG!, ##### and Err:502. Each language has its own. */
+    /** The word before the code of a LibreOffice error, in each of its languages, or as an encoding that lacked it left it. */
+    private static final String ERROR_WORD =
+            "(?iu:err\\p{L}*|eroare|fehler|fout|fel|fejl|feil|villa|virhe|viga|klaida|kļūda|hiba"
+                    + "|chyba|błąd|blad|greška|napaka|hata|galat|ralat|lỗi|ошибка|помилка|памылка|грешка|σφάλμα|エラー|错误|錯誤|오류|שגיאה|خطأ"
+                    + "|\\p{L}*\\?[\\p{L}?]*)";
+
+    /** As in #N/A, #NV, #BEZUG!, #Name?, ##### and Err:502. Each language has its own. */
     private static final Pattern ERROR_VALUE = Pattern.compile(
-            "#[¡¿]?\\p{Lu}[\\p{Lu}/0_. ]*[!?]?|#N/A\\b.*|#(?:Error|Fehler|Erreur)|#{2,}|(?:Err|Fehler):\\d{3}");
+            "#[¡¿]?[\\p{Lu}?][\\p{Lu}/0_. ?]*!?|#N/A\\b.*|#(?:Error|Fehler|Erreur|Deleted|Name\\?|(?:Num|Type|Size|Div/0)!)|#{2,}|"
+                    + ERROR_WORD + "\\h?[:：]\\h?\\d{3}");
+
+    /** Ids are often put in lower case before they are sent, and none is a hashtag or a bare word for an error. */
+    private static final Pattern ERROR_FOR_ID =
+            Pattern.compile(ERROR_VALUE + "|err(?:or)?|loading\\.{3}", Pattern.CASE_INSENSITIVE);
 
     /** In place of a character that an encoding lacked. In a URL it may start the query. */
     private static final Pattern QUESTION_MARK = Pattern.compile("[^/=?]*+\\?[^=]*+");
@@ -57,15 +68,17 @@ public final class Damage {
 
     /** Whether an id that must match exactly is a number or an error value that a spreadsheet has put in its place. */
     public static boolean isRewrittenId(String id) {
-        return id.startsWith("#")
-                ? ERROR_VALUE.matcher(id).matches()
-                : (id.indexOf('.') > 0 || id.indexOf('+') > 0)
-                        && FLOAT.matcher(id).matches();
+        // A list has millions, so few of them may reach a pattern.
+        boolean mayBeError =
+                id.startsWith("#") || id.indexOf(':') > 0 || id.endsWith(".") || id.length() <= "error".length();
+        return (mayBeError && ERROR_FOR_ID.matcher(id).matches())
+                || ((id.indexOf('.') > 0 || id.indexOf('+') > 0)
+                        && FLOAT.matcher(id).matches());
     }
 
     /** For an entry of a list, or another value that fills a cell. */
     static @Nullable String ofCell(String text) {
-        if ((text.startsWith("#") || text.indexOf(':') > 0)
+        if ((text.startsWith("#") || text.indexOf(':') > 0 || text.indexOf('：') > 0)
                 && ERROR_VALUE.matcher(text).matches()) {
             return "is a spreadsheet's error value; mend the formula";
         }

@@ -11,7 +11,7 @@ import org.tamberlane.escrow.token.UserId.Spelling;
 /**
  * Turns a user's id into keyed hashes, without garbage. For one thread.
  *
- * <p>A list does not say what kind its ids are, and a stored hash can't be made again. So an id is <em>filed</em> under one hash,
+ * <p>A list need not say what kind its ids are, and a stored hash can't be made again. So an id is <em>filed</em> under one hash,
  * and <em>sought</em> under those of all its spellings.
  */
 public final class UserHasher {
@@ -33,6 +33,7 @@ public final class UserHasher {
     private final ByteBuffer view = ByteBuffer.wrap(digest);
     private final long fingerprint;
     private int placeOfWins;
+    private int placeOfDevice;
 
     public UserHasher(String key) {
         hmac = new Hmac(key.getBytes(UTF_8));
@@ -44,24 +45,29 @@ public final class UserHasher {
         return fingerprint;
     }
 
-    /** What a list files it under before format 8, or {@link #NO_USER} if it names nobody. */
+    /** What a list files it under, unless it is said to be a device's, or {@link #NO_USER} if it names nobody. */
     public long hash(String text) {
-        return hash(text, false);
+        Kind kind = read(text);
+        return kind == Kind.NOBODY ? NO_USER : hash(filedAs(kind, kind == Kind.HEX));
     }
 
-    /** @param foldsHex whether every bidder seeks a hex number in lower case too */
-    public long hash(String text, boolean foldsHex) {
-        byte[] bytes = text.getBytes(UTF_8);
-        Kind kind = id.read(bytes, 0, bytes.length);
-        return kind == Kind.NOBODY ? NO_USER : hash(filedAs(kind, foldsHex && kind == Kind.HEX));
+    /** What a list of devices files it under, which every letter case seeks and erases. */
+    public long hashOfDevice(String text) {
+        return read(text) == Kind.TEXT ? hashOfDevice() : hash(text);
+    }
+
+    /** Whether the id last hashed has capitals that count if it is a user's, and don't if it is a device's. */
+    public boolean wasCaseInDoubt() {
+        return id.kind() == Kind.TEXT && id.hasCapitals();
     }
 
     /**
      * Writes the hashes under which a request's id is sought, and returns their number, which is zero if it names nobody. They
-     * may repeat. Before format 8 its wins are filed under the first.
+     * may repeat.
      */
     public int spellings(byte[] bytes, int from, int length, boolean ofDevice, long[] into) {
         placeOfWins = 0;
+        placeOfDevice = -1;
         Kind kind = id.read(bytes, from, length);
         if (kind == Kind.NOBODY) {
             return 0;
@@ -81,15 +87,21 @@ public final class UserHasher {
             into[count++] = hash(Spelling.UPPER);
             if (kind == Kind.TEXT) {
                 placeOfWins = id.hasCapitals() ? count : 0;
+                placeOfDevice = count;
                 into[count++] = hashOfDevice();
             }
         }
         return count;
     }
 
-    /** Which of the last {@link #spellings} its wins are filed under from format 8. The erasure of that id names this one. */
+    /** Which of the last {@link #spellings} its wins are filed under. The erasure of that id names this one. */
     public int placeOfWins() {
         return placeOfWins;
+    }
+
+    /** Which of them they are filed under as well, so that an erasure in another letter case reaches them, or -1. */
+    public int placeOfDevice() {
+        return placeOfDevice == placeOfWins ? -1 : placeOfDevice;
     }
 
     public LongStream spellings(String text, boolean ofDevice) {
@@ -108,9 +120,13 @@ public final class UserHasher {
                 return LongStream.concat(LongStream.of(hash(text)), erasedWith(text.substring(0, text.length() - 1)));
             }
         }
-        LongStream ofDevice =
-                id.read(bytes, 0, bytes.length) == Kind.TEXT ? LongStream.of(hashOfDevice()) : spellings(text, true);
+        LongStream ofDevice = read(text) == Kind.TEXT ? LongStream.of(hashOfDevice()) : spellings(text, true);
         return LongStream.concat(spellings(text, false), ofDevice).distinct();
+    }
+
+    private Kind read(String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        return id.read(bytes, 0, bytes.length);
     }
 
     /** Stands for a device in every letter case, and for no {@code buyeruid}. */

@@ -42,11 +42,13 @@ final class UserId {
 
     private final StringBuilder text = new StringBuilder(UserHasher.MOST_ID_BYTES);
     private final Matcher placeholder = PLACEHOLDER.matcher(text);
+    private Kind kind = Kind.NOBODY;
 
     /** Spaces and quotes around an id are no part of it. */
     Kind read(byte[] bytes, int from, int length) {
         if (length > UserHasher.MOST_ID_BYTES) {
-            return Kind.NOBODY;
+            kind = Kind.NOBODY;
+            return kind;
         }
         int first = from;
         int last = from + length - 1;
@@ -66,7 +68,13 @@ final class UserId {
         for (int at = first; at <= last; at++) {
             text.append((char) Byte.toUnsignedInt(bytes[at]));
         }
-        return kind();
+        kind = kindOfText();
+        return kind;
+    }
+
+    /** Of the id last read. */
+    Kind kind() {
+        return kind;
     }
 
     /** Of the id last read. */
@@ -113,7 +121,7 @@ final class UserId {
         }
     }
 
-    private Kind kind() {
+    private Kind kindOfText() {
         int length = text.length();
         int braces = length >= 2 && text.charAt(0) == '{' && text.charAt(length - 1) == '}' ? 2 : 0;
         int hexDigits = 0;

@@ -17,7 +17,6 @@ import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.knownissues.KnownIssues;
 
 class UserHasherTest {
     private static final String UUID_ID = "6D92078A-8246-4BA4-AE5B-76104861E7DC";
@@ -56,14 +55,12 @@ class UserHasherTest {
                 List.of("9774D56D682E549C", "9774d56d682e549c", "9774d56d682e549c "))) {
             List<Long> filed = spellings.stream().map(hasher::hash).toList();
             for (String id : spellings) {
-                assertThat(hasher.spellings(id, true))
-                        .containsAll(filed)
-                        .first()
-                        .isIn(filed);
-                assertThat(hasher.spellings(id, false))
-                        .containsAll(filed)
-                        .first()
-                        .isIn(filed);
+                for (boolean ofDevice : List.of(true, false)) {
+                    assertThat(hasher.spellings(id, ofDevice))
+                            .containsAll(filed)
+                            .element(hasher.placeOfWins())
+                            .isIn(filed);
+                }
                 assertThat(hasher.erasedWith(id)).containsAll(filed);
                 assertThat(hasher.erasedWith(id + "/")).containsAll(filed);
             }
@@ -94,17 +91,13 @@ class UserHasherTest {
 
     @Test
     void aDeviceThatIsListedInMixedCaseIsFoundInAnother() {
-        KnownIssues.expectToFail(
-                () -> assertThat(hasher.spellings("tv-x1", true)).contains(hasher.hash("Tv-X1", true)));
-    }
-
-    @Test
-    void beforeTheUpgradeAWinOfAnIdInBracesIsFiledWhereOlderBiddersSeekIt() throws Exception {
-        Mac mac = Mac.getInstance("HmacSHA256");
-        mac.init(new SecretKeySpec("one key".getBytes(UTF_8), "HmacSHA256"));
-        String id = "{" + UUID_ID.toLowerCase(Locale.ROOT) + "}";
-        long sought = ByteBuffer.wrap(mac.doFinal(id.getBytes(UTF_8))).getLong();
-        KnownIssues.expectToFail(() -> assertThat(hasher.spellings(id, true)).startsWith(sought));
+        long listed = hasher.hashOfDevice("Tv-X1");
+        for (String id : List.of("tv-x1", "TV-X1", "tV-x1")) {
+            assertThat(hasher.spellings(id, true)).contains(listed);
+            assertThat(hasher.erasedWith(id)).contains(listed);
+            assertThat(hasher.spellings(id, false)).doesNotContain(listed);
+        }
+        assertThat(hasher.hashOfDevice(UUID_ID)).isEqualTo(hasher.hash(UUID_ID));
     }
 
     @Test

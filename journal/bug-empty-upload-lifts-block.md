@@ -1,0 +1,21 @@
+# An empty or damaged upload lifts a block list
+
+**Found by** a model that compared the product with other systems' public bug reports, and by one that tried the console.
+
+**How it showed.** A file of no bytes was imported over a blocked audience. The command exited 0, and the blocked user got 38 of 40 bids. A model's file with only a header emptied the model. A list of `Err:504` cells replaced a good list, and one inside a Markdown fence got three false members.
+
+**Cause.** An upload replaces the whole, and nothing asked whether it had any content. `Damage` knew `Err:502`, but `isRewrittenId` showed it only ids that start with `#`, and it knew two of LibreOffice's languages.
+
+**Fix.** An upload with no usable id, or no row, gets 409 over a list or model that has some, unless it has `force=true`. It is committed on the version that was seen to be empty, so a list that arrives in between is not lost either.
+A list also refuses error values in any letter case, formulas, and markup. A heading is the first line that has text, and has more spellings, since a heading that is taken for an id makes an empty file look like a list of one.
+
+| Weighed on paper | Why not |
+|---|---|
+| Refuse every empty upload, a first one too | It empties nothing, and a campaign that blocks a missing audience bids for no known user. So an empty first list is how a block starts. |
+| Refuse a list that shrinks by more than some share | Lists do shrink, and no share is right for all. |
+| Take any word before `:5NN` for an error | A list of `user:1` to `user:1000` would be refused. So the words are listed, from memory, and were not checked against LibreOffice's translations. A list refuses all text outside ASCII anyway. |
+| Strip a fence and take the ids | Pasted text is often cut short as well. A refusal costs one edit. |
+
+**Tests.** `UsersTest.onlyAForcedUploadEmptiesAList`, `ModelsTest.onlyAForcedUploadEmptiesAModel`, `IdFileTest` and `FlawsTest`.
+
+**Limits.** A file whose only line is a heading that we don't know is a list of one id. Nothing tells the two apart.
