@@ -17,11 +17,11 @@ import org.tamberlane.simulator.scenario.Scenario;
 import org.tamberlane.simulator.scenario.Simulation;
 
 /**
- * The next version appends its fields to records and pages. So a field that is written only when it is set has its reader
- * take one of those for it. This appends a field to all that the simulator encodes, and names each reader that would.
+ * A build of format 8 knows no tags, so it takes one for a field that is written only when it is set. This appends a tag
+ * to all that the simulator encodes, and names each reader that would meet it in the place of such a field.
  */
 public class AppendedFieldTest {
-    private static final String APPEND = "if (out.fills()) { out.text(\"added-field\"); }";
+    private static final String APPEND = "if (out.fills()) { out.tagged(127, true, \"\", WireWriter::text); }";
     private static final String NOTE = Runs.class.getCanonicalName() + ".note";
 
     private static final Mutant NEXT_VERSION = new Mutant(
@@ -29,14 +29,14 @@ public class AppendedFieldTest {
             new Edit(
                     "escrow/wire/WireWriter",
                     "int length = size - start;",
-                    "var out = this;" + APPEND + "int length = size - start;"),
+                    "var out = this; if (!\"\".equals(value))" + APPEND + "int length = size - start;"),
             new Edit("books/snapshot/Page", "return out.toBytes();", APPEND + "return out.toBytes();"),
-            new Edit("escrow/wire/WireReader", "return hasRecords && position < end;", """
-                    if (end - position == 12 && new String(buffer, position + 1, 11).equals("added-field")) {
+            new Edit("escrow/wire/WireReader", "return hasRecords && position < end && !isAtTag();", """
+                    if (end - position == 4 && isAtTag() && buffer[position] == -1) {
                         %s();
-                        return false;
                     }
-                    return hasRecords && position < end;""".formatted(NOTE)));
+                    return hasRecords && position < end && !isAtTag();""".formatted(
+                            NOTE)));
 
     @Test
     @SuppressWarnings("unchecked")

@@ -26,36 +26,36 @@ final class NextVersion {
     /** Campaigns whose ids start so have the added field. */
     static final String CAMPAIGN_PREFIX = "next-";
 
-    private static final String WRITE_FIELD = "if (out.has(%d)) { out.text(\"%s\"); }".formatted(FORMAT, FIELD);
+    private static final String WRITE_FIELD =
+            "if (out.has(%d)) { out.tagged(127, true, \"%s\", WireWriter::text); }".formatted(FORMAT, FIELD);
 
     /** Puts code before the only occurrence of other code in a class. */
     private record Insertion(String className, String code, String before) {}
 
     private static final List<Insertion> INSERTIONS = List.of(
             new Insertion("Format", "NEWEST = %d, FORMER_".formatted(FORMAT), "NEWEST = "),
-            new Insertion("WireWriter", "var out = this; " + WRITE_FIELD, "int length = size - start;"),
+            new Insertion(
+                    "WireWriter",
+                    "var out = this; if (!\"" + FIELD + "\".equals(value)) " + WRITE_FIELD,
+                    "int length = size - start;"),
             new Insertion("WireReader", """
-                    if (more() && !(text().equals("%s") && atEnd())) {
+                    if (more()) {
                         throw new AssertionError("a reader stopped short of its record's added field");
-                    }""".formatted(FIELD), "position = end;"),
+                    }""", "position = end;"),
             new Insertion("snapshot/Page", WRITE_FIELD, "return out.toBytes();"),
             new Insertion(
                     "CampaignCodec",
-                    "out.putAdded(0, offer.id().startsWith(\"%s\"), false, ByteSink::putFlag);"
+                    "out.putAdded(AddedField.NEXT, offer.id().startsWith(\"%s\"), false, ByteSink::putFlag);"
                             .formatted(CAMPAIGN_PREFIX),
                     "out.putList(offer.creatives(), CreativeCodec::put);"),
             new Insertion("CampaignCodec", "afterAdded(", "getTargeting(in), in.getList(CreativeCodec::get));"),
             new Insertion("CampaignCodec", ", in)", ", in.getList(CreativeCodec::get));"),
             new Insertion("CampaignCodec", """
                     private static Targeting afterAdded(Targeting targeting, ByteSource in) {
-                        in.getAdded(0, false, ByteSource::getFlag);
+                        in.getAdded(AddedField.NEXT, false, ByteSource::getFlag);
                         return targeting;
                     }""", "private CampaignCodec() {}"),
-            new Insertion("CommandCheck", """
-                    if (command instanceof EditCommand.Edit edit && state.timeline().format() < %d
-                            && edit.writes().stream().anyMatch(write -> write.campaign().id().startsWith("%s"))) {
-                        return Optional.of("that field needs ledger upgrade");
-                    }""".formatted(FORMAT, CAMPAIGN_PREFIX), "return switch (command) {"));
+            new Insertion("AddedField", "NEXT(0, %d), ".formatted(FORMAT), "STRATEGY("));
 
     private NextVersion() {}
 

@@ -118,7 +118,7 @@ class RollingRestartTest {
             AdminClient admin = AdminClient.of(nodes.file());
             assertLosesNoWinStrandsNoMoneyAndKeepsNineBidsInTen(cluster, Version.THIS, next, () -> {
                 assertThatThrownBy(() -> admin.write("POST", "/v1/campaigns", NEW_KIND_OF_CAMPAIGN))
-                        .hasMessageContaining("needs ledger upgrade");
+                        .hasMessageContaining("needs `ledger upgrade`");
                 for (ClusterFile.Node ledger : nodes.file().withRole("ledger")) {
                     assertThat(stored(ledger, "wins-0")).isNotEmpty().doesNotContain(NextVersion.FIELD);
                 }

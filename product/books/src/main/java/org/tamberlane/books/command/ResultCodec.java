@@ -34,7 +34,7 @@ public final class ResultCodec {
 
     /** For the books to keep: the same bytes in every build. */
     public static byte[] encodeKept(Result result) {
-        return encode(new WireWriter().forRows().inFormat(Format.NAMED_TURNS), List.of(result));
+        return encode(new WireWriter().forRows().inFormat(Format.TAGGED_FIELDS), List.of(result));
     }
 
     private static byte[] encode(WireWriter out, List<Result> results) {

@@ -21,6 +21,7 @@ import org.tamberlane.books.report.Totals;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.SnapshotReader;
 import org.tamberlane.campaign.GroupId;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -91,6 +92,7 @@ public final class MonthlyTotals {
                             month,
                             new WireWriter()
                                     .forRows()
+                                    .inFormat(Format.TAGGED_FIELDS)
                                     .records(rows.values(), MonthSpend::write)
                                     .toBytes());
         }

@@ -36,16 +36,16 @@ public final class CommandCheck {
 
     /** Empty if the command may be applied. */
     public static Optional<String> whyRefused(Command command, ShardState state) {
+        // Not the format to write in, by which a later build would judge an old entry differently.
+        int format = state.timeline().format() == 0
+                ? Format.NEWEST
+                : state.timeline().format();
+        if (!fits(command, format)) {
+            return Optional.of("that needs `ledger upgrade` first");
+        }
         return switch (command) {
-            case UserCommand _
-            when state.timeline().formatToWrite() < Format.USERS ->
-                Optional.of("audiences and erasures need `ledger upgrade`");
             case TimeCommand.WallTime time -> whyNoTime(time.wallMillis());
             case EpochCommand.Restore restore -> whyNoTime(restore.wallMillis());
-            case EditCommand.Edit edit
-            when state.timeline().formatToWrite() < Format.ADDED_CAMPAIGN_FIELDS
-                    && edit.writes().stream().anyMatch(write -> CampaignCodec.hasAddedFields(write.campaign())) ->
-                Optional.of("the campaign sets a field that needs `ledger upgrade` first");
             case EditCommand.Edit edit ->
                 whyNoRules(
                                 edit.writes().stream()
@@ -56,19 +56,23 @@ public final class CommandCheck {
                                 edit.zones(),
                                 state.zones())
                         .or(() -> whyOutOfRange(edit));
-            case EditCommand.Delete _
-            when state.timeline().formatToWrite() < Format.DELETED_CAMPAIGNS ->
-                Optional.of("deleting a campaign needs `ledger upgrade` first");
-            case GroupCommand _
-            when state.timeline().formatToWrite() < Format.GROUPS ->
-                Optional.of("advertisers and orders need `ledger upgrade` first");
             case GroupCommand.Write write ->
                 whyNoRules(Stream.of(write.group().zoneName()), write.zones(), state.zones());
             case GroupCommand.Copy copy ->
                 whyNoRules(copy.groups().stream().map(Group::zoneName), copy.zones(), state.zones());
-            case EditCommand.SetRates _
-            when state.timeline().format() < Format.CURRENCIES -> Optional.of("rates need `ledger upgrade` first");
             default -> Optional.empty();
+        };
+    }
+
+    private static boolean fits(Command command, int format) {
+        return switch (command) {
+            case UserCommand _ -> format >= Format.USERS;
+            case GroupCommand _ -> format >= Format.GROUPS;
+            case EditCommand.Delete _ -> format >= Format.DELETED_CAMPAIGNS;
+            case EditCommand.SetRates _ -> format >= Format.CURRENCIES;
+            case EditCommand.Edit edit ->
+                edit.writes().stream().allMatch(write -> CampaignCodec.fits(write.campaign(), format));
+            default -> true;
         };
     }
 

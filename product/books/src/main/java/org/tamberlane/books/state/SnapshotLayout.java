@@ -3,10 +3,15 @@ package org.tamberlane.books.state;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.history.HistoryLog;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.Snapshot;
+import org.tamberlane.books.snapshot.SnapshotPart;
 import org.tamberlane.books.snapshot.SnapshotReader;
 import org.tamberlane.escrow.message.RateTable;
 import org.tamberlane.escrow.message.Stops;
@@ -16,6 +21,10 @@ import org.tamberlane.escrow.wire.WireWriter;
 
 /** The order in which a snapshot holds the parts of a shard's state: a header, and then the pages. */
 public final class SnapshotLayout {
+    /** The parts that snapshots have gained since format 8, by their tags. A new one takes the next number. */
+    private static final SortedMap<Integer, Function<ShardState, SnapshotPart>> TAGGED_PARTS =
+            new TreeMap<>(Map.<Integer, Function<ShardState, SnapshotPart>>ofEntries());
+
     private SnapshotLayout() {}
 
     public static Snapshot capture(ShardState state) {
@@ -99,6 +108,8 @@ public final class SnapshotLayout {
         if (state.timeline.format() >= Format.NAMED_TURNS) {
             state.switches.past.write(header);
         }
+        boolean hasTags = state.timeline.format() >= Format.TAGGED_FIELDS;
+        TAGGED_PARTS.forEach((tag, part) -> header.tagged(tag, hasTags, pages, part.apply(state)::write));
         state.campaigns.accounts.sums.noteSnapshot();
         return new Snapshot(header.toBytes(), pages);
     }
@@ -209,6 +220,12 @@ public final class SnapshotLayout {
         }
         if (state.timeline.format() >= Format.NAMED_TURNS) {
             state.switches.past.read(header);
+        }
+        for (var part : TAGGED_PARTS.entrySet()) {
+            WireReader in = header.tagged(part.getKey());
+            if (in != null) {
+                part.getValue().apply(state).read(in, snapshot, keepPages);
+            }
         }
         return state;
     }

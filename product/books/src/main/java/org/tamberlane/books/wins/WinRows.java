@@ -32,8 +32,8 @@ public final class WinRows implements WinSink {
     private final NoticeFields fields = new NoticeFields();
     private final IdRun campaignIds = new IdRun();
     private final Int2ObjectMap<String> campaignByNumber = new Int2ObjectOpenHashMap<>();
-    /** The rows are packed before their format is known, so a later format gives a new field a part of its own. */
-    private final WireWriter packed = new WireWriter().forRows().inFormat(Format.STATED_MULTIPLIERS);
+    /** The rows are packed before their format is known, so a tagged field must be absent until the upgrade. */
+    private final WireWriter packed = new WireWriter().forRows().inFormat(Format.TAGGED_FIELDS);
 
     private long ledgerMillis;
     private int size;

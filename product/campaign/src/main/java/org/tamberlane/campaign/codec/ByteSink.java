@@ -62,12 +62,12 @@ final class ByteSink {
     }
 
     /**
-     * A field that a later format added to the end of a group, under a number of its own from 0 to 127. It takes no bytes
+     * A field that a later format added to the end of a group. It takes no bytes
      * unless it is set, so a campaign that does without it has the same bytes in every build.
      */
-    <T> void putAdded(int number, T value, T unset, BiConsumer<ByteSink, T> put) {
+    <T> void putAdded(AddedField field, T value, T unset, BiConsumer<ByteSink, T> put) {
         if (!value.equals(unset)) {
-            putByte(ADDED | number);
+            putByte(ADDED | field.number);
             put.accept(this, value);
         }
     }

@@ -13,7 +13,7 @@ final class ByteSource {
     private final byte[] bytes;
     private int position;
     private boolean skipping;
-    private boolean hasMetAddedField;
+    private int leastFormat;
 
     ByteSource(byte[] bytes) {
         this.bytes = bytes;
@@ -58,17 +58,17 @@ final class ByteSource {
         return getFlag() ? get.apply(this) : null;
     }
 
-    <T> T getAdded(int number, T unset, Function<ByteSource, T> get) {
-        if (position == bytes.length || bytes[position] != (byte) (ByteSink.ADDED | number)) {
+    <T> T getAdded(AddedField field, T unset, Function<ByteSource, T> get) {
+        if (position == bytes.length || bytes[position] != (byte) (ByteSink.ADDED | field.number)) {
             return unset;
         }
         position++;
-        hasMetAddedField = true;
+        leastFormat = Math.max(leastFormat, field.format);
         return get.apply(this);
     }
 
-    boolean hasMetAddedField() {
-        return hasMetAddedField;
+    int leastFormat() {
+        return leastFormat;
     }
 
     <T> List<T> getList(Function<ByteSource, T> get) {

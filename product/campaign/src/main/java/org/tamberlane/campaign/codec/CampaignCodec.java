@@ -32,16 +32,6 @@ public final class CampaignCodec {
     private static final Campaign.Pacing[] PACINGS = Campaign.Pacing.values();
     private static final DeviceType[] DEVICE_TYPES = DeviceType.values();
 
-    // The numbers of added fields.
-    private static final int STRATEGY = 20;
-    private static final int MIN_CPM = 21;
-    private static final int MODEL = 22;
-    private static final int MODIFIERS = 23;
-    private static final int ORDER = 40;
-    private static final int NAMING = 41;
-    private static final int USERS = 60;
-    private static final int SEATS = 46;
-
     private CampaignCodec() {}
 
     /** Its offer's bytes, and then its other settings. */
@@ -55,8 +45,8 @@ public final class CampaignCodec {
         out.putOptional(campaign.totalBudget(), (sink, total) -> sink.putLong(total.nanoUsd()));
         out.putByte(campaign.pacing().ordinal());
         out.putLong(campaign.version());
-        out.putAdded(ORDER, Objects.requireNonNullElse(campaign.order(), ""), "", ByteSink::putText);
-        out.putAdded(NAMING, campaign.naming(), Naming.NONE, GroupCodec::putNaming);
+        out.putAdded(AddedField.ORDER, Objects.requireNonNullElse(campaign.order(), ""), "", ByteSink::putText);
+        out.putAdded(AddedField.NAMING, campaign.naming(), Naming.NONE, GroupCodec::putNaming);
         return out.toBytes();
     }
 
@@ -66,11 +56,11 @@ public final class CampaignCodec {
         putTargeting(out, offer.targeting());
         out.putList(offer.creatives(), CreativeCodec::put);
         out.putAdded(
-                MODIFIERS,
+                AddedField.MODIFIERS,
                 offer.pricing().modifiers(),
                 List.<Pricing.Modifier>of(),
                 (sink, all) -> sink.putList(all, CampaignCodec::putModifier));
-        out.putAdded(SEATS, offer.seats(), Offer.NO_SEATS, CampaignCodec::putSeats);
+        out.putAdded(AddedField.SEATS, offer.seats(), Offer.NO_SEATS, CampaignCodec::putSeats);
         return out.toBytes();
     }
 
@@ -79,12 +69,15 @@ public final class CampaignCodec {
         return getCampaign(new ByteSource(bytes), bytes);
     }
 
-    /** Whether it sets any field that the first layout lacks. */
-    public static boolean hasAddedFields(PackedCampaign campaign) {
+    /** Whether a shard of this format may store all the fields that it sets. */
+    public static boolean fits(PackedCampaign campaign, int format) {
+        if (format >= AddedField.NEWEST_FORMAT) {
+            return true;
+        }
         byte[] bytes = encode(campaign);
         var in = new ByteSource(bytes);
         getCampaign(in, bytes);
-        return in.hasMetAddedField();
+        return format >= in.leastFormat();
     }
 
     private static PackedCampaign getCampaign(ByteSource in, byte[] bytes) {
@@ -99,9 +92,9 @@ public final class CampaignCodec {
                 in.getOptional(source -> new Money(source.getLong())),
                 in.getEnum(PACINGS),
                 in.getLong(),
-                in.getAdded(ORDER, Optional.<String>empty(), source -> Optional.of(source.getText()))
+                in.getAdded(AddedField.ORDER, Optional.<String>empty(), source -> Optional.of(source.getText()))
                         .orElse(null),
-                in.getAdded(NAMING, Naming.NONE, GroupCodec::getNaming));
+                in.getAdded(AddedField.NAMING, Naming.NONE, GroupCodec::getNaming));
         checkEnd(in, bytes);
         return new PackedCampaign(campaign, offer);
     }
@@ -128,7 +121,7 @@ public final class CampaignCodec {
 
     /** The same, for what it asks of users. */
     public static UserRules decodeUserRules(byte[] offer) {
-        return atUserRules(offer).getAdded(USERS, UserRules.NONE, UserRulesCodec::get);
+        return atUserRules(offer).getAdded(AddedField.USERS, UserRules.NONE, UserRulesCodec::get);
     }
 
     private static ByteSource atUserRules(byte[] offer) {
@@ -174,8 +167,8 @@ public final class CampaignCodec {
         ByteSource in = atUserRules(inFlight);
         var out = new ByteSink(inFlight.length + USUAL_SETTINGS_BYTES);
         out.putEncoded(Arrays.copyOf(inFlight, in.position()), 0);
-        UserRules rules = in.getAdded(USERS, UserRules.NONE, UserRulesCodec::get);
-        out.putAdded(USERS, rules.within(group), UserRules.NONE, UserRulesCodec::put);
+        UserRules rules = in.getAdded(AddedField.USERS, UserRules.NONE, UserRulesCodec::get);
+        out.putAdded(AddedField.USERS, rules.within(group), UserRules.NONE, UserRulesCodec::put);
         out.putEncoded(inFlight, in.position());
         return out.toBytes();
     }
@@ -205,9 +198,12 @@ public final class CampaignCodec {
         out.putOptional(offer.endTime(), CampaignCodec::putTime);
         Pricing pricing = offer.pricing();
         out.putAdded(
-                STRATEGY, pricing.strategy(), Pricing.Strategy.FIXED, (sink, each) -> sink.putByte(each.ordinal()));
-        out.putAdded(MIN_CPM, pricing.minCpm().nanoUsd(), 0L, ByteSink::putLong);
-        out.putAdded(MODEL, pricing.model(), "", ByteSink::putText);
+                AddedField.STRATEGY,
+                pricing.strategy(),
+                Pricing.Strategy.FIXED,
+                (sink, each) -> sink.putByte(each.ordinal()));
+        out.putAdded(AddedField.MIN_CPM, pricing.minCpm().nanoUsd(), 0L, ByteSink::putLong);
+        out.putAdded(AddedField.MODEL, pricing.model(), "", ByteSink::putText);
     }
 
     private static Offer getOutline(ByteSource in) {
@@ -225,18 +221,20 @@ public final class CampaignCodec {
                 List.of(),
                 new Pricing(
                         in.getAdded(
-                                STRATEGY, Pricing.Strategy.FIXED, source -> source.getEnum(Pricing.Strategy.values())),
-                        new Money(in.getAdded(MIN_CPM, 0L, ByteSource::getLong)),
-                        in.getAdded(MODEL, "", ByteSource::getText),
+                                AddedField.STRATEGY,
+                                Pricing.Strategy.FIXED,
+                                source -> source.getEnum(Pricing.Strategy.values())),
+                        new Money(in.getAdded(AddedField.MIN_CPM, 0L, ByteSource::getLong)),
+                        in.getAdded(AddedField.MODEL, "", ByteSource::getText),
                         List.of()),
                 Offer.NO_SEATS);
     }
 
     private static Offer getDetails(ByteSource in, Offer outline) {
         Offer offer = outline.withDetails(getTargeting(in), in.getList(CreativeCodec::get));
-        return offer.withModifiers(
-                        in.getAdded(MODIFIERS, List.of(), source -> source.getList(CampaignCodec::getModifier)))
-                .withSeats(in.getAdded(SEATS, Offer.NO_SEATS, CampaignCodec::getSeats));
+        return offer.withModifiers(in.getAdded(
+                        AddedField.MODIFIERS, List.of(), source -> source.getList(CampaignCodec::getModifier)))
+                .withSeats(in.getAdded(AddedField.SEATS, Offer.NO_SEATS, CampaignCodec::getSeats));
     }
 
     private static void putSeats(ByteSink out, SortedMap<String, String> seats) {
@@ -286,7 +284,7 @@ public final class CampaignCodec {
         out.putTexts(targeting.exchanges());
         out.putTexts(targeting.deals());
         out.putInts(targeting.hoursOfWeek());
-        out.putAdded(USERS, targeting.users(), UserRules.NONE, UserRulesCodec::put);
+        out.putAdded(AddedField.USERS, targeting.users(), UserRules.NONE, UserRulesCodec::put);
     }
 
     private static Targeting getTargeting(ByteSource in) {
@@ -310,6 +308,6 @@ public final class CampaignCodec {
                 in.getTexts(),
                 in.getTexts(),
                 getHours.apply(in),
-                in.getAdded(USERS, UserRules.NONE, UserRulesCodec::get));
+                in.getAdded(AddedField.USERS, UserRules.NONE, UserRulesCodec::get));
     }
 }

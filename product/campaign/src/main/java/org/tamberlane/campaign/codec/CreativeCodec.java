@@ -26,15 +26,6 @@ final class CreativeCodec {
     private static final int IMAGE = 2;
     private static final int DATA = 3;
 
-    // The numbers of added fields.
-    private static final int EXCHANGES = 40;
-    private static final int DSA = 41;
-    private static final int WEIGHT = 42;
-    private static final int VAST_URL = 43;
-    private static final int CLICK_URL = 44;
-    private static final int PREVIEW_URL = 45;
-    private static final int FULL_CRID = 47;
-
     private CreativeCodec() {}
 
     static void put(ByteSink out, Creative creative) {
@@ -66,34 +57,34 @@ final class CreativeCodec {
 
     private static void putServing(ByteSink out, Serving serving) {
         out.putAdded(
-                EXCHANGES,
+                AddedField.EXCHANGES,
                 serving.exchanges(),
                 List.<Serving.Registration>of(),
                 (sink, all) -> sink.putList(all, CreativeCodec::putRegistration));
-        out.putAdded(DSA, serving.dsa(), Serving.Disclosure.NONE, (sink, dsa) -> {
+        out.putAdded(AddedField.DSA, serving.dsa(), Serving.Disclosure.NONE, (sink, dsa) -> {
             sink.putText(dsa.behalf());
             sink.putText(dsa.paid());
             sink.putFlag(dsa.renders());
         });
-        out.putAdded(WEIGHT, serving.weight(), 1, ByteSink::putInt);
-        out.putAdded(VAST_URL, serving.vastUrl(), "", ByteSink::putText);
-        out.putAdded(CLICK_URL, serving.clickUrl(), "", ByteSink::putText);
-        out.putAdded(PREVIEW_URL, serving.previewUrl(), "", ByteSink::putText);
-        out.putAdded(FULL_CRID, serving.fullCrid(), false, ByteSink::putFlag);
+        out.putAdded(AddedField.WEIGHT, serving.weight(), 1, ByteSink::putInt);
+        out.putAdded(AddedField.VAST_URL, serving.vastUrl(), "", ByteSink::putText);
+        out.putAdded(AddedField.CLICK_URL, serving.clickUrl(), "", ByteSink::putText);
+        out.putAdded(AddedField.PREVIEW_URL, serving.previewUrl(), "", ByteSink::putText);
+        out.putAdded(AddedField.FULL_CRID, serving.fullCrid(), false, ByteSink::putFlag);
     }
 
     private static Serving getServing(ByteSource in) {
         return new Serving(
-                in.getAdded(EXCHANGES, List.of(), source -> source.getList(CreativeCodec::getRegistration)),
+                in.getAdded(AddedField.EXCHANGES, List.of(), source -> source.getList(CreativeCodec::getRegistration)),
                 in.getAdded(
-                        DSA,
+                        AddedField.DSA,
                         Serving.Disclosure.NONE,
                         source -> new Serving.Disclosure(source.getText(), source.getText(), source.getFlag())),
-                in.getAdded(WEIGHT, 1, ByteSource::getInt),
-                in.getAdded(VAST_URL, "", ByteSource::getText),
-                in.getAdded(CLICK_URL, "", ByteSource::getText),
-                in.getAdded(PREVIEW_URL, "", ByteSource::getText),
-                in.getAdded(FULL_CRID, false, ByteSource::getFlag));
+                in.getAdded(AddedField.WEIGHT, 1, ByteSource::getInt),
+                in.getAdded(AddedField.VAST_URL, "", ByteSource::getText),
+                in.getAdded(AddedField.CLICK_URL, "", ByteSource::getText),
+                in.getAdded(AddedField.PREVIEW_URL, "", ByteSource::getText),
+                in.getAdded(AddedField.FULL_CRID, false, ByteSource::getFlag));
     }
 
     private static void putRegistration(ByteSink out, Serving.Registration registration) {

@@ -10,7 +10,7 @@ class AddedFieldTest {
     private static byte[] write(List<String> added) {
         var out = new ByteSink(0);
         out.putText("group");
-        out.putAdded(7, added, List.of(), ByteSink::putTexts);
+        out.putAdded(AddedField.SEATS, added, List.of(), ByteSink::putTexts);
         out.putTexts(List.of("next group"));
         return out.toBytes();
     }
@@ -21,8 +21,9 @@ class AddedFieldTest {
             var in = new ByteSource(write(added));
 
             assertThat(in.getText()).isEqualTo("group");
-            assertThat(in.getAdded(6, 0, ByteSource::getInt)).isZero();
-            assertThat(in.getAdded(7, List.of(), ByteSource::getTexts)).isEqualTo(added);
+            assertThat(in.getAdded(AddedField.WEIGHT, 0, ByteSource::getInt)).isZero();
+            assertThat(in.getAdded(AddedField.SEATS, List.of(), ByteSource::getTexts))
+                    .isEqualTo(added);
             assertThat(in.getTexts()).containsExactly("next group");
         }
     }
@@ -36,5 +37,14 @@ class AddedFieldTest {
         var with = new ByteSource(write(List.of("new")));
         with.getText();
         assertThatIllegalArgumentException().isThrownBy(with::getTexts).withMessageContaining("this version lacks");
+    }
+
+    @Test
+    void aLaterFieldHasANumberOfItsOwn() {
+        AddedField[] all = AddedField.values();
+        for (int i = AddedField.USERS.ordinal() + 1; i < all.length; i++) {
+            assertThat(all[i].number).as("%s", all[i]).isBetween(all[i - 1].number + 1, 127);
+        }
+        assertThat(all[all.length - 1].number).isLessThan(ByteSink.ADDED);
     }
 }

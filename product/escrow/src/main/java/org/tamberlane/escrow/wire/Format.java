@@ -269,6 +269,29 @@ public final class Format {
     /** A block of the win log or the history names its ledger, shard and log. */
     public static final int OWNED_BLOCKS = 8;
 
+    // Format 9
+
+    /** A record may end in fields that have a number and a length: see {@link Tag}. */
+    public static final int TAGGED_FIELDS = 9;
+
+    // Format 9: spools
+
+    // Format 9: wins and prices
+
+    // Format 9: writes
+
+    // Format 9: time
+
+    // Format 9: erasures
+
+    // Format 9: stores
+
+    // Format 9: keys
+
+    // Format 9: backups
+
+    // The range of formats, and their revisions
+
     /**
      * No shard runs below this, since a leader's first entry raises it. So the constants up to here matter only where stored
      * bytes are read, and where old entries are replayed.
@@ -276,7 +299,7 @@ public final class Format {
     public static final int OLDEST_LIVE = 6;
 
     /** The newest that this build knows. */
-    public static final int NEWEST = 8;
+    public static final int NEWEST = 9;
 
     /** A step of ledger time names a revision, which switches on rules that the format's earlier logs did not have. */
     public static final int REVISIONS = 8;

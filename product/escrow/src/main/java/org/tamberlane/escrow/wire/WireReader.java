@@ -154,9 +154,36 @@ public final class WireReader {
         return flag() ? record(readFields) : null;
     }
 
-    /** Whether the record has another field. It has none that was added after its writer's format. */
+    /** Whether the record has another field before its tags. It has none that was added after its writer's format. */
     public boolean more() {
-        return hasRecords && position < end;
+        return hasRecords && position < end && !isAtTag();
+    }
+
+    /** Follows the reading of all of a record's other fields. Its tags may be asked for in any order. */
+    public <T> T tagged(Tag<T> tag) {
+        WireReader field = tagged(tag.number());
+        return field == null ? tag.absent() : tag.read().apply(field);
+    }
+
+    /** A reader of the field with this number, or null if it is absent. */
+    public @Nullable WireReader tagged(int number) {
+        int first = position;
+        WireReader found = null;
+        while (hasRecords && position < end && found == null) {
+            if (!isAtTag()) {
+                throw new MalformedException("tag " + number + " is looked for where another kind of field is left");
+            }
+            boolean isWanted = number() == number;
+            int length = length();
+            found = isWanted ? new WireReader(buffer, position, position + length) : null;
+            position += length;
+        }
+        position = first;
+        return found;
+    }
+
+    private boolean isAtTag() {
+        return end - position > 2 && (buffer[position] & WireWriter.TAG_BIT) != 0 && buffer[position + 1] == 0;
     }
 
     /** Reads a {@link Format}'s number, and what follows in that format. */

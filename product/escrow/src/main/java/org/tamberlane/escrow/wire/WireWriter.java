@@ -13,6 +13,9 @@ public final class WireWriter {
     /** Would be an uneven amount of nothing, and says that a plain number follows. */
     static final long ANY_MONEY = 1;
 
+    /** A tag is its number with this bit set, and then a zero. No other field starts so, as numbers are never padded. */
+    static final int TAG_BIT = 0x80;
+
     private static final int LONGEST_NUMBER = 10;
 
     /** So that the few fields after a large one don't double the buffer. */
@@ -24,7 +27,11 @@ public final class WireWriter {
     private byte[] buffer = new byte[256];
     private int size;
     private int format = Format.NEWEST;
-    private int fillsFrom = FILLED;
+    private boolean isForRows;
+
+    // The last tag of the open record, or zero, and where it ends.
+    private int lastTag;
+    private int tagsEnd;
 
     /** Writes a format's number, and what follows in that format. */
     public WireWriter header(int newFormat) {
@@ -47,14 +54,14 @@ public final class WireWriter {
         return format >= addedIn;
     }
 
-    /** Whether to write a field that is not set. If it were left out, a later version's field would be read in its place. */
+    /** Whether to write a field that is not set. If it were left out, a build of format 8 would read a tag in its place. */
     public boolean fills() {
-        return has(fillsFrom);
+        return has(FILLED) && !isForRows;
     }
 
-    /** For bytes that all replicas must store alike. Format 8's first build left the fields that are not set out of those. */
+    /** For bytes that all replicas must store alike. They leave out the fields that are not set. */
     public WireWriter forRows() {
-        fillsFrom = FILLED + 1;
+        isForRows = true;
         return this;
     }
 
@@ -141,7 +148,11 @@ public final class WireWriter {
             return this;
         }
         int start = number(0).size;
+        int outerTag = lastTag;
+        lastTag = 0;
+        int outerTagsEnd = tagsEnd;
         writeFields.accept(this, value);
+        requireTagsLast();
         int length = size - start;
         int extraBytes = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(length | 1)) / 7;
         if (extraBytes > 0) {
@@ -150,6 +161,8 @@ public final class WireWriter {
         }
         size = start - 1;
         number(length).size += length;
+        lastTag = outerTag;
+        tagsEnd = outerTagsEnd;
         return this;
     }
 
@@ -162,11 +175,47 @@ public final class WireWriter {
         return value == null ? flag(false) : flag(true).record(value, writeFields);
     }
 
+    /**
+     * Follows all of a record's other fields, in rising order of the tags' numbers. It takes no bytes if the value is the
+     * absent one, or if the format has no tags.
+     */
+    public <T> WireWriter tagged(Tag<T> tag, T value) {
+        return tagged(tag.number(), !value.equals(tag.absent()), value, tag.write());
+    }
+
+    /** As {@link #tagged(Tag, Object)}, for what is no value, since it is read into an object that exists. */
+    public <T> WireWriter tagged(int number, boolean isSet, T value, BiConsumer<WireWriter, T> writeFields) {
+        if (!has(Format.TAGGED_FIELDS)) {
+            return this;
+        }
+        requireTagsLast();
+        if (number <= lastTag || number >= TAG_BIT) {
+            throw new IllegalStateException(
+                    "tag " + number + " follows " + lastTag + ", but a record's tags must rise from 1 to 127");
+        }
+        if (isSet) {
+            makeRoom(2);
+            buffer[size++] = (byte) (TAG_BIT | number);
+            buffer[size++] = 0;
+            record(value, writeFields);
+        }
+        lastTag = number;
+        tagsEnd = size;
+        return this;
+    }
+
+    private void requireTagsLast() {
+        if (lastTag != 0 && size != tagsEnd) {
+            throw new IllegalStateException("a field follows tag " + lastTag + ", but tags must end their record");
+        }
+    }
+
     public int size() {
         return size;
     }
 
     public byte[] toBytes() {
+        requireTagsLast();
         return Arrays.copyOf(buffer, size);
     }
 
@@ -178,6 +227,7 @@ public final class WireWriter {
     /** Empties the writer and keeps its buffer. */
     public WireWriter clear() {
         size = 0;
+        lastTag = 0;
         return this;
     }
 
