@@ -1,6 +1,6 @@
 # A funnel gives the wrong wait for a group's lost move
 
-This bug is open.
+It was [fixed later](bug-small-false-answers.md#a-funnel-named-the-wrong-wait).
 
 **Found by** an independent tester, a model, in the [fix for a group's lost move](bug-restore-loses-zone-move.md#orders-and-advertisers).
 

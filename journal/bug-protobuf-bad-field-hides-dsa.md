@@ -1,6 +1,6 @@
 # One mistyped protobuf field hides a DSA requirement
 
-State: Fixed, but for what is left below.
+State: Fixed. [A later fix](bug-small-false-answers.md) took what is left below.
 
 Found by an independent tester, a model. It is a regression of 224a7079, as b3ad4fd6 passes.
 

@@ -12,7 +12,7 @@
 
 **Fix.** A row above the first header is refused if any cell is an amount, also with a currency or between semicolons. Looking only in the column of `cost` would miss a first file with other columns.
 
-**Still so.** `Total fees` that equals the rows above it is read as their total.
+**Left then.** `Total fees` that equals the rows above it was read as their total, until [a later fix](bug-small-false-answers.md).
 
 **Tests.** Four cases of `BillTest.noMoneyIsPassedOver` failed first.
 

@@ -1137,7 +1137,7 @@ components:
         month: {type: string, pattern: "^[0-9]{4}-[0-9]{2}$", description: In place of day}
         cost: {$ref: "#/components/schemas/Dollars", description: What the exchanges bill}
         budget: {$ref: "#/components/schemas/Dollars", description: What was asked for}
-        limit: {$ref: "#/components/schemas/Dollars", description: What is in force}
+        limit: {oneOf: [{$ref: "#/components/schemas/Dollars"}, {type: "null"}], description: "What is in force. Null for a group's month whose days have expired, if they are needed to tell it"}
         held: {$ref: "#/components/schemas/Dollars", description: "Leased out, or awaiting an outcome"}
         held_long: {$ref: "#/components/schemas/Dollars", description: The part of that which is for billing windows longer than the win window}
         charged: {$ref: "#/components/schemas/Dollars"}

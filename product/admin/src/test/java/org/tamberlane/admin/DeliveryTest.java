@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,6 +24,7 @@ import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.PacerCommand;
 import org.tamberlane.books.command.PlanMark;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.command.Build;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.status.NodeReport;
@@ -98,6 +101,33 @@ class DeliveryTest extends ApiTest {
         assertThat(funnel().findValuesAsText("code")).contains("restored");
         assertThat(api.get("/v1/campaigns/new/funnel").json().findValuesAsText("code"))
                 .doesNotContain("restored");
+    }
+
+    @Test
+    void soIsTheWaitForAMoveThatARestoreLostInAnotherShard() {
+        String moved = Stream.of("b", "c", "d", "e", "f")
+                .filter(id -> !api.shardOf(id).equals(api.shardOf("a")))
+                .findFirst()
+                .orElseThrow();
+        api.call("PUT", "/v1/orders/o", "{\"advertiser\": \"acme\"}").expect(201);
+        api.put(campaign(moved).put("order", "o")).expect(201);
+        api.patch("a", "{\"order\": \"o\"}").expect(200);
+        long lostEpoch = api.shardOf(moved)
+                .read(books -> books.state().timeline().terms().epoch());
+        Instant restored = START.plusSeconds(1);
+        api.commit(new EpochCommand.Restore(restored.toEpochMilli(), 0, 7));
+        api.setWallTime(restored);
+        new TestWins(api).add(moved, "one", 1_000, START, LocalDate.parse("2020-01-05"), lostEpoch);
+        // Set only now, or the win would wait for a round that nothing here runs.
+        api.call("PATCH", "/v1/orders/o", "{\"daily_budget\": 10}").expect(200);
+        api.shards.forEach(MemoryShard::catchUp);
+        assertThat(funnel().findValuesAsText("code")).contains("restored", "wrong_date");
+
+        for (int second = 0; second < 400; second++) {
+            api.commit(new TimeCommand.Step(second * 1_000L, 1_000));
+        }
+        api.shards.forEach(MemoryShard::catchUp);
+        assertThat(funnel().findValuesAsText("code")).contains("wrong_date").doesNotContain("restored");
     }
 
     @Test

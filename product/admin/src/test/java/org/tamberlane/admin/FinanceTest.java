@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -335,6 +336,31 @@ class FinanceTest extends ApiTest {
             api.call("PATCH", "/v1/orders/o", "{\"daily_budget\": 7}").expect(200);
             assertThat(monthBudgets("2020-01-31")).containsExactly("370.00", "370.00", "720.00", "720.00");
         }
+    }
+
+    @Test
+    void anOldMonthsLimitIsNullWhereItsDaysAreNeededToTellIt() {
+        api.call("PUT", "/v1/orders/o", "{\"advertiser\": \"own\"}").expect(201);
+        api.put(campaign("member").put("advertiser", "own").put("order", "o")).expect(201);
+        testWins.add("member", "one", 2_000_000);
+        api.call("PATCH", "/v1/orders/o", "{\"daily_budget\": 0.001}").expect(200);
+        String path = "/v1/spend?advertiser=own&from=2020-01-01&to=2020-01-31&group_by=month,order";
+
+        List<String> limits = new ArrayList<>();
+        for (int month = 0; month < 6; month++) {
+            api.setWallTime(START.plus(Duration.ofDays(30 + 30L * month)));
+            passLedgerSeconds(3_700 * month, 3_700 * (month + 1));
+            api.patch("member", "{\"name\": \"" + month + "\"}").expect(200);
+            JsonNode line = api.get(path).json();
+            assertThat(line.get("budget").asText()).isEqualTo("0.028");
+            limits.add(line.get("limit").textValue());
+        }
+
+        assertThat(limits)
+                .startsWith("0.029")
+                .containsOnly("0.029", null)
+                .last()
+                .isNull();
     }
 
     private List<String> monthBudgets(String to) {

@@ -29,6 +29,18 @@ final class TestWins {
     void add(String id, String exchange, long costNanoUsd, Instant bidTime) {
         MemoryShard shard = api.shardOf(id);
         shard.catchUp();
+        add(
+                id,
+                exchange,
+                costNanoUsd,
+                bidTime,
+                DAY,
+                shard.read(books -> books.state().timeline().terms().epoch()));
+    }
+
+    void add(String id, String exchange, long costNanoUsd, Instant bidTime, LocalDate day, long epoch) {
+        MemoryShard shard = api.shardOf(id);
+        shard.catchUp();
         int number =
                 shard.read(books -> books.reports().standing(id).orElseThrow().number());
         int index = api.shards.indexOf(shard);
@@ -37,7 +49,7 @@ final class TestWins {
                 index,
                 number,
                 1,
-                (int) DAY.toEpochDay(),
+                (int) day.toEpochDay(),
                 1,
                 0,
                 bids++,
@@ -49,7 +61,7 @@ final class TestWins {
                 "c",
                 "=cmd(\"a\",1)",
                 "\r1",
-                shard.read(books -> books.state().timeline().terms().epoch()),
+                epoch,
                 Bid.NO_SOURCE);
         var notice = new Notice(Notice.Kind.WIN, bid, costNanoUsd, millis + 1);
         shard.commit(new NoticeCommand.Settle("broker", new NoticeMessage.Notices(index, bids, List.of(notice))));

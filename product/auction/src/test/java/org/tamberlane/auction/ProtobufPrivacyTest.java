@@ -30,7 +30,7 @@ class ProtobufPrivacyTest {
     @ParameterizedTest
     @CsvSource({"14, 201", "6, 202", "19, 203"})
     void foreignDataInAnEarlierExtensionIsOnlyUnreadable(int message, int ext) {
-        for (ByteString data : List.of(field(ext, 7), field(ext, "own text"))) {
+        for (ByteString data : List.of(field(ext, 7), field(ext, "own text"), field(ext, "{\"own\": 1}"))) {
             assertThat(bids(Market.withTargeting(""), field(message, data))).isTrue();
             assertThat(usesSegments(field(message, data))).isEqualTo(ext == 203);
         }
@@ -50,6 +50,17 @@ class ProtobufPrivacyTest {
                 .noneMatch(regs -> bids(plain, field(14, regs)));
         assertThat(bids(plain, field(14, field(201, field(3, 1).concat(field(4, 1))))))
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"00", "0f", "0c", "0b", "127f", "08ffffffffffffffffffff", "6f776e"})
+    void norDoBytesBeforeItThatCannotBeParsed(String hex) {
+        Market plain = Market.withTargeting("");
+        ByteString garbage = ByteString.fromHex(hex);
+
+        assertThat(bids(plain, field(14, field(201, garbage.concat(field(4, field(1, 3)))))))
+                .isFalse();
+        assertThat(bids(plain, field(14, field(201, garbage)))).isTrue();
     }
 
     private boolean usesSegments(ByteString signal) {

@@ -90,6 +90,7 @@ public final class Reports {
         return book(id).map(book -> book.records()
                 .view(
                         state.history(),
+                        !state.timeline().wallClock().wasEverConfirmed(),
                         book.today()
                                 .date()
                                 .minusDays(state.timeline().settings().historyDays()),

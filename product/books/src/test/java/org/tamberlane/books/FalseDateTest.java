@@ -5,6 +5,8 @@ import static org.tamberlane.books.Story.DOLLAR;
 import static org.tamberlane.books.Story.campaign;
 
 import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -140,15 +142,35 @@ class FalseDateTest {
         story.apply(new EpochCommand.Restore(Instant.parse(AGAIN).toEpochMilli(), 0, 7));
         story.wall(AGAIN);
 
-        story.pass(10_000);
+        // Past the wait for lost bids, which would keep the money back by itself.
+        story.pass(Story.UNTIL_RETURNED + 10_000);
         story.wall(AGAIN);
+        assertThat(story.books.state().timeline().awaitsRestoredBids(0)).isFalse();
         assertThat(story.books.state().timeline().wallClock().awaitsTime()).isTrue();
+        assertThat(story.holder().want(10).granted).isZero();
 
         story.confirm(AGAIN);
         assertThat(story.books.state().timeline().wallClock().awaitsTime()).isFalse();
         assertThat(Instant.ofEpochMilli(story.books.reports().wallMillis())).isEqualTo(AGAIN);
         assertThat(story.spend().day()).isEqualTo("2027-01-04");
         assertThat(story.charged()).isEqualTo(1);
+        assertThat(story.holder().want(10).granted).isEqualTo(9);
+    }
+
+    @Test
+    void everyRangeOfDatesFindsItsChangesOnceAFalseDateIsTakenBack() {
+        story.confirm(NEXT_YEAR);
+        story.put(campaign(20));
+        story.confirm(AGAIN);
+        story.put(campaign(30));
+        story.restart();
+
+        assertThat(versionsBetween("2027-01-05", "2029-01-01")).containsExactly(2L);
+        assertThat(versionsBetween("2027-01-04", "2027-01-04")).containsExactly(1L, 3L);
+
+        story.confirm(LAST_MONTH);
+        story.put(campaign(40));
+        assertThat(versionsBetween("2027-01-04", "2029-01-01")).containsExactly(1L, 2L, 3L);
     }
 
     @Test
@@ -226,6 +248,14 @@ class FalseDateTest {
         late.wall("2027-01-05T00:00:03Z");
         late.pass(100_000, second);
         return bids;
+    }
+
+    private List<Long> versionsBetween(String from, String to) {
+        List<Long> versions = new ArrayList<>();
+        story.history()
+                .changes(LocalDate.parse(from), LocalDate.parse(to))
+                .forEach(change -> versions.add(change.version()));
+        return versions;
     }
 
     /** Only the wall clocks move, and an operator confirms them. */

@@ -6,6 +6,7 @@ import static org.tamberlane.books.Story.DOLLAR;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -420,6 +421,22 @@ class GroupTest {
             shard.pass(10_000);
         }
         return open;
+    }
+
+    @Test
+    void aChangeIsFoundByItsDateThoughItsGroupHasMovedWestSince() {
+        write(story, group(ORDER, null, 10L).withTimes(AUCKLAND, null, null), false);
+        write(story, group(ORDER, null, 20L), false);
+
+        LocalDate tuesday = LocalDate.parse("2027-01-05");
+        assertThat(story.books
+                        .state()
+                        .groups()
+                        .get(ORDER)
+                        .changes()
+                        .between(story.books.state().history(), tuesday, tuesday))
+                .map(change -> change.after().version())
+                .containsExactly(1L);
     }
 
     private long budgetOn(int epochDay) {

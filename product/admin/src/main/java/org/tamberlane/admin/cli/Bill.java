@@ -24,9 +24,6 @@ final class Bill {
             .enable(CsvParser.Feature.WRAP_AS_ARRAY, CsvParser.Feature.TRIM_SPACES)
             .build();
 
-    private static final Pattern TOTAL = Pattern.compile(
-            "(?iU)(\\p{L}{1,20}[ -]?)?(tota{1,2}l[se]?|su[m]{1,2}[ae]?|somme|gesamt\\p{L}*|итого|合計|合计)\\b.*");
-
     /** Also with a currency, or in a row that other separators than commas divide. */
     private static final Pattern AMOUNT = Pattern.compile(
             "(^|[;|\\t])[-+(\\p{Sc} \"]{0,4}([A-Z]{3} ?)?\\.?\\d[\\d,]*+(\\.\\d*+)?([eE][-+]?\\d++)?( ?[A-Z]{3})?[)\\p{Sc} \"]{0,4}($|[;|\\t])");
@@ -115,7 +112,10 @@ final class Bill {
         }
         String id = cells.get(headings.indexOf("bid_id"));
         BigInteger cost = cost(cells.get(headings.indexOf("cost")));
-        boolean isNamedTotal = (id.isEmpty() ? cells.stream() : Stream.of(id)).anyMatch(TOTAL.asMatchPredicate());
+        boolean isNamedTotal = (id.isEmpty() ? cells.stream() : Stream.of(id)).anyMatch(TotalLabel::namesTotal);
+        if (id.isEmpty() && !isNamedTotal && cells.stream().anyMatch(TotalLabel::mayNameCharge)) {
+            throw noId();
+        }
         if (isNamedTotal || id.isEmpty()) {
             totals.add(new Total(number, isNamedTotal, cost, section));
             section = BigInteger.ZERO;
@@ -132,7 +132,7 @@ final class Bill {
         for (Total total : totals) {
             number = total.row;
             if (!total.isNamed && (total.row < lastBid || !total.stated.equals(all))) {
-                throw new IllegalArgumentException("bid_id is empty");
+                throw noId();
             }
             if (!total.stated.equals(all) && !total.stated.equals(total.section)) {
                 throw new IllegalArgumentException(
@@ -148,6 +148,10 @@ final class Bill {
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("cost " + e.getMessage(), e);
         }
+    }
+
+    private static IllegalArgumentException noId() {
+        return new IllegalArgumentException("bid_id is empty; if the row is a total, leave it out");
     }
 
     private static IllegalArgumentException badHeader() {

@@ -55,7 +55,8 @@ public record DeliveryRoutes(
             // Bidders too go on with what they last had from it.
         }
         Shared shared = first.read(books -> Shared.read(books, campaign.offer()));
-        var diagnosis = new Diagnosis(situation, budgets, campaign, shared, fleet.get(), bidders);
+        var diagnosis = new Diagnosis(
+                situation, RestoreWaits.of(situation, shards), budgets, campaign, shared, fleet.get(), bidders);
         BiddingHours hours = situation.hours();
         Funnels.Lately lately = funnels.lately(funnel, situation.settingsKey());
         if (lately.secondsSinceBid() > Verdict.PRESENT_SECONDS) {

@@ -42,6 +42,7 @@ final class Diagnosis {
 
     Diagnosis(
             Situation situation,
+            RestoreWaits waits,
             List<BudgetLeft> budgets,
             Campaign campaign,
             Shared shared,
@@ -67,9 +68,9 @@ final class Diagnosis {
                     "It has moved from another time zone, and waits until it is on the same date as the daily budget of its "
                             + group.id() + ".");
         }
-        checkMoney(situation, budgets);
+        checkMoney(situation, budgets, waits.forMidnight());
         check(
-                situation.awaitsRestoredBids(),
+                waits.forLostBids(),
                 "restored",
                 "The ledger was restored, and its money waits for the wins of bids that were open then. That takes a win"
                         + " window and up to 25 s more, after any long billing window that it was bidding in.");
@@ -175,7 +176,7 @@ final class Diagnosis {
         return time == null ? "" : DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time.atOffset(zone.getOffset(time)));
     }
 
-    private void checkMoney(Situation situation, List<BudgetLeft> budgets) {
+    private void checkMoney(Situation situation, List<BudgetLeft> budgets, boolean awaitsMidnight) {
         Campaign campaign = situation.campaign();
         Standing standing = situation.standing();
         long bidNanoUsd = campaign.offer().bidCostNanoUsd();
@@ -206,12 +207,12 @@ final class Diagnosis {
                     new Obstacle(
                             "budget_written_off",
                             "The rest of its budget went to wins that were written off, as late or after a restore, or to unpriced wins, which count for their whole bids."));
-        } else if (situation.ownFreeNanoUsd() + situation.leasedNanoUsd() < bidNanoUsd) {
+        } else if ((awaitsMidnight ? 0 : situation.ownFreeNanoUsd()) + situation.leasedNanoUsd() < bidNanoUsd) {
             obstacles.add(
-                    standing.limitedByOtherDates()
+                    awaitsMidnight
                             ? new Obstacle(
                                     "wrong_date",
-                                    "The rest of its budget was bid under another date, since a restore lost a change of its time zone.")
+                                    "It waits until midnight. Today's budget, its own or that of its order or advertiser, was bid under another date, since a restore lost a change of time zone.")
                             : new Obstacle(
                                     "budget_held",
                                     "The rest of its budget is held for bids that may yet win."

@@ -41,6 +41,7 @@ record Situation(
         String dayZoneName,
         Stops stops,
         boolean awaitsRestoredBids,
+        List<GroupId> waitingGroups,
         boolean awaitsTime,
         long wallMillis) {
 
@@ -76,8 +77,11 @@ record Situation(
                 book.zone().edition(),
                 book.hoursZone().name(),
                 books.reports().stops(),
-                books.state().timeline().awaitsRestoredBids(book.number())
-                        || book.groups().stream().anyMatch(GroupBook::awaitsLostBids),
+                books.state().timeline().awaitsRestoredBids(book.number()),
+                book.groups().stream()
+                        .filter(GroupBook::awaitsLostBids)
+                        .map(group -> group.group().id())
+                        .toList(),
                 books.state().timeline().wallClock().awaitsTime(),
                 books.reports().wallMillis()));
     }

@@ -18,6 +18,9 @@ final class OwnBudgets {
     /** What those of the days were charged that are known only from the monthly totals. */
     private BigInteger totalled = BigInteger.ZERO;
 
+    /** A bit for each of those days. */
+    private int totalledDays;
+
     /** @param budgets for each day of the month */
     OwnBudgets(long[] budgets) {
         this.budgets = budgets;
@@ -44,6 +47,7 @@ final class OwnBudgets {
     Sum take(Sum total, GroupDays part) {
         part.daysByBudget().forEach((budget, bits) -> {
             days |= bits;
+            totalledDays |= bits;
             daysOf(bits).forEach(day -> budgets[day] = budget);
         });
         totalled = totalled.add(part.charged());
@@ -52,10 +56,16 @@ final class OwnBudgets {
     }
 
     Sum addTo(Sum rest) {
-        BigInteger limit =
-                sum(day -> Math.max(budgets[day], committed[day])).max(totalled.add(sum(day -> committed[day])));
         return rest.withBudget(
-                rest.budget().add(sum(day -> budgets[day])), rest.limit().add(limit));
+                rest.budget().add(sum(day -> budgets[day])),
+                rest.limit().add(sum(day -> Math.max(budgets[day], committed[day]))));
+    }
+
+    /** False if the totalled charges could have passed a day's budget, as after a cut. The totals don't say whose they are. */
+    boolean knowsLimit() {
+        return daysOf(totalledDays)
+                .allMatch(day ->
+                        totalled.compareTo(BigInteger.valueOf(Math.max(0, budgets[day] - committed[day]))) <= 0);
     }
 
     private BigInteger sum(IntToLongFunction ofDay) {

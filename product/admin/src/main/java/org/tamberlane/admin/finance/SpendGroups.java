@@ -200,7 +200,8 @@ final class SpendGroups {
         if (by == By.EXCHANGE) {
             sum.writeWins(table, isFinal(key));
         } else if (isGroupsMonth()) {
-            ownBudgets(key.day(), key.name()).addTo(sum).write(table, isFinal(key));
+            OwnBudgets own = ownBudgets(key.day(), key.name());
+            own.addTo(sum).write(table, isFinal(key), own.knowsLimit());
         } else {
             sum.under(ownBudget(key)).write(table, isFinal(key));
         }

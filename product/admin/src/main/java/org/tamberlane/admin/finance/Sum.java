@@ -147,7 +147,12 @@ record Sum(
 
     /** Writes {@link #COLUMNS}. */
     void write(Table table, boolean isFinal) throws IOException {
-        table.money(budget).money(limit).money(held);
+        write(table, isFinal, true);
+    }
+
+    void write(Table table, boolean isFinal, boolean knowsLimit) throws IOException {
+        table.money(budget);
+        (knowsLimit ? table.money(limit) : table.text(null)).money(held);
         writeShared(table).flag(isFinal);
         table.money(refused).money(refusedEarlier).money(restore).money(heldLong);
     }

@@ -25,6 +25,8 @@ class BillTest {
                 "bid_id,cost/Total (2 bids),3/a,1/b,2",
                 "day,bid_id,cost/1,a,1/1,b,2/Total,,3",
                 "bid_id,cost/a,1/b,2/,3",
+                "bid_id,cost,currency/a,1,EUR/b,2,EUR/,3,EUR",
+                "bid_id,cost/a,1/b,2/Total amount due (USD),3/Invoice total for January 2027,3/Gesamtbetrag,3",
                 "\ufeffbid_id,cost/a,1/\ufeffb\u00a0,2",
                 "\ufeff\ufeffbid_id,cost/a,1/Total,1/\ufeff\"cost\",\"bid_id\"/2,b/2,Total",
                 "Invoice 2027-01//Account,Acme 7/bid_id,cost/a,1/b,2"
@@ -39,6 +41,8 @@ class BillTest {
             bid_id,cost/a,1/Total,1.01 | row 3: its total is 1.01, and the bids come to 1.00
             bid_id,cost/a,1/,1/b,1     | row 3: bid_id is empty
             bid_id,cost/a,0.002/,0.003 | row 3: bid_id is empty
+            item,bid_id,cost/,a,1/Total fees,,1 | row 3: bid_id is empty
+            item,bid_id,cost/,a,1/Fees,,1 | row 3: bid_id is empty
             Bid ID,cost/a,100/bid_id,cost/b,1 | row 2: it has an amount
             a,0.5/bid_id,cost/b,1      | row 1: it has an amount
             $5,a,x/bid_id,cost/b,1     | row 1: it has an amount
@@ -47,6 +51,12 @@ class BillTest {
             """)
     void noMoneyIsPassedOver(String rows, String message) {
         assertThatThrownBy(() -> read(rows)).hasMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Total fees", "Fees total", "Total (tax)", "Sum of surcharges", "Gesamtgebühr", "合計 手数料"})
+    void aChargeWhoseNameOnlyHasAWordForTotalIsBilled(String label) throws IOException {
+        assertThat(read("bid_id,cost/a,1/" + label + ",1")).containsOnlyKeys("a", label);
     }
 
     private Map<String, BigInteger> read(String rows) throws IOException {

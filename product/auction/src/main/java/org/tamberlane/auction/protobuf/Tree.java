@@ -20,6 +20,7 @@ final class Tree {
 
     private static final ValueType[] TYPES = ValueType.values();
     private static final int LONGEST_VARINT = 10;
+    private static final int DSA_REQUIRED_TAG = 1 << WireType.BITS | WireType.VARINT;
 
     // A node's ints.
     private static final int FIELD = 0;
@@ -182,21 +183,43 @@ final class Tree {
             return false;
         }
         int start = at;
+        int valueEnd = endOfDelimited(end);
+        int valueStart = at;
         try {
-            for (int valueEnd = endOfDelimited(end); at < valueEnd; ) {
+            while (at < valueEnd) {
                 int tag = tag(valueEnd);
-                Member inner = member.shape().wanted(tag >>> WireType.BITS);
-                if (inner != null && inner.field() == Field.DSA && (tag & 7) == WireType.DELIMITED) {
+                if (isDsa(member, tag)) {
                     return true;
                 }
                 skip(tag & 7, valueEnd);
             }
             return false;
         } catch (MalformedRequest _) {
-            return false;
+            return hasTagsOfDsa(member, valueStart, valueEnd);
         } finally {
             at = start;
         }
+    }
+
+    /**
+     * Searches bytes that can't be parsed for the tag of a {@code dsa}, and after it that of its {@code dsarequired}. The
+     * second is a control character, so text is not taken for one. A tag may be padded to several bytes.
+     */
+    private boolean hasTagsOfDsa(Member member, int start, int end) {
+        boolean isInDsa = false;
+        for (int i = start; i < end; i++) {
+            int tag = bytes[i] & 0x7f;
+            if (isInDsa && tag == DSA_REQUIRED_TAG) {
+                return true;
+            }
+            isInDsa |= isDsa(member, tag);
+        }
+        return false;
+    }
+
+    private static boolean isDsa(Member ext, int tag) {
+        Member inner = ext.shape().wanted(tag >>> WireType.BITS);
+        return inner != null && inner.field() == Field.DSA && (tag & 7) == WireType.DELIMITED;
     }
 
     private int find(int message, int number) {

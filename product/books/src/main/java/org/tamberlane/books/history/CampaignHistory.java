@@ -22,6 +22,7 @@ public final class CampaignHistory {
     private final Chain days;
     private final Chain changes;
     private final Chain replaced;
+    private final boolean changesAreInOrder;
     private final @Nullable CampaignChange lastBudgetChange;
     private final LocalDate keptFrom;
     private final LocalDate lastFinal;
@@ -36,6 +37,7 @@ public final class CampaignHistory {
             Chain days,
             Chain changes,
             Chain replaced,
+            boolean changesAreInOrder,
             @Nullable CampaignChange lastBudgetChange,
             LocalDate keptFrom,
             LocalDate lastFinal,
@@ -46,6 +48,7 @@ public final class CampaignHistory {
         this.days = days;
         this.changes = changes;
         this.replaced = replaced;
+        this.changesAreInOrder = changesAreInOrder;
         this.lastBudgetChange = lastBudgetChange;
         this.keptFrom = keptFrom;
         this.lastFinal = lastFinal;
@@ -80,7 +83,7 @@ public final class CampaignHistory {
             return List.of();
         }
         if (first.isBefore(recentDays.getFirst().day())) {
-            days.find(log, firstShown, first, to).forEach(address -> {
+            days.find(log, firstShown, first, to, true).forEach(address -> {
                 FinalDay day = Chain.readRecord(log, address, FinalDay::read);
                 LocalDate date = day.date();
                 var spend = new DaySpend(
@@ -110,12 +113,13 @@ public final class CampaignHistory {
      * for as long as the one that replaced it. Each is read when its turn comes, as it may hold two whole campaigns.
      */
     public Iterable<CampaignChange> changes(LocalDate from, LocalDate to) {
-        LongList logged = changes.find(log, firstShown, from, to);
+        LongList logged = changes.find(log, firstShown, from, to, changesAreInOrder);
         long firstVersion =
                 logged.isEmpty() ? Long.MAX_VALUE : change(logged.getLong(0)).version();
         List<CampaignChange> expired = new ArrayList<>();
         if (firstShown > 0) {
-            replaced.find(log, firstShown, from, to).forEach(address -> expired.add(change(address)));
+            replaced.find(log, firstShown, from, to, changesAreInOrder)
+                    .forEach(address -> expired.add(change(address)));
             if (lastBudgetChange != null
                     && !lastBudgetChange.day().isBefore(from)
                     && !lastBudgetChange.day().isAfter(to)) {

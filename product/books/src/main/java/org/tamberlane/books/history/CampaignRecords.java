@@ -53,9 +53,13 @@ public final class CampaignRecords {
         }
     }
 
-    /** @param recentDays those that are not yet in the log, oldest first */
+    /**
+     * @param changesAreInOrder false if the time may have been taken back
+     * @param recentDays those that are not yet in the log, oldest first
+     */
     public CampaignHistory view(
             History history,
+            boolean changesAreInOrder,
             LocalDate keptFrom,
             LocalDate lastFinal,
             List<DaySpend> recentDays,
@@ -66,6 +70,7 @@ public final class CampaignRecords {
                 days,
                 changes,
                 replaced,
+                changesAreInOrder,
                 lastBudgetChange,
                 keptFrom,
                 lastFinal,

@@ -65,8 +65,12 @@ record Chain(long last, long lastRun, long beforeRun) {
         return longer;
     }
 
-    /** The addresses of the records between two dates, oldest first. Days begin with the newest before those, as it may cover them. */
-    LongList find(HistoryLog log, long firstShown, LocalDate from, LocalDate to) {
+    /**
+     * The addresses of the records between two dates, oldest first. Days begin with the newest before those, as it may cover them.
+     *
+     * @param isInOrder no record has an earlier date than one before it, so the search can end at the first that is too early
+     */
+    LongList find(HistoryLog log, long firstShown, LocalDate from, LocalDate to, boolean isInOrder) {
         long firstDay = from.toEpochDay();
         long lastDay = to.toEpochDay();
         var found = new LongArrayList();
@@ -75,8 +79,10 @@ record Chain(long last, long lastRun, long beforeRun) {
             if (head.epochDay <= lastDay && (head.epochDay >= firstDay || head.kind == Kind.DAY)) {
                 found.add(address);
             }
-            long back = head.kind.runOf(head.epochDay) > head.kind.runOf(lastDay) ? head.toRunBefore : head.toPrevious;
-            address = back == 0 || head.epochDay < firstDay ? NONE : address - back;
+            long run = head.kind.runOf(head.epochDay);
+            boolean isRunWanted = run >= head.kind.runOf(firstDay) && run <= head.kind.runOf(lastDay);
+            long back = isRunWanted ? head.toPrevious : head.toRunBefore;
+            address = back == 0 || (isInOrder && head.epochDay < firstDay) ? NONE : address - back;
         }
         LongArrays.reverse(found.elements(), 0, found.size());
         return found;

@@ -49,7 +49,8 @@ public final class GroupChanges {
     public Iterable<Change> between(History history, LocalDate from, LocalDate to) {
         HistoryLog log = history.log();
         long firstShown = history.firstShown();
-        return () -> chain.find(log, firstShown, from, to)
+        // A group's date goes back with a move west, as well as with the time.
+        return () -> chain.find(log, firstShown, from, to, false)
                 .longStream()
                 .mapToObj(address -> Chain.readRecord(log, address, Change::read))
                 .iterator();

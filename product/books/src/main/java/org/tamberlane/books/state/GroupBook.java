@@ -516,7 +516,8 @@ public final class GroupBook extends Page {
         return hasBudget() && (rounds.awaitsLostBids() || hasWaitingMember());
     }
 
-    boolean hasWaitingMember() {
+    /** Whether a member in this shard waits for the bids that a restore lost. */
+    public boolean hasWaitingMember() {
         RestoreWait wait = timeline.restoreWait;
         if (!wait.isOn()) {
             return false;
@@ -531,7 +532,7 @@ public final class GroupBook extends Page {
     }
 
     /** Whether a restore lost a member's move east, so that this real day's daily budget is a later date's. */
-    boolean isLimitedByOtherDates() {
+    public boolean isLimitedByOtherDates() {
         if (billedAhead.isEmpty() || group.dailyBudget() == null) {
             return false;
         }

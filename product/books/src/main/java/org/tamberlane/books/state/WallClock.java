@@ -103,6 +103,11 @@ public final class WallClock {
         return isSet;
     }
 
+    /** Only then can it have gone back. */
+    public boolean wasEverConfirmed() {
+        return confirmations > 0;
+    }
+
     /** Whether an unknown time has passed, so that no day's money may be bid. */
     public boolean awaitsTime() {
         return isSet && countOf(State.LOST) >= majority();
