@@ -140,7 +140,8 @@ class CurrencyTest {
                 ExchangeRules.BillingNotice.BURL,
                 "",
                 false,
-                false));
+                false,
+                true));
         return market;
     }
 }

@@ -40,7 +40,15 @@ class ExchangeRulesTest {
                 PrivacyTerms.DEFAULT,
                 OwnCodes.NONE,
                 new ExchangeRules(
-                        Currencies.USD, Conversion.USUAL_STEP, billingIds, requiresApproval, notice, "", false, false));
+                        Currencies.USD,
+                        Conversion.USUAL_STEP,
+                        billingIds,
+                        requiresApproval,
+                        notice,
+                        "",
+                        false,
+                        false,
+                        true));
         return market;
     }
 
@@ -127,12 +135,12 @@ class ExchangeRulesTest {
     void aRegistrationGoesIntoTheBid() {
         Market market = usual(Market.withCreative(BANNER + """
                 ,'preview_url':'https://acme.example/p.png',
-                'exchanges':{'a':{'adid':'no','ext':{'z':0}},'default':{'adid':'é\\'1','ext':{'a':[2],'b':{'c':'${TAMBERLANE_BILLING_URL}'}}}}"""));
+                'exchanges':{'a':{'adid':'no','ext':{'z':0}},'default':{'adid':'é\\'1','ext':{'a':[2],'b':{'c':'${AUCTION_PRICE}'}}}}"""));
         market.answer(BANNER_IMP, "");
         assertThat(market.firstBid().get("adid").asText()).isEqualTo("é\"1");
         assertThat(market.firstBid().get("iurl").asText()).isEqualTo("https://acme.example/p.png");
         assertThat(market.firstBid().get("ext"))
-                .isEqualTo(Market.json("{'a':[2],'b':{'c':'${TAMBERLANE_BILLING_URL}'},'billing_id':9}"));
+                .isEqualTo(Market.json("{'a':[2],'b':{'c':'${AUCTION_PRICE}'},'billing_id':9}"));
     }
 
     @ParameterizedTest
@@ -221,12 +229,44 @@ class ExchangeRulesTest {
     void noNameIsSentThatTheExchangeWouldFindTooLong(int letters, boolean countsBytes, boolean sent) {
         Market market = Market.withCreative(BANNER + ",'dsa':{'paid':'Acme','behalf':'" + "λ".repeat(letters) + "'}");
         market.exchange = market.exchange.withRules(new ExchangeRules(
-                Currencies.USD, Conversion.USUAL_STEP, List.of(), false, BillingNotice.BURL, "", false, countsBytes));
+                Currencies.USD,
+                Conversion.USUAL_STEP,
+                List.of(),
+                false,
+                BillingNotice.BURL,
+                "",
+                false,
+                countsBytes,
+                true));
         assertThat(market.bids(BANNER_IMP, "'regs':{'ext':{'dsa':{'dsarequired':2}}}"))
                 .isEqualTo(sent);
         assertThat(market.bids(BANNER_IMP, "'regs':{'ext':{'dsa':{'dsarequired':1}}}"))
                 .isTrue();
         assertThat(market.firstBid().has("ext")).isEqualTo(sent);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'banner':{'w':1,'h':1},          | true  | true
+            'banner':{'w':1,'h':1},          | false | false
+            'banner':{},                     | false | false
+            'banner':null,                   | false | true
+            'audio':{'mimes':['audio/mp4']}, | false | true
+            'native':{'request':'{}'},       | false | true
+            """)
+    void anExchangeThatIgnoresMtypeGetsOnlyTheFormatThatItAssumes(String other, boolean readsMtype, boolean bids) {
+        Market market = Market.withCreative(VIDEO + "'vast_url':'https://ads.example/vast'");
+        market.exchange = market.exchange.withRules(new ExchangeRules(
+                Currencies.USD,
+                Conversion.USUAL_STEP,
+                List.of(),
+                false,
+                BillingNotice.BURL,
+                "",
+                false,
+                false,
+                readsMtype));
+        assertThat(market.bids(other + "'video':{'mimes':['video/mp4']}", "")).isEqualTo(bids);
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.util.List;
  * @param clickMacro what goes before a click's address, or nothing
  * @param reportsLosses whether bids ask for loss notices even though those are not final
  * @param countsDisclosedBytes whether it limits the names of a DSA disclosure by their bytes, and not by their characters
+ * @param readsMtype whether it takes a bid's format from the bid, and not from the first format of its imp
  */
 public record ExchangeRules(
         int currency,
@@ -21,9 +22,10 @@ public record ExchangeRules(
         BillingNotice billingNotice,
         String clickMacro,
         boolean reportsLosses,
-        boolean countsDisclosedBytes) {
+        boolean countsDisclosedBytes,
+        boolean readsMtype) {
     public static final ExchangeRules STANDARD = new ExchangeRules(
-            Currencies.USD, Conversion.USUAL_STEP, List.of(), false, BillingNotice.BURL, "", false, false);
+            Currencies.USD, Conversion.USUAL_STEP, List.of(), false, BillingNotice.BURL, "", false, false, true);
 
     /** Where a bid needs its billing URL. It always has it in {@code burl} too. */
     public enum BillingNotice {

@@ -273,8 +273,42 @@ class FlawsTest {
     })
     void whatMayBeOneHasAWarning(String query, int warnings) {
         ObjectNode json = with("cities", "Bonn");
-        ((ObjectNode) json.at("/creatives/0")).put("click_url", "https://acme.example/?" + query);
+        ((ObjectNode) json.at("/creatives/0"))
+                .put("click_url", "https://acme.example/?" + query)
+                .put("markup", Creative.CLICK_MACRO);
         assertThat(Flaws.of(CampaignJson.read(json))).hasSize(warnings);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
+        {'exchanges':{'x':{'ext':{'a':['${TAMBERLANE_BILLING_URL}']}}}} => exchanges.x.ext
+        {'exchanges':{'x':{'adid':'${TAMBERLANE_CLICK_URL}'}}}          => exchanges.x.adid
+        {'dsa':{'paid':'${TAMBERLANE_CLICK_URL}'}}                      => dsa.paid
+        """)
+    void ourMacroOutsideTheAdIsRefused(String fields, String field) {
+        assertThat(catchThrowable(() -> CampaignJson.read(withCreative(fields))))
+                .hasMessageStartingWith("creatives[0]." + field + " ")
+                .hasMessageContaining("never filled");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
+        {'markup':'<img src=//a.example?c=${GDPR_CONSENT_755}>'}    => markup    => consent
+        {'markup':'<img src=//a.example?c=%24%7BUS_PRIVACY%7D>'}    => markup    => consent
+        {'exchanges':{'x':{'ext':{'a':'${GPP_SID}'}}}}              => exchanges.x.ext => consent
+        {VIDEO 'vast_url':'https://a.example?g=${GDPR}'}            => vast_url  => consent
+        {VIDEO 'vast_url':'https://a.example','click_url':'https://b.example'} => click_url => is not used
+        {'click_url':'https://b.example'}                           => click_url => is not used
+        {'markup':'https://a.example/ad.png'}                       => markup    => not HTML
+        {'markup':'<?xml?> <VAST version=3></VAST>'}                => markup    => not HTML
+        """)
+    void anAdThatCannotWorkAsWrittenHasAWarning(String fields, String field, String reason) {
+        String video = "'type':'video','markup':null,'mimes':['video/mp4'],'duration':5,'protocol':3,";
+        assertThat(Flaws.of(CampaignJson.read(withCreative(fields.replace("VIDEO", video)))))
+                .singleElement()
+                .satisfies(
+                        flaw -> assertThat(flaw.field()).isEqualTo("creatives[0]." + field),
+                        flaw -> assertThat(flaw.reason()).contains(reason));
     }
 
     @ParameterizedTest
@@ -283,6 +317,12 @@ class FlawsTest {
         ObjectNode json = with("cities", "Bonn");
         ((ObjectNode) json.at("/creatives/0")).putObject("dsa").put("paid", "λ".repeat(letters));
         assertThat(Flaws.of(CampaignJson.read(json))).hasSize(warnings);
+    }
+
+    private static ObjectNode withCreative(String fields) {
+        ObjectNode json = with("cities", "Bonn");
+        ((ObjectNode) json.at("/creatives/0")).setAll(Json.parseObject(fields.replace('\'', '"')));
+        return json;
     }
 
     private static ObjectNode with(String list, String entry) {

@@ -84,6 +84,11 @@ class AuctionLogTest {
                     .toString();
             assertThat(Http.get(click + "?url=https://other.example").headers().firstValue("Location"))
                     .hasValue(PAGE);
+            for (String header : List.of(
+                    "Sec-Purpose:prefetch;prerender", "Purpose:prefetch", "X-Purpose:preview", "X-Moz:prefetch")) {
+                assertThat(Http.get(click, header.split(":")).headers().firstValue("Location"))
+                        .hasValue(PAGE);
+            }
             assertThat(Http.get(click.substring(0, click.length() - 1)).statusCode())
                     .isEqualTo(403);
             for (Node bidder : bidders) {

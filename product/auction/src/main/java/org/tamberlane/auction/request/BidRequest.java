@@ -79,6 +79,13 @@ public final class BidRequest {
         }
     }
 
+    /** For an exchange that can't tell which of an imp's formats a bid is for. */
+    public void keepFirstFormats() {
+        for (int i = 0; i < imps.size(); i++) {
+            imps.get(i).keepFirstFormat();
+        }
+    }
+
     public void setOwnCodes(OwnCodes ofExchange) {
         context.page.setOwnCodes(ofExchange);
         creativeLimits.blockedCategories.setOwnCodes(ofExchange);

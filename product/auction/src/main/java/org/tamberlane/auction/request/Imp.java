@@ -39,10 +39,10 @@ public final class Imp {
 
     public void clear() {
         id.clear();
-        banner.offered = false;
-        video.offered = false;
-        audio.offered = false;
-        nativeSlot.offered = false;
+        banner.withdraw();
+        video.withdraw();
+        audio.withdraw();
+        nativeSlot.withdraw();
         floor.clear();
         marketplace.clear();
         extFloor.clear();
@@ -67,6 +67,19 @@ public final class Imp {
         audio.convertFloors(conversion, currency);
         nativeSlot.convertFloors(conversion, currency);
         marketplace.convertFloors(conversion);
+    }
+
+    /** In the order in which Prebid Server's stock adapter looks, which then gives every bid that format's label. */
+    void keepFirstFormat() {
+        if (banner.present) {
+            video.withdraw();
+        }
+        if (banner.present || video.present) {
+            nativeSlot.withdraw();
+        }
+        if (banner.present || video.present || nativeSlot.present) {
+            audio.withdraw();
+        }
     }
 
     public boolean offersAnyFormat() {

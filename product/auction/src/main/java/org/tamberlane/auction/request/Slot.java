@@ -11,6 +11,9 @@ public abstract sealed class Slot permits BannerSlot, MediaSlot, NativeSlot {
     /** Whether it is present, complete enough to fill, and has no restriction that can't be evaluated. */
     public boolean offered;
 
+    /** Whether the imp has it at all, however unusable. */
+    boolean present;
+
     /** Some exchanges give each format a {@code bidfloor}, in it or in its {@code ext}. */
     public final Floor ownFloor = new Floor();
 
@@ -28,7 +31,14 @@ public abstract sealed class Slot permits BannerSlot, MediaSlot, NativeSlot {
         return offered ? quantity.millionths(durationSeconds) : 0;
     }
 
+    void withdraw() {
+        present = false;
+        offered = false;
+    }
+
+    /** Before it is read from an imp that has it. */
     public void clear() {
+        present = true;
         quantity.clear();
         ownFloor.clear();
         blockedAttributes.clear();

@@ -67,6 +67,9 @@ public final class Opportunity {
         hasOwnSeats = traits.hasSeat(exchange);
         wallMillis = nowMillis;
         pods.clear();
+        if (!rules.readsMtype()) {
+            request.keepFirstFormats();
+        }
         request.convertFloors(conversion);
         request.setOwnCodes(settings.ownCodes());
         request.context.applyPrivacy(settings.privacy());

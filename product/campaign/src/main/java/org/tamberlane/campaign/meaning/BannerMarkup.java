@@ -22,9 +22,17 @@ public final class BannerMarkup {
     private static final Pattern MRAID =
             Pattern.compile("(?i)\\bsrc\\s*+=\\s*+\\\\?[\"']?(?:[^\\s\"'<>=]{0,200}/)?mraid\\.js\\b");
 
+    private static final Pattern NO_HTML = Pattern.compile(
+            "(?i)[\\s\\uFEFF]*+(?:(?:<\\?xml[^>]*+>\\s*+)?<VAST[\\s>]|\\{\\s*+\"\\w++\"\\s*+:|https?://[^\\s<]++\\s*+\\z)");
+
     private static final Set<String> AROUND_IMAGES = Set.of("body", "img", "a", "div", "span", "p", "center", "br");
 
     private BannerMarkup() {}
+
+    /** Whether it is plainly meant for another type of creative, or is the address of an image or a tag. */
+    static boolean isNoHtml(Creative.Banner banner) {
+        return NO_HTML.matcher(banner.markup()).lookingAt();
+    }
 
     /** Whether it loads {@code mraid.js} and declares no version of MRAID. */
     public static boolean hidesMraid(Creative.Banner banner) {

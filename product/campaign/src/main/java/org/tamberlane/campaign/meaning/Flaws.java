@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Campaign;
@@ -18,23 +17,12 @@ import org.tamberlane.campaign.Targeting;
 
 /** Finds the {@link Flaw}s of a campaign. */
 public final class Flaws {
-    /** Our name in capitals before an underscore, anything like it in a macro's brackets, or a billing URL there under any other name. */
-    private static final Pattern MISSPELT_MACRO = Pattern.compile(
-            "TAMBERLANE_|(?:[{\\[]|%7[Bb]|%%)\\s{0,9}+(?i:t[ambe]{2}[amberlni]{5,9}[_ -]\\w{0,12}[_ -]?(?:url|bil)|(?:t\\w{0,12}_)?billing_url\\s{0,9}+(?:}|%7D))");
-
-    /** Our name as a parameter's plain value, as in {@code utm_source=TAMBERLANE_DSP}. */
-    private static final Pattern SOURCE_TAG = Pattern.compile("=TAMBERLANE_(?!\\w*URL)");
-
-    /** As OpenRTB and Google write them. */
-    private static final Pattern MACRO = Pattern.compile("\\$\\{[^}]*+}|%%[^%]++%%");
-
-    /** As VAST and ad servers do, and some pages' own parameters too. */
-    private static final Pattern LIKELY_MACRO = Pattern.compile("=\\[[A-Za-z_]{3,}+]|\\{[A-Za-z_][\\w.]*+}");
-
     private final List<Flaw> found = new ArrayList<>();
 
     /** Of the creative that is being checked. */
     private Serving serving = Serving.USUAL;
+
+    private boolean usesClickMacro;
 
     private Flaws() {}
 
@@ -83,6 +71,7 @@ public final class Flaws {
 
     private void checkCreative(String path, Creative creative) {
         serving = creative.serving();
+        usesClickMacro = false;
         checkServing(path);
         add(
                 path + "domain",
@@ -110,6 +99,12 @@ public final class Flaws {
             case Creative.Audio audio -> checkMedia(path, audio.media());
             case Creative.Native ad -> checkNative(path, ad);
         }
+        if (!serving.clickUrl().isEmpty() && !usesClickMacro) {
+            warn(
+                    path + "click_url",
+                    serving.clickUrl(),
+                    "is not used, as the ad has no " + Creative.CLICK_MACRO + ", so no click leads there or is logged");
+        }
         if (creative.secure()) {
             HttpLoads.first(creative)
                     .ifPresent(url -> warn(
@@ -122,15 +117,18 @@ public final class Flaws {
     private void checkServing(String path) {
         String page = serving.clickUrl();
         String unfilled = ", which nobody can fill, since the page is signed into the click's address";
-        if (MACRO.matcher(page).find()
-                || MISSPELT_MACRO
-                        .matcher(SOURCE_TAG.matcher(page).replaceAll("="))
-                        .find()) {
+        if (Macros.hasAny(page)) {
             add(path + "click_url", page, "has a macro" + unfilled);
-        } else if (LIKELY_MACRO.matcher(page).find()) {
+        } else if (Macros.seemsToHaveAny(page)) {
             warn(path + "click_url", page, "seems to have a macro" + unfilled);
         }
         checkUnfilled(path + "preview_url", serving.previewUrl());
+        for (Serving.Registration each : serving.exchanges()) {
+            checkUnfilled(path + "exchanges." + each.exchange() + ".ext", each.ext());
+            checkUnfilled(path + "exchanges." + each.exchange() + ".adid", each.adId());
+        }
+        checkUnfilled(path + "dsa.paid", serving.dsa().paid());
+        checkUnfilled(path + "dsa.behalf", serving.dsa().behalf());
         if (serving.dsa().passesByteLimit()) {
             warn(
                     path + "dsa",
@@ -140,9 +138,18 @@ public final class Flaws {
     }
 
     private void checkUnfilled(String field, String text) {
-        if (MISSPELT_MACRO.matcher(text).find()) {
+        if (Macros.hasOurs(text)) {
             add(field, text, "has a macro that is never filled here");
         }
+        checkConsent(field, text);
+    }
+
+    private void checkConsent(String field, String text) {
+        Macros.firstOfConsent(text)
+                .ifPresent(macro -> warn(
+                        field,
+                        macro,
+                        "is served as it is written, so the ad server is not told of the user's consent"));
     }
 
     private void checkBlockedCodes(String path, List<String> entries) {
@@ -166,6 +173,12 @@ public final class Flaws {
 
     private void checkBanner(String path, Creative.Banner banner) {
         checkMarkup(path + "markup", banner.markup());
+        if (BannerMarkup.isNoHtml(banner)) {
+            warn(
+                    path + "markup",
+                    banner.markup(),
+                    "is VAST, JSON or a bare address, and not HTML, so a page will show no ad");
+        }
         if (BannerMarkup.hidesMraid(banner)) {
             warn(
                     path + "apis",
@@ -279,16 +292,15 @@ public final class Flaws {
     }
 
     private void checkMarkup(String field, String markup) {
+        usesClickMacro |= markup.contains(Creative.CLICK_MACRO);
+        checkConsent(field, markup);
         if (serving.clickUrl().isEmpty() && markup.contains(Creative.CLICK_MACRO)) {
             add(field, markup, "has " + Creative.CLICK_MACRO + ", so the creative needs a click_url");
         }
         add(
                 field,
                 markup,
-                MISSPELT_MACRO
-                                .matcher(markup.replace(Creative.BILLING_MACRO, "")
-                                        .replace(Creative.CLICK_MACRO, ""))
-                                .find()
+                Macros.hasOurs(markup.replace(Creative.BILLING_MACRO, "").replace(Creative.CLICK_MACRO, ""))
                         ? "has a misspelt or encoded " + Creative.BILLING_MACRO
                                 + (serving.clickUrl().isEmpty() ? "" : " or " + Creative.CLICK_MACRO)
                         : Damage.ofText(markup));

@@ -10,6 +10,7 @@ import org.tamberlane.campaign.Conversion;
 import org.tamberlane.campaign.Currencies;
 import org.tamberlane.campaign.ExchangeRules;
 import org.tamberlane.campaign.ExchangeRules.BillingNotice;
+import org.tamberlane.campaign.meaning.Macros;
 import org.tamberlane.node.config.ExchangeConfig.PriceEncryption;
 import org.tamberlane.node.config.ExchangeConfig.PriceUnit;
 
@@ -47,7 +48,8 @@ final class ExchangeReader {
                 "profile",
                 "ready_path",
                 "click_macro",
-                "report_losses");
+                "report_losses",
+                "reads_mtype");
         Duration allowance = exchange.get("network_allowance").or(Duration.ofMillis(10), s -> s.duration("0ms", "10s"));
         Duration defaultTmax = exchange.get("default_tmax").or(Duration.ofMillis(80), s -> s.duration("1ms", "60s"));
         exchange.get("network_allowance")
@@ -94,7 +96,8 @@ final class ExchangeReader {
                 exchange.get("billing_notice").or(BillingNotice.BURL, s -> s.choice(BillingNotice.class)),
                 exchange.get("click_macro").or("", s -> macro(s, "%%CLICK_URL_UNESC%%")),
                 exchange.get("report_losses").or(usuallyReportsLosses, Setting::flag),
-                ExchangeProfiles.countsDisclosedBytes(exchange));
+                ExchangeProfiles.countsDisclosedBytes(exchange),
+                exchange.get("reads_mtype").or(true, Setting::flag));
     }
 
     private static long stepNanos(Setting step) {
@@ -129,6 +132,7 @@ final class ExchangeReader {
 
     private static String jsonObject(Setting setting) {
         setting.require(setting.value().isObject(), "must be an object");
+        setting.require(!Macros.hasOurs(setting.value().toString()), "has a macro that is never filled here");
         return setting.value().toString();
     }
 

@@ -116,6 +116,7 @@ class FleetConfigTest {
             allowance: 10ms       | allowance: 90ms             | exchanges[0].network_allowance: must be shorter
             final_losses: true    | final_losses: maybe         | exchanges[1].final_losses: must be true or false
             final_losses: true    | bid_ext: 3                  | exchanges[1].bid_ext: must be an object
+            final_losses: true    | bid_ext: {a: "${TAMBERLANE_BILLING_URL}"} | exchanges[1].bid_ext: has a macro
             final_losses: true    | price_step: 0.05            | exchanges[1].price_step: must be a power of ten
             final_losses: true    | price_encryption: {encryption_key_file: a, integrity_key_file: b} | exchanges[1].price_unit: is required
             final_losses: true    | price_encryption: [{}, {}, {}] | exchanges[1].price_encryption: must list one or two pairs
