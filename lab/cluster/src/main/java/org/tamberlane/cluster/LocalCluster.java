@@ -135,9 +135,15 @@ public final class LocalCluster implements AutoCloseable {
         killAll(List.of(file().node(name)));
     }
 
-    /** Sends SIGTERM, and waits for the node to drain and exit. */
+    /** Sends SIGTERM, and waits for the node to drain and exit. A bidder is never killed, as it may wait for its wins' sake. */
     public void stop(String name) {
-        stopAll(List.of(file().node(name)));
+        List<ClusterFile.Node> node = List.of(file().node(name));
+        if (node.getFirst().role().equals("bidder")) {
+            terminate(node);
+            while (!awaitExit(node)) {}
+        } else {
+            stopAll(node);
+        }
     }
 
     /** Returns once the node can answer nothing more. */
@@ -296,11 +302,15 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private void stopAll(List<ClusterFile.Node> nodes) {
+    private void terminate(List<ClusterFile.Node> nodes) {
         nodes.forEach(node -> processOf(node).ifPresent(process -> {
             process.destroy();
             Processes.signal(process, "CONT");
         }));
+    }
+
+    private void stopAll(List<ClusterFile.Node> nodes) {
+        terminate(nodes);
         if (!awaitExit(nodes)) {
             killAll(nodes);
         }

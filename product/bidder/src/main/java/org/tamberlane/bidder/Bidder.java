@@ -7,6 +7,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,8 +44,6 @@ import org.tamberlane.status.Reporter;
 /** The bidder process: how its parts are wired, when it is ready, and how it stops. */
 final class Bidder implements Service {
     private static final Logger LOG = LoggerFactory.getLogger(Bidder.class);
-    /** For a load balancer to see that the bidder is unready. */
-    private static final Duration DRAIN_NOTICE = Duration.ofSeconds(1);
     /** Longer than a notice waits before it is spooled. */
     private static final Duration DRAIN_STEP_LIMIT = Duration.ofSeconds(4);
 
@@ -53,11 +52,14 @@ final class Bidder implements Service {
     private final HttpListener listener;
     private final CurrentSettings settings;
     private final @Nullable AuctionLog auctionLog;
+    private final Supplier<Duration> drainNotice;
     private volatile boolean loaded;
+    private volatile boolean givesNotice;
 
     Bidder(Node<BidderConfig> node, WarmUp warmUp) throws IOException {
         HeapTarget.follow(node.links().thread());
         String region = node.self().region();
+        drainNotice = () -> node.fleet().bidders().drainNotice();
         var notes = new KeyNotes(
                 node.self().dataDir(),
                 Executors.newSingleThreadExecutor(
@@ -180,15 +182,17 @@ final class Bidder implements Service {
 
     @Override
     public void drain() throws InterruptedException, IOException {
-        Thread.sleep(DRAIN_NOTICE);
+        // Balancers send new connections until they have seen that the bidder is unready.
+        givesNotice = true;
+        Thread.sleep(drainNotice.get());
+        givesNotice = false;
         listener.drain();
         uplink.returnLeases();
         await(() -> uplink.hasReturnedLeases() && noticesInMemory() == 0 && uplink.spoolBytes() == 0);
         listener.close();
         await(() -> noticesInMemory() == 0);
-        // Only the node's own limit ends this wait.
         while (noticesInMemory() > 0) {
-            LOG.error("Waiting to stop, with {} notices that are neither committed nor on disk", noticesInMemory());
+            LOG.error("Waiting to stop, with {} notices that neither the ledger nor the disk has taken; mend either, as a kill would lose them", noticesInMemory());
             await(() -> noticesInMemory() == 0);
         }
         if (uplink.spoolBytes() > 0) {
@@ -198,6 +202,11 @@ final class Bidder implements Service {
             auctionLog.close();
         }
         uplink.close();
+    }
+
+    @Override
+    public boolean needsMoreTime() {
+        return givesNotice || noticesInMemory() > 0;
     }
 
     private static void await(BooleanSupplier done) throws InterruptedException {

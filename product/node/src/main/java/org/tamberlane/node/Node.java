@@ -37,7 +37,6 @@ import org.tamberlane.node.web.WebServer;
 public final class Node<C extends NodeConfig> implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
-    private static final Duration DRAIN_LIMIT = Duration.ofSeconds(25);
     private static final int CRASH_STATUS = 70;
     private static final AtomicInteger EXIT_STATUS = new AtomicInteger();
 
@@ -80,12 +79,14 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         FleetConfig fleet = options.readConfig();
         C self = find.apply(fleet, options.name());
         var drain = new CompletableFuture<Runnable>();
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(self.role(), drain), "stop"));
+        var limit = new DrainLimit(Node::crash);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(self.role(), drain, limit), "stop"));
         EarlyStop.end();
         Node<C> node;
         try {
             node = new Node<>(options.configFile(), fleet, self);
             Service service = starter.start(node);
+            limit.spareWhile(service::needsMoreTime);
             node.serve();
             drain.complete(() -> node.drainAndExit(service));
         } finally {
@@ -193,19 +194,12 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
     }
 
     /** A bidder takes wins before its start has ended, so it finishes that and drains. The others have nothing to hand over yet. */
-    private static void stop(Role role, CompletableFuture<Runnable> drain) {
+    private static void stop(Role role, CompletableFuture<Runnable> drain, DrainLimit limit) {
         if (!drain.isDone() && role != Role.BIDDER) {
             LOG.info("Stopped while starting");
             halt(EXIT_STATUS.get());
         }
-        Thread.ofPlatform().daemon().start(() -> {
-            try {
-                Thread.sleep(DRAIN_LIMIT);
-                crash(new IllegalStateException("still draining after " + DRAIN_LIMIT.toSeconds() + " s"));
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-            }
-        });
+        limit.start();
         drain.join().run();
     }
 

@@ -197,7 +197,7 @@ final class FleetReader {
 
     private BidderTemplate bidders(Setting bidders) {
         bidders.allowing(
-                "listen", "http_port", "bid_port", "threads", "idle_timeout", "max_connection_age", "kernel_guard");
+                "listen", "http_port", "bid_port", "threads", "idle_timeout", "max_connection_age", "drain_notice", "kernel_guard");
         BidderTemplate template = new BidderTemplate(
                 bidders.get("listen").or(listen, Setting::host),
                 bidders.get("http_port").or(9003, Setting::port),
@@ -205,6 +205,7 @@ final class FleetReader {
                 bidders.get("threads").or(0, s -> s.number(1, 256)),
                 bidders.get("idle_timeout").or(Duration.ofMinutes(3), s -> s.duration("1s", "1d")),
                 bidders.get("max_connection_age").or(Duration.ofSeconds(45), s -> s.duration("1s", "1d")),
+                bidders.get("drain_notice").or(Duration.ofSeconds(5), s -> s.duration("0s", "10m")),
                 bidders.get("kernel_guard").or(true, Setting::flag));
         bidders.get("bid_port").require(template.bidPort() != template.httpPort(), "must differ from http_port");
         return template;
