@@ -192,7 +192,9 @@ final class Bidder implements Service {
         listener.close();
         await(() -> noticesInMemory() == 0);
         while (noticesInMemory() > 0) {
-            LOG.error("Waiting to stop, with {} notices that neither the ledger nor the disk has taken; mend either, as a kill would lose them", noticesInMemory());
+            LOG.error(
+                    "Waiting to stop, with {} notices that neither the ledger nor the disk has taken; mend either, as a kill would lose them",
+                    noticesInMemory());
             await(() -> noticesInMemory() == 0);
         }
         if (uplink.spoolBytes() > 0) {

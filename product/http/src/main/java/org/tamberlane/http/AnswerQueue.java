@@ -25,6 +25,9 @@ final class AnswerQueue implements Responder {
      */
     private static final int MOST_SHARED = 256 * MOST_WAITING;
 
+    /** The rest lasts while the handler settles the slow answers. */
+    private static final int SHORT_OF_PLACES_AT = MOST_SHARED / 4 * 3;
+
     private static final int MOST_SPARE_BYTES = 8 * 1024;
     /** Up to here it reads on, since wins may follow. */
     private static final int MOST_POSTPONED_BYTES = 32 * 1024;
@@ -183,9 +186,7 @@ final class AnswerQueue implements Responder {
     }
 
     private boolean mayBorrow() {
-        return connection.traffic.bringsNotices()
-                && !connection.floods()
-                && worker().places.inUse() < MOST_SHARED;
+        return connection.traffic.bringsNotices() && worker().places.inUse() < MOST_SHARED;
     }
 
     int heldBytes() {
@@ -276,6 +277,11 @@ final class AnswerQueue implements Responder {
     @Override
     public int defer() {
         return (route == Route.NOWHERE ? worker().places.take() : addPlace()).ticket;
+    }
+
+    @Override
+    public boolean isShortOfPlaces() {
+        return worker().places.inUse() >= SHORT_OF_PLACES_AT;
     }
 
     @Override

@@ -24,9 +24,6 @@ final class Rations {
     /** So many in two turns are a queue, and not only a pause. */
     private static final int QUEUE_REQUESTS = 64;
 
-    /** Light senders could keep floods waiting for ever, so one that has had all its answers is read this often. */
-    private static final long FLOOD_WAIT_NANOS = 20_000_000;
-
     private final ArrayDeque<Connection> patient = new ArrayDeque<>();
     private final ArrayDeque<Connection> awaitingRoom = new ArrayDeque<>();
     /** One at a time joins the patient, so that those wait behind no more. */
@@ -36,18 +33,15 @@ final class Rations {
     private @Nullable Connection admitted;
 
     private boolean admittedHasLeft;
-    private long admittedNanos = System.nanoTime();
     private boolean room;
-    private boolean roomForFloods;
     private int patientLeft;
     private int urgentLastTurn;
     private int urgent;
     private int requests;
 
     /** Without {@code room}, the handler wants no patient requests. */
-    void startTurn(boolean room, boolean roomForFloods, long nowNanos) {
+    void startTurn(boolean room) {
         this.room = room;
-        this.roomForFloods = room && roomForFloods;
         urgentLastTurn = urgent;
         urgent = requests = 0;
         patientLeft = patientRation();
@@ -56,20 +50,15 @@ final class Rations {
         }
         admitted = admittedHasLeft ? null : admitted;
         admittedHasLeft = false;
-        Connection first = flooding.peek();
-        boolean isOverdue =
-                room && first != null && first.answers.isEmpty() && nowNanos - admittedNanos >= FLOOD_WAIT_NANOS;
-        if (first != null && (this.roomForFloods || isOverdue) && admitted == null) {
-            patient.add(flooding.remove());
-            admitted = first;
-            admittedNanos = nowNanos;
+        if (room && admitted == null && !flooding.isEmpty()) {
+            admitted = flooding.remove();
+            patient.add(admitted);
         }
     }
 
     /** Whether a connection's requests must not be handled now. */
     boolean holdsBack(Connection connection) {
-        boolean hasRoom = (connection.floods() && !connection.equals(admitted)) ? roomForFloods : room;
-        return connection.traffic.isPatient() && (patientLeft <= 0 || (!hasRoom && connection.needsRoom()));
+        return connection.traffic.isPatient() && (patientLeft <= 0 || (!room && connection.needsRoom()));
     }
 
     void setAside(Connection connection) {
@@ -113,7 +102,7 @@ final class Rations {
 
     /** Whether a connection waits only for the next turn. */
     boolean hasWaiting() {
-        return !patient.isEmpty() || (roomForFloods && !flooding.isEmpty());
+        return !patient.isEmpty() || (room && !flooding.isEmpty());
     }
 
     int urgent() {

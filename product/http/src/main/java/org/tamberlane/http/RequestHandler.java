@@ -13,7 +13,7 @@ public interface RequestHandler {
         URGENT,
         /** It showed a key or a token. Such requests get only a share of each turn. */
         PATIENT,
-        /** The same, and it is likely needless, as in a flood of repeats. */
+        /** The same, and it is likely needless, as in a flood of repeats. Connections that bring many take turns behind the others. */
         SURPLUS,
         /** It showed neither. These share with the patient ones, and their connections are the first to be dropped. */
         KEYLESS
@@ -33,11 +33,6 @@ public interface RequestHandler {
 
     /** False to leave patient requests in their sockets for now. A few may still come. */
     boolean hasRoom();
-
-    /** False to do so only for the connections that bring {@link Kind#SURPLUS} in bulk. */
-    default boolean hasRoomForFloods() {
-        return true;
-    }
 
     /** Hears what became of a response with a deadline. {@code maybeSent} is false only if the client will never get it. */
     void settle(int tag, boolean maybeSent);

@@ -33,6 +33,11 @@ public interface Responder {
     /** Keeps the request's place in the order, and returns a ticket for {@link Answers#give}. */
     int defer();
 
+    /** Whether so many requests wait behind deferred ones that reading will stop, unless the oldest are answered soon. */
+    default boolean isShortOfPlaces() {
+        return false;
+    }
+
     /** If an earlier answer is still deferred, has this request handled again after that one, and returns true. */
     boolean postponeIfBehind();
 

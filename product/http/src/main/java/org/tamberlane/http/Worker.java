@@ -138,7 +138,7 @@ final class Worker implements Postponed {
         pulse.beat();
         nextReady = 0;
         long startNanos = System.nanoTime();
-        rations.startTurn(handler.hasRoom() || stopping, handler.hasRoomForFloods() || stopping, startNanos);
+        rations.startTurn(handler.hasRoom() || stopping);
         shedding.startTurn(startNanos);
         unread = false;
 

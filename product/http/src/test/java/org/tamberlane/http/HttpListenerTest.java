@@ -128,27 +128,14 @@ class HttpListenerTest extends ListenerRig {
     }
 
     @Test
-    void aFloodWaitsInItsSocketAndALightSenderOfTheSameRequestsDoesNot() throws Exception {
-        floodsMustWait = true;
-        RawClient flood = connect().send(post("/surplus", "", ""));
-        RawClient light = connect().send(post("/surplus", "", ""));
-        await(() -> wins.get() == 2);
-        freeze();
-        flood.send(post("/surplus", "", "x".repeat(100)).repeat(300));
-        thaw.release();
+    void aWinIsReadThoughItsConnectionAlsoFloods() throws Exception {
+        RawClient flood = connect().send(post("/surplus", "", "x"));
+        await(() -> patientHandled.get() == 1);
 
-        for (int i = 0; i < 10; i++) {
-            int before = wins.get();
-            light.send(post("/surplus", "", ""));
-            await(() -> wins.get() > before);
-        }
-        assertThat(patientHandled).hasValueLessThan(250);
+        flood.send(post("/surplus", "", "x".repeat(100)).repeat(3_000) + post("/win", "", ""));
 
-        // However long the lack of room lasts, it goes on whenever it has had its answers.
-        for (int i = 0; i < 312; i++) {
-            deferred.take().accept(Answer.NO_CONTENT);
-        }
-        assertThat(patientHandled).hasValue(300);
+        await(() -> wins.get() == 1);
+        assertThat(deferred).as("none has been answered").hasSizeGreaterThan(3_000);
     }
 
     @Test
@@ -175,6 +162,7 @@ class HttpListenerTest extends ListenerRig {
             int sent = 1_000 * thousands;
             sender.send(post("/win", "", "").repeat(1_000));
             await(() -> wins.get() == sent);
+            assertThat(wasShortOfPlaces).isEqualTo(sent > 196_000);
         }
 
         assertThat(deferred).hasSize(200_000);

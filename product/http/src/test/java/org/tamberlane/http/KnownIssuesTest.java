@@ -3,15 +3,12 @@ package org.tamberlane.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.http.RawClient.post;
 import static org.tamberlane.knownissues.KnownIssues.expectToFail;
-import static org.tamberlane.knownissues.KnownIssues.expectToFailIf;
 
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shows the listener's rows in the README's known issues. Each assertion is one that a fix would pass. */
 @ParameterizedClass(name = "https {0}, kernel guard {1}")
@@ -33,24 +30,6 @@ class KnownIssuesTest extends ListenerRig {
             assertThat(client.read().body()).isEqualTo(large);
             expectToFail(() -> assertThat(arrivedBytes).isGreaterThan(large.length()));
         }
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aWinIsReadThoughItsConnectionAlsoFloods(boolean isFlooded) throws Exception {
-        floodsMustWait = isFlooded;
-        RawClient flood = connect().send(post("/surplus", "", "x"));
-        await(() -> patientHandled.get() == 1);
-        freeze();
-        flood.send(post("/surplus", "", "x".repeat(100)).repeat(300) + post("/win", "", ""));
-        thaw.release();
-
-        // Each takes a turn of the worker.
-        RawClient other = connect();
-        for (int turn = 0; turn < 100; turn++) {
-            assertThat(other.send(echo("a")).read().body()).isEqualTo("a");
-        }
-        expectToFailIf(isFlooded, () -> assertThat(wins).hasValue(1));
     }
 
     @Test

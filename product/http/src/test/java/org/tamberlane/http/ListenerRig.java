@@ -68,7 +68,7 @@ abstract class ListenerRig {
     final AtomicInteger patientHandled = new AtomicInteger();
     final BlockingQueue<Integer> patientCounts = new LinkedBlockingQueue<>();
     volatile boolean patientMustWait;
-    volatile boolean floodsMustWait;
+    volatile boolean wasShortOfPlaces;
     volatile int waitMillis = 1;
     int threads = 1;
     Duration maxAge = Duration.ofDays(1);
@@ -112,6 +112,7 @@ abstract class ListenerRig {
             switch (request.target().split("\\?")[0]) {
                 case "/win", "/defer" -> {
                     int ticket = responder.defer();
+                    wasShortOfPlaces = responder.isShortOfPlaces();
                     wins.incrementAndGet();
                     bodyLengths.add(request.body().remaining());
                     deferred.add(answer -> answers.give(ticket, answer));
@@ -221,11 +222,6 @@ abstract class ListenerRig {
         @Override
         public boolean hasRoom() {
             return !patientMustWait;
-        }
-
-        @Override
-        public boolean hasRoomForFloods() {
-            return !floodsMustWait;
         }
 
         @Override

@@ -28,7 +28,8 @@ final class DrainLimit {
 
     void start() {
         long startNanos = System.nanoTime();
-        var _ = Executors.newSingleThreadScheduledExecutor(Node.vitalThread("drain-limit").factory())
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Node.vitalThread("drain-limit").factory())
                 .scheduleWithFixedDelay(
                         () -> look(Duration.ofNanos(System.nanoTime() - startNanos)),
                         0,

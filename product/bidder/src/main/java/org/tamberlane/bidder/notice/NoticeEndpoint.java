@@ -83,13 +83,17 @@ public final class NoticeEndpoint {
                     .computeIfAbsent(notice.exchange(), newMeters)
                     .countWin(isPastWindow.test(notice), notice.kind() == Notice.Kind.UNPRICED_WIN);
         }
-        committersByShard
-                .get(notice.shard())
-                .submit(notice, notice.isLoss() ? lossSender : winSender, responder.defer());
+        NoticeCommitter committer = committersByShard.get(notice.shard());
+        boolean isSurplus = surplus.includes(notice, committer);
+        committer.submit(notice, isSurplus, notice.isLoss() ? lossSender : winSender, responder.defer());
+        if (responder.isShortOfPlaces()) {
+            // Answers leave in order, so a slow one of any shard keeps the places of all behind it.
+            committersByShard.forEach(NoticeCommitter::answerOldest);
+        }
         if (log != null) {
             log.notice(notice, target);
         }
-        return surplus.includes(notice, committersByShard.get(notice.shard())) ? Kind.SURPLUS : Kind.PATIENT;
+        return isSurplus ? Kind.SURPLUS : Kind.PATIENT;
     }
 
     public boolean isOurs(Target target, NoticeUrls urls) {
@@ -98,16 +102,8 @@ public final class NoticeEndpoint {
 
     /** False while further notices should wait in their sockets. */
     public boolean hasRoom() {
-        return noShard(NoticeCommitter::isFull);
-    }
-
-    public boolean hasRoomForFloods() {
-        return noShard(NoticeCommitter::isFlooded);
-    }
-
-    private boolean noShard(Predicate<NoticeCommitter> condition) {
         for (int shard = 0; shard < committersByShard.size(); shard++) {
-            if (condition.test(committersByShard.get(shard))) {
+            if (committersByShard.get(shard).isFull()) {
                 return false;
             }
         }

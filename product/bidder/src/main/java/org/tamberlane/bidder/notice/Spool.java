@@ -84,8 +84,6 @@ final class Spool {
         final Path copy;
         final SumsFile sums;
         volatile Path file;
-        /** It has refused wins that no other file would take. */
-        volatile boolean mustStay;
         /** The records outside it are on record. */
         volatile Span owed = Span.ALL;
 
@@ -248,24 +246,24 @@ final class Spool {
         return FileChannel.open(segment.copy, CREATE, WRITE);
     }
 
-    /** Only the thread that removes segments may call it. */
-    void keepRefused(long number, List<Notice> wins) {
+    /** Returns once they are on disk. Only one thread may call it. */
+    void keepRefused(List<Notice> wins) throws IOException {
         Path path = refusedFile == null ? folder.resolve(UUID.randomUUID() + REFUSED_SUFFIX) : refusedFile;
-        refusedFile = null;
+        refusedFile = path;
         try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
-            if (file.size() == 0) {
+            boolean isNew = file.size() == 0;
+            if (isNew) {
                 sync(folder);
-                LOG.warn("The ledger refuses spooled wins. {} keeps them for the next start", path);
             }
             write(file, List.of(record(wins, Format.RECORDS)), new AtomicLong(file.size()));
             file.force(false);
+            if (isNew) {
+                LOG.warn("The ledger refuses spooled wins. {} keeps them for the next start", path);
+            }
             refusedFile = file.size() < FULL_OF_REFUSED_BYTES ? path : null;
         } catch (IOException e) {
-            LOG.error("Cannot write {}, so the next start forwards its wins again: {}", path, e.toString());
-            Segment segment = segments.get(number);
-            if (segment != null) {
-                segment.mustStay = true;
-            }
+            room.make();
+            throw e;
         }
     }
 
@@ -444,9 +442,6 @@ final class Spool {
      */
     boolean remove(long number) {
         Segment segment = segment(number);
-        if (segment.mustStay) {
-            return true;
-        }
         if (segment.condition == Condition.PARTLY_READ) {
             keepUnread(segment);
             return false;

@@ -6,6 +6,8 @@ import org.tamberlane.escrow.notice.NoticeCommitter;
 
 /** One thread's guess at which notices make up a flood of repeats. The ledger says only how many of them did. */
 final class Surplus {
+    static final int ALL_SURPLUS_AT = 20_000;
+
     private static final int SLOT_BITS = 16;
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
 
@@ -16,12 +18,10 @@ final class Surplus {
         this.isPastWindow = isPastWindow;
     }
 
-    /** If memory fills all the same, the repeats are of wins that others took, and any notice may be one. */
+    /** If the queue to the ledger grows all the same, the repeats are of wins that others took, and any notice may be one. */
     boolean includes(NoticeFields notice, NoticeCommitter committer) {
         return committer.seesMostlyRepeats()
-                && (comesAgain(notice)
-                        || isPastWindow.test(notice)
-                        || committer.noticesInMemory() >= NoticeCommitter.SHED_LOSSES_AT);
+                && (comesAgain(notice) || isPastWindow.test(notice) || committer.awaitedWins() >= ALL_SURPLUS_AT);
     }
 
     private boolean comesAgain(NoticeFields notice) {

@@ -144,8 +144,15 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     }
 
     @Override
-    public void keepRefused(long segment, List<Notice> wins) {
-        deleter.execute(() -> spool.keepRefused(segment, wins));
+    public CompletableFuture<Void> keepRefused(List<Notice> wins) {
+        return on(deleter, () -> {
+            try {
+                spool.keepRefused(wins);
+                return null;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
     }
 
     private void rereadAfter(long millis, long segment) {

@@ -143,11 +143,6 @@ public final class Router implements RequestHandler {
     }
 
     @Override
-    public boolean hasRoomForFloods() {
-        return notices.hasRoomForFloods();
-    }
-
-    @Override
     public long tend(Postponed postponed) {
         return bids.tend(postponed);
     }

@@ -134,18 +134,41 @@ class NoticeCommitterTest {
             assertThat(offered).isNotEmpty();
             while (sent.isEmpty()) {
                 committer.tick("a", 0, terms, nowNanos);
-                Optional.ofNullable(controlTasks.poll(10, TimeUnit.MILLISECONDS))
-                        .ifPresent(Runnable::run);
+                runControlTask();
             }
             assertThat(lastForwarded()).containsExactly(win(1));
             acknowledge(receipt);
             while (!Collections.disjoint(files(), offered)) {
-                Thread.sleep(5);
+                runControlTask();
             }
             close();
         }
 
         assertThat(files()).isEmpty();
+    }
+
+    @Test
+    void aRefusedWinThatWasOnlyInMemoryIsKept() throws Exception {
+        Files.delete(dataDir.resolve("notices-0"));
+        CompletableFuture<NoticeOutcome> won = submit(win(1));
+        tick("a", 0, 0);
+        tick("a", 0, NoticeCommitter.PATIENCE_NANOS);
+        assertThat(await(won)).isEqualTo(NoticeOutcome.UNSAVED);
+        acknowledge(Receipt.GONE);
+        runControlTask();
+        assertThat(committer.noticesInMemory()).isOne();
+
+        Files.createDirectory(dataDir.resolve("notices-0"));
+        while (committer.awaitsReceipts()) {
+            tick("a", 0, nowNanos + SECOND);
+            acknowledge(Receipt.GONE);
+            runControlTask();
+        }
+
+        var restarted = new Spool(0, dataDir);
+        assertThat(restarted.read(restarted.adoptRefused().getFirst()))
+                .extracting(Notice::bid)
+                .containsExactly(win(1).bid());
     }
 
     @ParameterizedTest(name = "its sector is lost: {0}")
@@ -315,7 +338,7 @@ class NoticeCommitterTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void slowWinsLowerTheShareOfBidsAndSlowRepeatsAreHeldBackInstead(boolean repeats) {
+    void slowWinsLowerTheShareOfBidsAndSlowRepeatsAreSpooledInstead(boolean repeats) throws Exception {
         for (int step = 0; step < 100; step++) {
             IntStream.range(0, 200).forEach(number -> submit(win(number)));
             tick("a", 0, step * SECOND / 10);
@@ -331,7 +354,6 @@ class NoticeCommitterTest {
         }
         assertThat(committer.bidShare() < 0.5).isEqualTo(!repeats);
         assertThat(committer.bidShare() == 1).isEqualTo(repeats);
-        assertThat(committer.isFlooded()).isEqualTo(repeats);
         assertThat(committer.isFull()).isFalse();
 
         var surplus = new Surplus(notice -> notice.number() == 999);
@@ -342,8 +364,42 @@ class NoticeCommitterTest {
         assertThat(IntStream.range(999, 2_000).filter(isSurplus))
                 .as("an old win and repeats")
                 .hasSize(repeats ? 1_001 : 0);
-        IntStream.range(0, NoticeCommitter.SHED_LOSSES_AT).forEach(number -> submit(win(number)));
-        assertThat(isSurplus.test(5_000)).as("any win, once memory fills").isEqualTo(repeats);
+
+        int awaited = committer.awaitedWins();
+        var likelyRepeat = new CompletableFuture<NoticeOutcome>();
+        committer.submit(new NoticeFields().set(win(999)), true, (_, given) -> likelyRepeat.complete(given), 0);
+        CompletableFuture<NoticeOutcome> other = submit(win(1_000));
+        tick("a", 0, nowNanos + SECOND / 10);
+        assertThat(committer.awaitedWins()).isEqualTo(awaited + (repeats ? 1 : 2));
+        if (repeats) {
+            assertThat(await(likelyRepeat)).isEqualTo(NoticeOutcome.SPOOLED);
+            assertThat(other).isNotDone();
+            tick("a", 0, nowNanos + SECOND / 2);
+            assertThat(committer.bidShare()).isOne();
+        }
+
+        IntStream.range(0, Surplus.ALL_SURPLUS_AT).forEach(number -> submit(win(number)));
+        tick("a", 0, nowNanos + SECOND / 10);
+        assertThat(isSurplus.test(5_000)).as("any win, once many wait").isEqualTo(repeats);
+    }
+
+    @Test
+    void noticesThatOthersWaitBehindAreAnsweredEarly() throws Exception {
+        CompletableFuture<NoticeOutcome> won = submit(win(1));
+        CompletableFuture<NoticeOutcome> lost = submit(loss(2));
+        tick("a", 0, 0);
+        committer.answerOldest();
+        tick("a", 0, SECOND / 10);
+        assertThat(lost).isNotDone();
+
+        tick("a", 0, 6 * SECOND / 10);
+        assertThat(lost).isCompletedWithValue(NoticeOutcome.UNSAVED);
+        assertThat(await(won)).isEqualTo(NoticeOutcome.SPOOLED);
+
+        CompletableFuture<NoticeOutcome> later = submit(loss(3));
+        tick("a", 0, 2 * SECOND);
+        tick("a", 0, 4 * SECOND);
+        assertThat(later).isNotDone();
     }
 
     @Test
@@ -462,6 +518,10 @@ class NoticeCommitterTest {
             Thread.sleep(5);
         }
         assertThat(files()).isEmpty();
+    }
+
+    private void runControlTask() throws InterruptedException {
+        Optional.ofNullable(controlTasks.poll(10, TimeUnit.MILLISECONDS)).ifPresent(Runnable::run);
     }
 
     private List<Path> files() throws IOException {

@@ -14,11 +14,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.notice.WinSums;
-import org.tamberlane.knownissues.KnownIssues;
 
 class SpoolTest {
     @TempDir
@@ -212,23 +209,6 @@ class SpoolTest {
         first.append(1, List.of(List.of(win(3))));
         Files.write(sums, earlier);
         assertThat(new Spool(0, dataDir).unread(1)).isNull();
-    }
-
-    @ParameterizedTest(name = "the disk fails meanwhile: {0}")
-    @ValueSource(booleans = {false, true})
-    void aRefusedWinThatWasOnlyInMemoryIsKept(boolean fails) throws IOException {
-        Path folder = dataDir.resolve("notices-0");
-        var spool = new Spool(0, dataDir);
-        if (fails) {
-            Files.delete(folder);
-        }
-        spool.keepRefused(0, List.of(win(1)));
-        Files.createDirectories(folder);
-        spool.probe();
-
-        List<Long> kept = new Spool(0, dataDir).adoptRefused();
-
-        KnownIssues.expectToFailIf(fails, () -> assertThat(kept).hasSize(1));
     }
 
     private Path copy() {

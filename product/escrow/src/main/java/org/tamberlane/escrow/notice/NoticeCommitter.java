@@ -45,11 +45,11 @@ public final class NoticeCommitter {
     /** With so many, a wake-up costs little beside them, and waiting for one would fill memory. */
     private static final int BUSY_AT = 10_000;
 
-    /** While most wins are repeats, the senders that bring them in bulk are held back from here on. */
+    /** While most wins are repeats, the likely ones go straight to the disk once this many wins await receipts. */
     private static final int FLOODED_AT = 5_000;
 
-    /** And all senders from here on, which only very many light ones can reach. */
-    private static final int FULL_OF_REPEATS_AT = 80_000;
+    /** How long a notice waits after {@link #answerOldest}. A healthy ledger needs less. */
+    private static final long CROWDED_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final int MOST_REMEMBERED = 200_000;
 
@@ -65,6 +65,7 @@ public final class NoticeCommitter {
     private static final long TAKERS = 1L << 41;
 
     private final Intake newWins;
+    private final Intake newSurplus;
     private final Intake newLosses;
     private final AwaitedNotices wins;
     private final AwaitedNotices losses;
@@ -82,6 +83,9 @@ public final class NoticeCommitter {
     private int taken;
 
     private volatile boolean mostlyRepeats;
+    private volatile int awaitedWins;
+    private volatile boolean oldestAreWanted;
+    private long crowdedUntilNanos;
     private double bidShare = 1;
     private int mostListed = Claims.MOST_LISTED;
     private boolean hurried;
@@ -91,10 +95,10 @@ public final class NoticeCommitter {
         long firstId = random.nextLong(1L << 48);
         taker = random.nextLong(1, TAKERS);
         newWins = new Intake(WIN_GAP_NANOS, new TakenBy(taker, 0, false));
+        newSurplus = new Intake(0, new TakenBy(taker, 0, false));
+        crowdedUntilNanos = nowNanos;
         newLosses = new Intake(LOSS_GAP_NANOS, TakenBy.NONE);
-        wins = new AwaitedNotices(
-                new NoticeSender<>(shard, outbox, firstId, nowNanos),
-                batch -> keep(batch.notices, batch.senders, batch.claimFromMillis, batch.isDeferred));
+        wins = new AwaitedNotices(new NoticeSender<>(shard, outbox, firstId, nowNanos), this::giveUp);
         losses = new AwaitedNotices(
                 new NoticeSender<>(shard, outbox, firstId + (2L << 40), nowNanos),
                 batch -> batch.senders.answerAll(NoticeOutcome.UNSAVED));
@@ -106,12 +110,16 @@ public final class NoticeCommitter {
         claims = new ClaimSender(shard, taker, disk.counter(), repeater::add, nowNanos);
     }
 
-    /** It takes any win, so the caller must hold further ones back while it {@link #isFull}. */
-    public void submit(NoticeFields notice, Sender sender, int ticket) {
+    /**
+     * It takes any win, so the caller must hold further ones back while it {@link #isFull}.
+     *
+     * @param isSurplus the notice is likely a repeat. In a flood such a win is spooled at once, and so delays no other
+     */
+    public void submit(NoticeFields notice, boolean isSurplus, Sender sender, int ticket) {
         if (!notice.isLoss()) {
             inMemory.incrementAndGet();
             synchronized (recent) {
-                newWins.add(notice, sender, ticket);
+                (isSurplus && isFlooded() ? newSurplus : newWins).add(notice, sender, ticket);
                 recent.add(notice);
             }
         } else if (inMemory.get() < SHED_LOSSES_AT) {
@@ -120,6 +128,10 @@ public final class NoticeCommitter {
         } else {
             sender.answer(ticket, NoticeOutcome.UNSAVED);
         }
+    }
+
+    public void submit(NoticeFields notice, Sender sender, int ticket) {
+        submit(notice, false, sender, ticket);
     }
 
     public void submit(Notice notice, Sender sender, int ticket) {
@@ -138,8 +150,13 @@ public final class NoticeCommitter {
         takeNew(takenBy, claiming);
 
         boolean moving = wins.sender.isMoving(nowNanos);
-        wins.tick(broker, moving && !hurried ? LONGEST_PATIENCE_NANOS : PATIENCE_NANOS, nowNanos);
-        losses.tick(broker, PATIENCE_NANOS, nowNanos);
+        if (oldestAreWanted) {
+            oldestAreWanted = false;
+            crowdedUntilNanos = nowNanos + 2 * CROWDED_PATIENCE_NANOS;
+        }
+        long patienceNanos = isCrowded() ? CROWDED_PATIENCE_NANOS : PATIENCE_NANOS;
+        wins.tick(broker, moving && !hurried && !isCrowded() ? LONGEST_PATIENCE_NANOS : patienceNanos, nowNanos);
+        losses.tick(broker, patienceNanos, nowNanos);
         pending.tick(recent::removeSafe, nowNanos);
         forward(broker);
         recount();
@@ -191,6 +208,11 @@ public final class NoticeCommitter {
         hurried = true;
     }
 
+    /** Has the notices that now await receipts answered within about half a second, as others wait behind them. Any thread may ask. */
+    public void answerOldest() {
+        oldestAreWanted = true;
+    }
+
     /** The share of requests to bid on, as of the last tick. */
     public double bidShare() {
         return bidShare;
@@ -198,7 +220,7 @@ public final class NoticeCommitter {
 
     /** Whether further wins should be left in their sockets. Any thread may ask. */
     public boolean isFull() {
-        return inMemory.get() >= (mostlyRepeats ? FULL_OF_REPEATS_AT : FULL_AT);
+        return inMemory.get() >= FULL_AT;
     }
 
     /** Any thread may ask. */
@@ -206,9 +228,9 @@ public final class NoticeCommitter {
         return mostlyRepeats;
     }
 
-    /** Whether the senders of a flood of repeats should be held back. Any thread may ask. */
-    public boolean isFlooded() {
-        return mostlyRepeats && inMemory.get() >= FLOODED_AT;
+    /** The wins whose senders wait for the ledger, as of the last tick or receipt. Any thread may ask. */
+    public int awaitedWins() {
+        return awaitedWins;
     }
 
     /** Whether the notices are few, each has left with the first tick after it came, and none is pending. */
@@ -229,16 +251,36 @@ public final class NoticeCommitter {
         return inMemory.get() >= SPOOL_WINS_AT;
     }
 
+    private boolean isFlooded() {
+        return mostlyRepeats && awaitedWins >= FLOODED_AT;
+    }
+
+    private boolean isCrowded() {
+        return tickNanos - crowdedUntilNanos < 0;
+    }
+
     /** A receipt does not say whose books gave it, so a refused win is kept: they may be the wrong ones. */
     private void settle(PendingWins.Batch batch, List<Receipt> receipts, long nowNanos) {
-        if (receipts.contains(Receipt.GONE)) {
-            List<Notice> sent = batch.wins.unpack();
-            List<Notice> refused = IntStream.range(0, sent.size())
-                    .filter(place -> receipts.get(place) == Receipt.GONE)
-                    .mapToObj(sent::get)
-                    .toList();
-            pending.keepRefused(batch, refused);
+        if (!receipts.contains(Receipt.GONE)) {
+            finish(batch, receipts, nowNanos);
+            return;
         }
+        List<Notice> sent = batch.wins.unpack();
+        List<Notice> refused = IntStream.range(0, sent.size())
+                .filter(place -> receipts.get(place) == Receipt.GONE)
+                .mapToObj(sent::get)
+                .toList();
+        var _ = pending.keepRefused(refused).whenComplete((_, failure) -> {
+            if (failure == null) {
+                finish(batch, receipts, tickNanos);
+            } else {
+                // The next refusal tries the disk again.
+                forwarder.sendLater(batch.wins, List.of(batch), tickNanos);
+            }
+        });
+    }
+
+    private void finish(PendingWins.Batch batch, List<Receipt> receipts, long nowNanos) {
         if (receipts.contains(Receipt.DEFERRED)) {
             pending.keepOnly(batch, batch.wins.deferredBy(receipts));
             forwarder.sendLater(batch.wins, List.of(batch), nowNanos);
@@ -249,15 +291,21 @@ public final class NoticeCommitter {
 
     private void takeNew(TakenBy takenBy, boolean hurry) {
         boolean overloaded = isOverloaded();
+        List<Intake.Batch> surplus;
         List<Intake.Batch> batches;
         synchronized (recent) {
-            batches = newWins.take(takenBy, hurry || overloaded, tickNanos);
-            recent.tick(!batches.isEmpty(), tickNanos);
+            surplus = newSurplus.take(takenBy, true, tickNanos);
+            batches = newWins.take(takenBy, hurry || overloaded || !surplus.isEmpty(), tickNanos);
+            recent.tick(!batches.isEmpty() || !surplus.isEmpty(), tickNanos);
+        }
+        for (Intake.Batch batch : surplus) {
+            taken += batch.senders().size();
+            keep(batch.notices(), batch.senders(), WaitingWins.UNCOUNTED, false);
         }
         for (Intake.Batch batch : batches) {
             taken += batch.senders().size();
             if (overloaded) {
-                keep(batch.notices(), batch.senders(), WaitingWins.UNCOUNTED, false);
+                keep(batch.notices(), batch.senders(), WaitingWins.UNCOUNTED, true);
             } else {
                 wins.add(batch, tickNanos);
             }
@@ -268,8 +316,14 @@ public final class NoticeCommitter {
         }
     }
 
-    private void keep(PackedNotices unanswered, Senders senders, long claimFromMillis, boolean areDeferred) {
-        if (2 * pending.add(unanswered, senders, claimFromMillis, tickNanos) > unanswered.size() && !areDeferred) {
+    /** Fewer bids would not help a win that waits for other shards, nor one that only makes way for a flood of repeats. */
+    private void giveUp(AwaitedNotices.Batch batch) {
+        boolean showsOverload = !batch.isDeferred && !(isCrowded() && mostlyRepeats);
+        keep(batch.notices, batch.senders, batch.claimFromMillis, showsOverload);
+    }
+
+    private void keep(PackedNotices unanswered, Senders senders, long claimFromMillis, boolean showsOverload) {
+        if (2 * pending.add(unanswered, senders, claimFromMillis, tickNanos) > unanswered.size() && showsOverload) {
             throttle.refusedNew();
         }
     }
@@ -289,6 +343,7 @@ public final class NoticeCommitter {
     private void recount() {
         // First, so that a drain that finds nothing in memory leaves no page behind.
         recent.removeSafe();
+        awaitedWins = wins.size();
         int held = wins.size() + losses.size() + pending.inMemory();
         if (held != taken) {
             inMemory.addAndGet(held - taken);

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -213,8 +214,9 @@ final class PendingWins {
         return next;
     }
 
-    void keepRefused(Batch batch, List<Notice> wins) {
-        disk.keepRefused(batch.segment == null ? 0 : batch.segment.number, wins);
+    /** Their batch stays pending, in memory or in its segment, until the caller has heard that this succeeded. */
+    CompletableFuture<Void> keepRefused(List<Notice> wins) {
+        return disk.keepRefused(wins);
     }
 
     void committed(Batch batch) {

@@ -32,11 +32,10 @@ public interface SpoolDisk {
     /** All that was read of it is on record. One that could be read only in part is kept, and may be mended. */
     void remove(long segment);
 
-    /**
-     * Keeps refused wins of a segment, or of none if that is 0, for {@link #nextMended} to give after the next start. It
-     * precedes their removal.
-     */
-    default void keepRefused(long segment, List<Notice> wins) {}
+    /** Keeps wins that the ledger has refused, for {@link #nextMended} to give after the next start. Completes once they are durable. */
+    default CompletableFuture<Void> keepRefused(List<Notice> wins) {
+        return CompletableFuture.completedFuture(null);
+    }
 
     /** A removed segment of which more can now be read, or 0 if there is none. */
     default long nextMended() {

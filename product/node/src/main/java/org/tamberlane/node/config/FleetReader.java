@@ -197,7 +197,14 @@ final class FleetReader {
 
     private BidderTemplate bidders(Setting bidders) {
         bidders.allowing(
-                "listen", "http_port", "bid_port", "threads", "idle_timeout", "max_connection_age", "drain_notice", "kernel_guard");
+                "listen",
+                "http_port",
+                "bid_port",
+                "threads",
+                "idle_timeout",
+                "max_connection_age",
+                "drain_notice",
+                "kernel_guard");
         BidderTemplate template = new BidderTemplate(
                 bidders.get("listen").or(listen, Setting::host),
                 bidders.get("http_port").or(9003, Setting::port),

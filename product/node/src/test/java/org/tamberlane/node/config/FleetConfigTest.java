@@ -88,6 +88,7 @@ class FleetConfigTest {
         FleetConfig fleet = FleetConfig.read(file);
 
         assertThat(fleet.horizon()).isEqualTo(Duration.ofHours(1));
+        assertThat(fleet.bidders().drainNotice()).isEqualTo(Duration.ofSeconds(5));
         assertThat(fleet.ledger("eu-west-ledger-1").raftAddress()).hasToString("ledger-1.eu-west.example.com:9301");
         assertThat(fleet.broker("us-east-broker-2").dataDir()).hasToString("/var/lib/tamberlane/us-east-broker-2");
         assertThat(fleet.exchanges().getFirst().defaultTmax()).isEqualTo(Duration.ofMillis(80));
