@@ -328,12 +328,17 @@ class NoticeCommitterTest {
         }
         assertThat(spool.bytes()).isEqualTo(bytes);
 
-        Notice repriced = new Notice(win(1).kind(), win(1).bid(), win(1).costNanoUsd() + 1, 0);
-        CompletableFuture<NoticeOutcome> other = submit(repriced);
-        tick("a", 0, 40 * SECOND);
-        tick("a", 0, 40 * SECOND + NoticeCommitter.PATIENCE_NANOS);
-        assertThat(await(other)).isEqualTo(NoticeOutcome.SPOOLED);
-        assertThat(spool.bytes()).isGreaterThan(bytes);
+        long cost = win(1).costNanoUsd();
+        for (Notice other : List.of(
+                new Notice(win(1).kind(), win(1).bid(), cost + 1, 0),
+                new Notice(win(1).kind(), win(1).bid(), cost, 0, TakenBy.NONE, 0, 2_000_000))) {
+            CompletableFuture<NoticeOutcome> won = submit(other);
+            tick("a", 0, nowNanos + 10 * SECOND);
+            tick("a", 0, nowNanos + NoticeCommitter.PATIENCE_NANOS);
+            assertThat(await(won)).isEqualTo(NoticeOutcome.SPOOLED);
+            assertThat(spool.bytes()).isGreaterThan(bytes);
+            bytes = spool.bytes();
+        }
     }
 
     @ParameterizedTest

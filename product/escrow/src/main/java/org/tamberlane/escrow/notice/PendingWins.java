@@ -85,17 +85,26 @@ final class PendingWins {
     }
 
     /** What makes a notice a repeat of another. */
-    private record Content(long taker, long epoch, long lease, int thread, long number, Notice.Kind kind, long cost) {
+    private record Content(
+            long taker, long epoch, long lease, int thread, long number, Notice.Kind kind, long cost, long multiplier) {
         static Content of(Notice win) {
             Bid bid = win.bid();
             long taker = win.takenBy().taker();
             return new Content(
-                    taker, bid.epoch(), bid.lease(), bid.thread(), bid.number(), win.kind(), win.costNanoUsd());
+                    taker,
+                    bid.epoch(),
+                    bid.lease(),
+                    bid.thread(),
+                    bid.number(),
+                    win.kind(),
+                    win.costNanoUsd(),
+                    win.statedMillionths());
         }
 
         long digest() {
             long digest = 0;
-            for (long field : new long[] {taker, epoch, lease, thread, number, kind.ordinal(), cost}) {
+            for (long field :
+                    new long[] {taker, epoch, lease, thread, number, kind.ordinal(), cost, Math.max(0, multiplier)}) {
                 digest = HashCommon.murmurHash3(digest + 1) ^ field;
             }
             return HashCommon.murmurHash3(digest);
