@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A bidder must bid on profiles again after its store has restarted (R37, U26).
 
-Under up to 3,000 requests a second, Redis is restarted from a fresh dump, up to ten times. It has two million other
-keys, so it answers LOADING for a second or two. With --control it has none, and loads at once.
+Under up to 3,000 requests a second, Redis is restarted from a fresh dump, up to ten times. It is slow to load each
+key, so it answers LOADING for a second or two. With --control it loads at once.
 """
 
 import json
@@ -29,9 +29,8 @@ def send(fleet, stop: threading.Event) -> None:
 
 def check() -> str:
     with shop() as s:
-        store, stop = s.redis(), threading.Event()
-        for first in range(0, 0 if CONTROL else 2_000_000, 20_000):
-            store("MSET", *(word for number in range(first, first + 20_000) for word in (b"other%d" % number, b"1")))
+        slowly = ["--key-load-delay", "3000", "--loading-process-events-interval-bytes", "1024"]
+        store, stop = s.redis(*([] if CONTROL else slowly)), threading.Event()
         s.found(store)
         fleet = s.fleet
         fleet.create(capped("once"), campaign("plain"))

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -80,20 +81,16 @@ final class Changes {
         }
     }
 
-    /** In the order of writing. Erased users come last, since their links must outlast the wins that they lead to. */
     long[] users() {
-        return LongStream.concat(
-                        addedByUser.keySet().longStream().filter(user -> !erasedUntilByUser.containsKey(user)),
-                        LongStream.of(erasedUsers()))
-                .toArray();
+        return addedByUser.keySet().toLongArray();
     }
 
     long[] erasedUsers() {
         return erasedUntilByUser.keySet().stream().mapToLong(Long::longValue).toArray();
     }
 
-    /** Has an erased user's wins leave the profiles of the other ids that they were filed under. */
-    void followLinks(long erased, byte[] profile) {
+    /** Has an erased user's wins leave the profiles of the other ids that they were filed under, and returns those. */
+    Set<Long> followLinks(long erased, byte[] profile) {
         Set<Long> tails = new HashSet<>();
         Set<Long> others = new HashSet<>();
         for (int at = 0; at < profile.length; at += Profile.ENTRY_BYTES) {
@@ -108,6 +105,21 @@ final class Changes {
         for (long other : others) {
             erasedTailsOf(other).addAll(tails);
         }
+        return others;
+    }
+
+    /** Without the wins that only other ids' erasures take. Those that its own takes stay, since their links may still be needed. */
+    byte[] pruned(long user, byte[] profile) {
+        ByteBuffer out = ByteBuffer.allocate(profile.length);
+        for (int at = 0; at < profile.length; at += Profile.ENTRY_BYTES) {
+            var entry = new Entry(Profile.headAt(profile, at), Profile.tailAt(profile, at));
+            if (Profile.keptHours(entry.head) == 0
+                    || !erasedTailsOf(user).contains(entry.tail)
+                    || isErased(entry, erasedUntilByUser.getOrDefault(user, -1L))) {
+                out.putLong(entry.head).putLong(entry.tail);
+            }
+        }
+        return Arrays.copyOf(out.array(), out.position());
     }
 
     /** The same bytes come out however often a batch is applied. The batch's own entries have passed the erasures already. */

@@ -97,11 +97,7 @@ final class Feeder {
                 tidies ? store.someUsers() : new long[0],
                 list -> !hasWritten || listsInUse.contains(list),
                 batch.next().epoch() == progress.epoch() ? levelMillis : Changes.NOT_LEVEL);
-        long[] erased = changes.erasedUsers();
-        byte[][] ofErased = store.read(erased);
-        for (int i = 0; i < erased.length; i++) {
-            changes.followLinks(erased[i], ofErased[i]);
-        }
+        pruneOtherIds(changes);
         long[] users = changes.users();
         byte[][] profiles = store.read(users);
         int changed = 0;
@@ -132,6 +128,22 @@ final class Feeder {
         hasWritten = true;
         levelMillis = tidies && batch.hasAllWins() && !batch.mayLackErasures() ? batch.wallMillis() : Changes.NOT_LEVEL;
         sealedUntilNanos = untilNanos;
+    }
+
+    /** This is written first, since an erased user's links are all that leads to their wins under other ids. */
+    private void pruneOtherIds(Changes changes) throws IOException {
+        long[] erased = changes.erasedUsers();
+        byte[][] ofErased = store.read(erased);
+        var linked = new LongOpenHashSet();
+        for (int i = 0; i < erased.length; i++) {
+            linked.addAll(changes.followLinks(erased[i], ofErased[i]));
+        }
+        if (!linked.isEmpty()) {
+            long[] others = linked.toLongArray();
+            byte[][] profiles = store.read(others);
+            Arrays.setAll(profiles, i -> changes.pruned(others[i], profiles[i]));
+            store.prune(others, profiles);
+        }
     }
 
     private Ask ask(Ask.Kind kind) {

@@ -85,7 +85,7 @@ class ChangesTest {
                         .array());
         profile = changes.applyTo(USER, profile);
 
-        assertThat(changes.users()).containsExactly(USER, other);
+        assertThat(changes.users()).containsExactlyInAnyOrder(USER, other);
         assertThat(agesInMinutes()).containsExactly(6, 8);
     }
 

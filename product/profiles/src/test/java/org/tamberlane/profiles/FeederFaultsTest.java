@@ -40,6 +40,9 @@ class FeederFaultsTest implements Feeder.Source, Store {
     private Batch next;
     private boolean isFull;
 
+    /** The user whose server takes no write, while the others' do. */
+    private long unwritten;
+
     @BeforeEach
     void open() throws IOException {
         erasures = new ErasureFile(dir);
@@ -131,6 +134,37 @@ class FeederFaultsTest implements Feeder.Source, Store {
         assertThat(Profile.tailAt(profiles.get(1L), 0)).isEqualTo(own.tail());
     }
 
+    @Test
+    void anErasedWinLeavesEveryOtherIdWhicheverServerMissesTheBatch() throws Exception {
+        long[] ids = {0x9E3779B97F4A7C15L, 0x6A09E667F3BCC908L, 0x3C6EF372FE94F82BL};
+        List<Batch.Impression> win = new ArrayList<>();
+        for (long id : ids) {
+            win.add(new Batch.Impression(
+                    id, WIN.getFirst().head(), WIN.getFirst().tail(), 16, 0));
+            LongStream.of(ids)
+                    .filter(other -> other != id)
+                    .forEach(other -> win.add(new Batch.Impression(
+                            id, Profile.head(Profile.key(other), 24), Profile.tailOfLink(NOW, other), 16, 0)));
+        }
+        for (int erased = 1; erased < ids.length; erased++) {
+            for (long missing : ids) {
+                profiles.clear();
+                next = new Batch(0, "", at(1), true, NOW, 0, Catalog.EMPTY, List.of(), win, List.of(), false);
+                feeder.feed();
+                List<Erasure> some = LongStream.of(ids)
+                        .limit(erased)
+                        .mapToObj(id -> new Erasure(id, NOW + 1))
+                        .toList();
+                next = new Batch(0, "", at(1), true, NOW + 1, 0, null, some, List.of(), List.of(), false);
+                unwritten = missing;
+                assertThatThrownBy(feeder::feed).isInstanceOf(IOException.class);
+                unwritten = 0;
+                feeder.feed();
+                assertThat(profiles.get(ids[2])).isEmpty();
+            }
+        }
+    }
+
     private long firstHeadAfterAWinAndAnErasureOf(long wallMillis) throws Exception {
         var win = new Batch.Impression(1, WIN.getFirst().head(), Profile.tail(NOW + 10, 0), 16, 0);
         next = new Batch(0, "", at(1), true, NOW, 0, Catalog.EMPTY, List.of(), List.of(win), List.of(), false);
@@ -179,11 +213,21 @@ class FeederFaultsTest implements Feeder.Source, Store {
     }
 
     @Override
-    public void tidy(long[] users, byte[][] written, State state) {
-        for (int i = 0; i < users.length; i++) {
-            profiles.put(users[i], written[i]);
-        }
+    public void tidy(long[] users, byte[][] written, State state) throws IOException {
+        prune(users, written);
         states.add(state);
+    }
+
+    @Override
+    public void prune(long[] users, byte[][] written) throws IOException {
+        for (int i = 0; i < users.length; i++) {
+            if (users[i] != unwritten) {
+                profiles.put(users[i], written[i]);
+            }
+        }
+        if (LongStream.of(users).anyMatch(user -> user == unwritten)) {
+            throw new IOException("a server is down");
+        }
     }
 
     @Override

@@ -12,9 +12,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.StoreConfig;
 import org.tamberlane.profiles.feed.Catalog;
@@ -23,10 +20,12 @@ import org.tamberlane.profiles.store.Owner;
 import org.tamberlane.profiles.store.Seal;
 import org.tamberlane.profiles.store.Store;
 import org.tamberlane.profiles.store.ValkeyStore;
+import org.tamberlane.system.TestCluster;
 
 /** A real server loses profiles, and keeps the keys that vouch for them. */
 class LostKeysTest {
     private static final Progress FED = new Progress(1, List.of(5L), 3, 0, 0);
+    private static final String FIRST_PROFILE = "redis.call('DEL', 'tl:' .. string.rep(string.char(0), 8))";
 
     @TempDir
     Path dir;
@@ -85,10 +84,7 @@ class LostKeysTest {
     }
 
     @Test
-    void aStoreOfTheLastReleaseOrFromADumpIsFedFromWhereItStood() throws Exception {
-        delete("redis.call('DEL', 'tl:evicted', 'tl:count', 'tl:owner', unpack(redis.call('KEYS', 'tl:canaries:*')))");
-        assertThat(progress()).isEqualTo(FED);
-
+    void aStoreFromADumpIsFedFromWhereItStood() throws Exception {
         server.cli("save");
         server.kill();
         server.restart();
@@ -130,49 +126,91 @@ class LostKeysTest {
     }
 
     @Test
-    void aStoreThatTheLastReleaseFedIsGivenEveryErasureAgain() throws Exception {
-        delete("redis.call('SET', 'tl:fed', redis.call('GET', 'tl:fed'):sub(1, -3))");
-        assertThat(progress()).isEqualTo(new Progress(1, FED.winRows(), 0, 0, 0));
+    void aStoreThatNobodyCountedIsRebuilt() throws Exception {
+        server.cli("del", "tl:count");
+        assertThat(progress()).isEqualTo(Progress.NONE);
     }
 
+    /** The others could have wins that only the lost one's links led to. */
     @Test
-    void theDeletionOfOneProfileStartsARebuild() throws Exception {
-        delete("redis.call('DEL', 'tl:' .. string.rep(string.char(0), 8))");
-        assertThat(progress()).isEqualTo(Progress.NONE);
+    void theDeletionOfOneProfileStartsARebuildFromNothing() throws Exception {
+        delete(FIRST_PROFILE);
+        try (var store = open()) {
+            assertThat(store.progress()).isEqualTo(Progress.NONE);
+            assertThat(store.read(LongStream.range(0, 2_000).toArray())).isDeepEqualTo(new byte[2_000][0]);
+        }
     }
 
     @Test
     void aDeletedProfileIsMissedThoughItIsWrittenAgainAndOneRebuildIsEnough() throws Exception {
-        server.cli("del", "tl:count");
         try (var store = open()) {
-            delete("redis.call('DEL', 'tl:' .. string.rep(string.char(0), 8))");
+            delete(FIRST_PROFILE);
             store.write(new long[] {0}, new byte[1][16], sealed(FED));
             assertThatThrownBy(store::someUsers).hasMessageContaining("lost keys");
             assertThat(server.cli("exists", "tl:seal")).startsWith("0");
         }
-        server.cli("set", "other", "1");
         try (var store = open()) {
             store.write(new long[] {1, -1, -2}, new byte[][] {{}, {}, new byte[16]}, sealed(FED));
         }
-        server.cli("del", "other");
         assertThat(progress()).isEqualTo(FED);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void profilesAreCountedAgainAfterAnOlderReleaseHasFedTheStore(int itsFlags) throws Exception {
-        var bare = new WireWriter();
-        Progress.write(bare, FED);
-        String feeds = "redis.call('SET', 'tl:fed', redis.call('GET', 'tl:fed'):sub(1, %d))"
-                .formatted(bare.toBytes().length + itsFlags);
-        server.cli("eval", feeds, "0");
-        server.cli("set", "tl:newcomer", "its own profile.");
+    @Test
+    void anotherProgramsKeyStopsTheFeedUntilItHasGone() throws Exception {
         try (var store = open()) {
-            assertThat(store.progress().winRows()).isEqualTo(FED.winRows());
-            store.write(new long[0], new byte[0][], sealed(FED));
+            server.cli("set", "basket", "1");
+            assertThatThrownBy(store::someUsers).hasMessageContaining("did not write");
+            assertThat(server.cli("exists", "tl:seal")).startsWith("0");
         }
-        server.cli("del", "tl:newcomer");
+        assertThatThrownBy(this::progress).hasMessageContaining("did not write");
+        server.cli("del", "basket");
+        assertThat(progress()).isEqualTo(FED);
+    }
+
+    @Test
+    void aKeyThatComesAsAProfileGoesIsFoundByTheSweep() throws Exception {
+        delete("redis.call('SET', 'basket', '1') " + FIRST_PROFILE);
+        try (var store = open()) {
+            assertThatThrownBy(() -> {
+                        for (int page = 0; page < 10; page++) {
+                            var _ = store.someUsers();
+                        }
+                    })
+                    .hasMessageContaining("lost keys");
+        }
+        assertThatThrownBy(this::progress).hasMessageContaining("did not write");
+        assertThat(server.cli("get", "basket")).startsWith("1");
+        server.cli("del", "basket");
         assertThat(progress()).isEqualTo(Progress.NONE);
+    }
+
+    @Test
+    void aClusterIsRebuiltIfOneBucketGoesBackToBeforeAPruningAndMindsOnlyItsOwnSlots() throws Exception {
+        server.close();
+        server = new ValkeyServer(dir);
+        server.start("--cluster-enabled", "yes", "--cluster-port", "" + server.secondPort);
+        server.cli("cluster", "addslotsrange", "0", "16383");
+        TestCluster.await(
+                "the cluster",
+                Shop.PATIENCE,
+                () -> server.cli("cluster", "info").contains("state:ok"));
+        server.cli("set", "basket", "1");
+        try (var store = open()) {
+            store.write(new long[] {1, 2}, new byte[2][32], sealed(FED));
+            store.prune(new long[] {2}, new byte[1][16]);
+            for (int page = 0; page < 50; page++) {
+                var _ = store.someUsers();
+            }
+        }
+        assertThat(progress()).isEqualTo(FED);
+
+        server.cli("del", "tl{02}pruned");
+        try (var store = open()) {
+            assertThat(store.progress()).isEqualTo(Progress.NONE);
+            assertThat(store.read(new long[] {1, 2})).isDeepEqualTo(new byte[2][0]);
+            server.cli("set", "basket{07}", "1");
+            assertThatThrownBy(store::someUsers).hasMessageContaining("did not write");
+        }
     }
 
     @Test

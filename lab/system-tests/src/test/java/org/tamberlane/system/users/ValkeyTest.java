@@ -20,6 +20,7 @@ class ValkeyTest {
     @Test
     void noFaultOfOneServerLiftsACap() throws Exception {
         try (var store = new ValkeyServer(dir).start();
+                var moved = new ValkeyServer(dir);
                 var guarded = new ValkeyServer(dir);
                 var cluster = up("valkey", store)) {
             Shop shop = open(cluster);
@@ -41,6 +42,17 @@ class ValkeyTest {
             shop.assertTellsApart("once", 0, "new", "frozen");
 
             store.cli("flushall");
+            assertWhole(shop);
+
+            // Open connections stay with the old server, as they do after a change of DNS.
+            moved.start();
+            store.cli("config", "set", "port", "" + store.secondPort);
+            moved.cli("config", "set", "port", "" + store.port);
+            TestCluster.await(
+                    "the new server's seal",
+                    Shop.PATIENCE,
+                    () -> store.cli("exists", "tl:seal").startsWith("1"));
+            Thread.sleep(Shop.PROMISE);
             assertWhole(shop);
 
             store.cli("config", "set", "maxmemory", "1gb", "maxmemory-policy", "allkeys-lru");
@@ -69,7 +81,7 @@ class ValkeyTest {
                                     "profile_store: {address: 'localhost:%d', password_file: secrets/wrong, ca_file: secrets/ca.pem}"
                                             .formatted(guarded.secondPort)));
             awaitLog(cluster, "WRONGPASS");
-            store.kill();
+            moved.kill();
             Files.writeString(fleet, Files.readString(fleet).replace("secrets/wrong", "secrets/right"));
             assertWhole(shop);
         }

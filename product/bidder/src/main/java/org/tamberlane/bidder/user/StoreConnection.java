@@ -36,6 +36,12 @@ public final class StoreConnection {
     /** Lettuce would keep a connection to a machine that has vanished for as long as the kernel does. */
     private static final int MOST_FAILURES = 3;
 
+    /**
+     * A server that answers with no seal for so long, and up to as long again, may no longer be the one that its address leads to.
+     * It is twice a seal's life, so that an election in the ledger makes nobody dial.
+     */
+    private static final long MOST_UNSEALED_NANOS = 2 * Seal.LIFE.toNanos();
+
     /** A call that has not ended by then never will, as its reader was closed under it. */
     static final long LOST_NANOS = 2 * StoreReader.PATIENCE.toNanos();
 
@@ -50,6 +56,9 @@ public final class StoreConnection {
     private volatile @Nullable Lists listsBefore;
     /** Until then a catalog is on its way. */
     private volatile long catalogDueNanos = System.nanoTime();
+
+    /** Only the probing thread uses it. */
+    private boolean saidUnsealed;
 
     /** Where the store is. It is the node itself if no other is named. */
     private record Place(
@@ -160,23 +169,28 @@ public final class StoreConnection {
         return true;
     }
 
-    /** Returns when the fleet file names another, or it is time to dial again. */
+    /** Returns when the fleet file names another, or it has stopped answering. */
     private void keepOpen(Place place, Node<BidderConfig> node) {
-        try (StoreReader opened = place.store == null
-                ? new OwnStoreReader(node.certificate(), place.address, place.node)
-                : new Valkey(place.store)) {
-            try {
-                probe(opened, place, node);
-            } finally {
-                reader = null; // Before it is closed, so that it gets no more questions.
+        for (boolean dials = true; dials; ) {
+            try (StoreReader opened = place.store == null
+                    ? new OwnStoreReader(node.certificate(), place.address, place.node)
+                    : new Valkey(place.store)) {
+                try {
+                    dials = probe(opened, place, node);
+                } finally {
+                    reader = null; // Before it is closed, so that it gets no more questions.
+                }
             }
         }
     }
 
-    private void probe(StoreReader opened, Place place, Node<BidderConfig> node) {
+    /** Returns whether to dial again at once. */
+    private boolean probe(StoreReader opened, Place place, Node<BidderConfig> node) {
         CompletableFuture<Owner> owner = askOwner(opened);
         requireOwn(owner, node);
         reader = opened;
+        long patienceNanos = MOST_UNSEALED_NANOS + ThreadLocalRandom.current().nextLong(MOST_UNSEALED_NANOS);
+        long sealedNanos = System.nanoTime();
         for (int warming = WARMING_PROBES, failures = 0; placeOf(node).equals(Optional.of(place)); ) {
             key = Objects.requireNonNull(node.fleet().userKey()).text();
             // In a cluster, the server that has the owner's key may be down while the others are of use.
@@ -194,12 +208,30 @@ public final class StoreConnection {
                     .join();
             failures = answered ? 0 : failures + 1;
             if (failures == MOST_FAILURES && place.store != null) {
-                return;
+                return false;
+            }
+            if (isSound()) {
+                sealedNanos = System.nanoTime();
+                noteUnsealed(false);
+            } else if (System.nanoTime() - sealedNanos > patienceNanos) {
+                noteUnsealed(true);
+                return true;
             }
             boolean warms = isSound() && warming > 0;
             warming -= warms ? 1 : 0;
             LockSupport.parkNanos(PROBE_GAP.toNanos() / (warms ? 100 : 1));
         }
+        return false;
+    }
+
+    private void noteUnsealed(boolean isUnsealed) {
+        if (isUnsealed && !saidUnsealed) {
+            LOG.warn(
+                    "The store of users has no seal, so the campaigns that need it do not bid. It is dialled anew until it has one");
+        } else if (saidUnsealed && !isUnsealed) {
+            LOG.info("The store of users is sealed again");
+        }
+        saidUnsealed = isUnsealed;
     }
 
     private static CompletableFuture<Owner> askOwner(StoreReader opened) {

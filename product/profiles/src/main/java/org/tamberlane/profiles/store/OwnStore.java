@@ -46,6 +46,16 @@ public final class OwnStore implements Store, LinkListener {
 
     @Override
     public void write(long[] users, byte[][] profiles, State next) {
+        put(users, profiles);
+        state = next;
+    }
+
+    @Override
+    public void prune(long[] users, byte[][] profiles) {
+        put(users, profiles);
+    }
+
+    private void put(long[] users, byte[][] profiles) {
         for (int i = 0; i < users.length; i++) {
             Long2ObjectOpenHashMap<byte[]> table = tableOf(users[i]);
             synchronized (table) {
@@ -56,7 +66,6 @@ public final class OwnStore implements Store, LinkListener {
                 }
             }
         }
-        state = next;
     }
 
     @Override

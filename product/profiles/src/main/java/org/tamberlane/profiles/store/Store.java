@@ -40,7 +40,10 @@ public interface Store extends AutoCloseable {
         write(users, profiles, state);
     }
 
-    /** The next thousand or so, going round for ever. Throws if the store has lost profiles. */
+    /** Writes profiles that lose the wins of another id's erasure. No later write outlasts these, unless the store is then emptied. */
+    void prune(long[] users, byte[][] profiles) throws IOException;
+
+    /** The next thousand or so, going round for ever. Throws if the store has lost profiles, or has keys that could hide that. */
     long[] someUsers() throws IOException, InterruptedException;
 
     @Override

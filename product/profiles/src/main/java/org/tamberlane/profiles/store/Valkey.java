@@ -60,6 +60,7 @@ public final class Valkey implements StoreReader {
     static final String OWNER = "owner";
     static final String COUNT = "count";
     static final String CATALOG = "lists";
+    static final String PRUNED = "pruned";
 
     private final DefaultEventLoopGroupProvider loops = new DefaultEventLoopGroupProvider(1);
     private final ScheduledExecutorService thread =
@@ -71,6 +72,7 @@ public final class Valkey implements StoreReader {
             .build();
     private final List<AbstractRedisClient> clients = new ArrayList<>();
     private final List<byte[]> prefixes;
+    private final RedisURI firstUri;
     final RedisClusterAsyncCommands<byte[], byte[]> commands;
 
     /** Blocks until it has connected, and throws if it can't. */
@@ -79,6 +81,7 @@ public final class Valkey implements StoreReader {
             List<RedisURI> uris = config.addresses().stream()
                     .map(address -> uri(address, config))
                     .toList();
+            firstUri = uris.getFirst();
             ClientOptions options = options(config);
             RedisClusterAsyncCommands<byte[], byte[]> single =
                     uris.size() == 1 ? connectUnlessCluster(uris.getFirst(), options) : null;
@@ -156,6 +159,18 @@ public final class Valkey implements StoreReader {
     CompletableFuture<byte[]> get(int bucket, String name) {
         return commands.get(key(bucket, name))
                 .toCompletableFuture()
+                .thenApply(value -> Objects.requireNonNullElse(value, NOTHING));
+    }
+
+    /** As a new connection finds it, since an open one outlives a move of the address. A cluster tells of its own moves. */
+    CompletableFuture<byte[]> getAnew(String name) {
+        if (!(clients.getFirst() instanceof RedisClient single)) {
+            return get(0, name);
+        }
+        return single.connectAsync(ByteArrayCodec.INSTANCE, firstUri)
+                .toCompletableFuture()
+                .thenCompose(connection ->
+                        connection.async().get(key(0, name)).whenComplete((_, _) -> connection.closeAsync()))
                 .thenApply(value -> Objects.requireNonNullElse(value, NOTHING));
     }
 

@@ -7,21 +7,30 @@ import io.lettuce.core.KeyScanCursor;
 import io.lettuce.core.ScanArgs;
 import io.lettuce.core.ScanCursor;
 import io.lettuce.core.ScriptOutputType;
+import io.lettuce.core.cluster.SlotHash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -74,11 +83,7 @@ public final class ValkeyStore implements Store {
               if #key == #KEYS[1] - #'token' + 8 then gained = gained + (stays and 1 or 0) - redis.call('EXISTS', key) end
               if stays then redis.call('SET', key, ARGV[i]) else redis.call('DEL', key) end
             end
-            if ARGV[2] ~= '' then
-              redis.call('SET', KEYS[2], ARGV[2])
-            elseif gained ~= 0 and redis.call('EXISTS', KEYS[2]) == 1 then
-              redis.call('INCRBY', KEYS[2], gained)
-            end
+            if gained ~= 0 and redis.call('EXISTS', KEYS[2]) == 1 then redis.call('INCRBY', KEYS[2], gained) end
             if #ARGV > #KEYS + 1 then redis.call('PEXPIREAT', KEYS[#KEYS], ARGV[#KEYS + 1]) end
             local now = redis.call('TIME')
             return now[1] * 1000 + math.floor(now[2] / 1000)
@@ -90,10 +95,25 @@ public final class ValkeyStore implements Store {
     /** A rebuild waits until no canary has gone for this long, since a deletion that goes on would take its first profiles. */
     private static final Duration QUIET = Duration.ofSeconds(3);
 
+    private static final Duration ADDRESS_CHECKS_GAP = Duration.ofSeconds(5);
+
+    /** The next seal waits for that check, so one that takes longer is passed over. */
+    private static final long ADDRESS_CHECK_MILLIS = 200;
+
+    private static final String LOST_KEYS = "the store has lost keys, and must be rebuilt";
+
     private final Valkey valkey;
     private final byte[] feeder;
     private final Owner fleet;
     private final List<Bucket> buckets = new ArrayList<>();
+
+    /** Those that are no profiles. */
+    private final Set<ByteBuffer> ownKeys = new HashSet<>();
+
+    /** In a cluster, only the keys in these are counted. */
+    private final IntSet slots = new IntOpenHashSet();
+
+    private long addressCheckedNanos = System.nanoTime();
     private ScanCursor cursor = ScanCursor.INITIAL;
     private int nextChecked;
     private volatile boolean lackedRoom;
@@ -111,19 +131,20 @@ public final class ValkeyStore implements Store {
             this.token = token;
         }
 
+        /** An empty value deletes them. */
+        CompletableFuture<Void> set(byte[] value, String... names) {
+            return write(
+                    WRITE_ANYWAY,
+                    new ArrayList<>(Stream.of(names)
+                            .map(name -> valkey.key(number, name))
+                            .toList()),
+                    new ArrayList<>(Collections.nCopies(names.length, value)));
+        }
+
         /** A value after those of the keys is when the last key expires. */
         CompletableFuture<Void> write(String script, List<byte[]> keys, List<byte[]> values) {
-            return write(script, Valkey.NOTHING, keys, values);
-        }
-
-        CompletableFuture<Void> setCount(long profiles) {
-            return write(
-                    WRITE_ANYWAY, Long.toString(profiles).getBytes(US_ASCII), new ArrayList<>(), new ArrayList<>());
-        }
-
-        private CompletableFuture<Void> write(String script, byte[] count, List<byte[]> keys, List<byte[]> values) {
             keys.addFirst(valkey.key(number, Valkey.COUNT));
-            values.addFirst(count);
+            values.addFirst(Valkey.NOTHING);
             byte[] next = UUID.randomUUID().toString().getBytes(US_ASCII);
             keys.addFirst(valkey.key(number, Valkey.TOKEN));
             values.addFirst(next);
@@ -156,15 +177,18 @@ public final class ValkeyStore implements Store {
             while (isLosingKeys()) {
                 Thread.sleep(QUIET);
             }
-            dropStaleCounts();
-            var _ = isShort();
+            boolean hasLostKeys = surpluses().contains(-1L);
             for (int number = 0; number < valkey.buckets(); number++) {
                 var bucket = new Bucket(number, await(valkey.get(number, Valkey.TOKEN)));
-
-                await(bucket.write(WRITE_ANYWAY, new ArrayList<>(), new ArrayList<>()));
+                await(bucket.set(Valkey.NOTHING));
                 buckets.add(bucket);
+                LossCheck.ownKeys(valkey, number).map(ByteBuffer::wrap).forEach(ownKeys::add);
+                slots.add(SlotHash.getSlot(valkey.key(number, Valkey.TOKEN)));
             }
-            countProfiles();
+            if (hasLostKeys || hasLostPruning()) {
+                empty();
+            }
+            requireExactCount();
         } catch (IOException | InterruptedException | RuntimeException e) {
             valkey.close();
             throw e;
@@ -176,16 +200,9 @@ public final class ValkeyStore implements Store {
         List<Progress> each = new ArrayList<>();
         for (Bucket bucket : buckets) {
             byte[] bytes = await(valkey.get(bucket.number, Valkey.PROGRESS));
-            each.add(bytes.length == 0 ? Progress.NONE : decode(bytes));
+            each.add(bytes.length == 0 ? Progress.NONE : Progress.read(new WireReader(bytes)));
         }
         return each.stream().reduce(Progress::least).orElseThrow();
-    }
-
-    /** 0.3.0-beta.2 wrote no flag and left no entry for an erasure, so its store is given them all again. */
-    private static Progress decode(byte[] bytes) {
-        var in = new WireReader(bytes);
-        Progress stored = Progress.read(in);
-        return in.atEnd() ? new Progress(stored.epoch(), stored.winRows(), 0, stored.serial(), stored.page()) : stored;
     }
 
     @Override
@@ -216,7 +233,21 @@ public final class ValkeyStore implements Store {
         writeBy(WRITE_ANYWAY, users, profiles, state);
     }
 
+    /** Each bucket then notes it, so that one which goes back to before it can be told from the rest. */
+    @Override
+    public void prune(long[] users, byte[][] profiles) throws IOException {
+        writeProfiles(WRITE_ANYWAY, users, profiles);
+        byte[] mark = UUID.randomUUID().toString().getBytes(US_ASCII);
+        onEachBucket(bucket -> bucket.set(mark, Valkey.PRUNED));
+    }
+
     private void writeBy(String script, long[] users, byte[][] profiles, State state) throws IOException {
+        writeProfiles(script, users, profiles);
+        onEachBucket(bucket -> write(bucket, state));
+        written = state.catalog();
+    }
+
+    private void writeProfiles(String script, long[] users, byte[][] profiles) throws IOException {
         claim();
         lackedRoom = false;
         inSmallCommands(
@@ -232,29 +263,29 @@ public final class ValkeyStore implements Store {
         if (lackedRoom) {
             throw new FullException();
         }
-        await(CompletableFuture.allOf(
-                buckets.stream().map(bucket -> write(bucket, state)).toArray(CompletableFuture<?>[]::new)));
-        written = state.catalog();
     }
 
     @Override
     public long[] someUsers() throws IOException, InterruptedException {
+        requireSameAddress();
         nextChecked = (nextChecked + 1) % buckets.size();
-        LossCheck.Finding finding = await(LossCheck.run(valkey, nextChecked, false));
+        LossCheck.Finding finding = await(LossCheck.run(valkey, nextChecked));
         if (finding != LossCheck.Finding.WHOLE) {
             // This takes the other buckets' seals too, if they have lost keys.
             if (isLosingKeys() || finding == LossCheck.Finding.LOSING) {
                 Thread.sleep(QUIET);
             }
-            throw new IOException("the store has lost keys, and must be rebuilt");
+            throw new IOException(LOST_KEYS);
         }
-        if (isShort()) {
-            throw new IOException("the store has lost keys, and must be rebuilt");
-        }
-        KeyScanCursor<byte[]> page =
-                await(valkey.commands.scan(cursor, ScanArgs.Builder.limit(500)).toCompletableFuture());
+        KeyScanCursor<byte[]> page = scan(cursor, 500);
         cursor = page.isFinished() ? ScanCursor.INITIAL : page;
-        return page.getKeys().stream().flatMapToLong(valkey::userOf).toArray();
+        requireExactCount();
+        if (page.getKeys().stream()
+                .anyMatch(this::isCountedStranger)) { // The count is right, so it stands in for a profile.
+            unseal();
+            throw new IOException(LOST_KEYS);
+        }
+        return usersIn(page);
     }
 
     @Override
@@ -282,61 +313,90 @@ public final class ValkeyStore implements Store {
         }
     }
 
-    private boolean isShort() throws IOException {
-        return await(IntStream.range(0, valkey.buckets())
-                .mapToObj(number -> LossCheck.isShort(valkey, number))
-                .reduce((one, other) -> one.thenCombine(other, Boolean::logicalOr))
-                .orElseThrow());
-    }
-
-    /** An older release may have fed the store since it was counted. */
-    private void dropStaleCounts() throws IOException {
-        for (int number = 0; number < valkey.buckets(); number++) {
-            if (!isOfCountingFeeder(await(valkey.get(number, Valkey.PROGRESS)))) {
-                var _ = await(
-                        valkey.commands.del(valkey.key(number, Valkey.COUNT)).toCompletableFuture());
-            }
+    /** Bidders that dial anew would otherwise find a store that nobody feeds. */
+    private void requireSameAddress() throws IOException {
+        if (System.nanoTime() - addressCheckedNanos < ADDRESS_CHECKS_GAP.toNanos()) {
+            return;
+        }
+        addressCheckedNanos = System.nanoTime();
+        byte[] token = buckets.getFirst().token;
+        byte[] found = await(valkey.getAnew(Valkey.TOKEN)
+                .exceptionally(_ -> token)
+                .completeOnTimeout(token, ADDRESS_CHECK_MILLIS, TimeUnit.MILLISECONDS));
+        if (!Arrays.equals(found, token)) {
+            throw new IOException("the store was emptied, or its address now leads to another server");
         }
     }
 
-    /** Such a feeder ends its progress in a second flag. */
-    private static boolean isOfCountingFeeder(byte[] progress) {
-        if (progress.length == 0) {
-            return false;
+    private void requireExactCount() throws IOException {
+        List<Long> surpluses = surpluses();
+        if (surpluses.contains(-1L)) {
+            throw new IOException(LOST_KEYS);
         }
-        var in = new WireReader(progress);
-        var _ = Progress.read(in);
-        if (!in.atEnd()) {
-            var _ = in.flag();
+        if (surpluses.stream().anyMatch(surplus -> surplus > 0)) {
+            throw new IOException(
+                    "the store has keys that this node did not write, and each could hide a lost profile; "
+                            + "delete them, or give the region a store of its own");
         }
-        return !in.atEnd();
     }
 
-    /** For the buckets that are new, have lost some, or were fed by an older release. */
-    private void countProfiles() throws IOException {
-        List<Bucket> uncounted = new ArrayList<>();
+    private List<Long> surpluses() throws IOException {
+        List<CompletableFuture<Long>> counts = IntStream.range(0, valkey.buckets())
+                .mapToObj(number -> LossCheck.surplus(valkey, number))
+                .toList();
+        await(CompletableFuture.allOf(counts.toArray(CompletableFuture<?>[]::new)));
+        return counts.stream().map(CompletableFuture::join).toList();
+    }
+
+    private boolean isCountedStranger(byte[] key) {
+        return valkey.userOf(key).findAny().isEmpty()
+                && !ownKeys.contains(ByteBuffer.wrap(key))
+                && (buckets.size() == 1 || slots.contains(SlotHash.getSlot(key)));
+    }
+
+    private boolean hasLostPruning() throws IOException {
+        Set<ByteBuffer> marks = new HashSet<>();
         for (Bucket bucket : buckets) {
-            if (await(valkey.get(bucket.number, Valkey.COUNT)).length == 0) {
-                uncounted.add(bucket);
-            }
+            marks.add(ByteBuffer.wrap(await(valkey.get(bucket.number, Valkey.PRUNED))));
         }
-        var counts = new long[buckets.size()];
-        for (ScanCursor next = ScanCursor.INITIAL; !uncounted.isEmpty() && !next.isFinished(); ) {
-            claim();
-            KeyScanCursor<byte[]> page = await(
-                    valkey.commands.scan(next, ScanArgs.Builder.limit(10_000)).toCompletableFuture());
-            page.getKeys().stream().flatMapToLong(valkey::userOf).forEach(user -> counts[valkey.bucketOf(user)]++);
+        return marks.size() > 1;
+    }
+
+    /**
+     * A lost profile had the only links to its wins under other ids, so no erasure could reach those. The counts come back last,
+     * so a node that dies meanwhile starts this again.
+     */
+    private void empty() throws IOException {
+        unseal();
+        for (ScanCursor next = ScanCursor.INITIAL; !next.isFinished(); ) {
+            KeyScanCursor<byte[]> page = scan(next, 10_000);
+            long[] users = usersIn(page);
+            writeProfiles(WRITE_ANYWAY, users, new byte[users.length][0]);
             next = page;
         }
-        for (Bucket bucket : uncounted) {
-            await(bucket.setCount(counts[bucket.number]));
-        }
+        onEachBucket(bucket -> bucket.set("0".getBytes(US_ASCII), Valkey.COUNT));
+    }
+
+    private void unseal() throws IOException {
+        onEachBucket(bucket -> bucket.set(Valkey.NOTHING, Valkey.COUNT, Valkey.PROGRESS, Valkey.SEAL, Valkey.PRUNED));
+    }
+
+    private KeyScanCursor<byte[]> scan(ScanCursor from, int keys) throws IOException {
+        return await(valkey.commands.scan(from, ScanArgs.Builder.limit(keys)).toCompletableFuture());
+    }
+
+    private long[] usersIn(KeyScanCursor<byte[]> page) {
+        return page.getKeys().stream().flatMapToLong(valkey::userOf).toArray();
+    }
+
+    private void onEachBucket(Function<Bucket, CompletableFuture<?>> command) throws IOException {
+        await(CompletableFuture.allOf(buckets.stream().map(command).toArray(CompletableFuture<?>[]::new)));
     }
 
     private boolean isLosingKeys() throws IOException {
         boolean isLosing = false;
         for (int number = 0; number < valkey.buckets(); number++) {
-            isLosing |= await(LossCheck.run(valkey, number, buckets.isEmpty())) == LossCheck.Finding.LOSING;
+            isLosing |= await(LossCheck.run(valkey, number)) == LossCheck.Finding.LOSING;
         }
         return isLosing;
     }
@@ -348,7 +408,7 @@ public final class ValkeyStore implements Store {
         var keys = new ArrayList<>(
                 List.of(valkey.key(bucket.number, Valkey.PROGRESS), valkey.key(bucket.number, Valkey.SEAL)));
         var values = new ArrayList<>(List.of(
-                progress.flag(true).flag(true).toBytes(),
+                progress.flag(true).flag(true).toBytes(), // Without them, 0.3.0-beta.3 would count its profiles again.
                 state.seal().encode(),
                 Long.toString(expiryMillis).getBytes(US_ASCII)));
         if (bucket.number == 0 && !state.catalog().equals(written)) {
