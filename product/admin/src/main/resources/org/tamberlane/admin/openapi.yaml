@@ -1181,7 +1181,7 @@ components:
         required: [impressions, per]
         properties:
           impressions: {type: integer, minimum: 1, maximum: 1000}
-          per: {type: string, pattern: "^[0-9]+[smhd]$", description: A rolling time from 10s to 30d}
+          per: {type: string, pattern: "^[0-9]+[smhd]$", description: A rolling time from 10s to 30d and no longer than win_retention}
     Audience:
       type: object
       additionalProperties: false

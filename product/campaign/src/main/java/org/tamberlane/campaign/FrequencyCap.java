@@ -1,6 +1,8 @@
 package org.tamberlane.campaign;
 
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /**
@@ -11,9 +13,18 @@ import java.util.regex.Pattern;
  */
 public record FrequencyCap(int impressions, String per, String group) {
     public static final Pattern DURATION = Pattern.compile("\\d{1,9}[smhd]");
+    public static final Duration LONGEST = Duration.ofDays(30);
 
     public Duration duration() {
         return Duration.parse((per.endsWith("d") ? "P" : "PT") + per);
+    }
+
+    /** Zero if there are none. */
+    public static Duration longestOf(List<FrequencyCap> caps) {
+        return caps.stream()
+                .map(FrequencyCap::duration)
+                .max(Comparator.naturalOrder())
+                .orElse(Duration.ZERO);
     }
 
     /** Under which a {@link Profile} lists the wins that it counts. */

@@ -77,6 +77,9 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion, A
             throw new InvalidFieldException(
                     "advertiser", "cannot change; it is '" + stored.outline().advertiser() + "'");
         }
+        if (stored == null || !CampaignCodec.sameDetails(stored.offer(), wanted.offer())) {
+            CapLengths.requireRetained(rulesOf(stored).caps(), rulesOf(wanted).caps(), shards);
+        }
         if (wanted.offer().length > MAX_CAMPAIGN_MIB << 20) {
             throw new Problem(Status.TOO_LARGE, "the campaign is larger than " + MAX_CAMPAIGN_MIB + " MiB");
         }

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.campaigns.CapLengths;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.EditKeys;
 import org.tamberlane.admin.http.Fence;
@@ -92,6 +93,10 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
                 isRead = write.parts().isEmpty();
                 GroupJson.requireReadable(
                         texts(write.group()), texts(stored), () -> shards.haveFormat(Format.LONG_NAMES));
+                CapLengths.requireRetained(
+                        stored == null ? List.of() : stored.caps(),
+                        write.group().caps(),
+                        shards);
                 requireRoom(stored, write.group(), attempt > 0);
                 requireMembersInZone(stored, write, attempt > 0);
             } catch (Problem | InvalidFieldException refusal) {

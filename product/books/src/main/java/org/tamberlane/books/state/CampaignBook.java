@@ -21,7 +21,9 @@ import org.tamberlane.books.report.OrderOfDays;
 import org.tamberlane.books.report.Refused;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.FrequencyCap;
 import org.tamberlane.campaign.GroupId;
+import org.tamberlane.campaign.UserRules;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.message.Definition;
@@ -146,6 +148,15 @@ public final class CampaignBook extends Page {
             offer = each.group().concernsBidders() ? CampaignCodec.within(offer, each.group()) : offer;
         }
         return new Definition(definition.sequence(), number(), offer, terms.advertiser());
+    }
+
+    /** Its own and its groups'. It steps over all of the offer's targeting. */
+    public List<FrequencyCap> caps() {
+        UserRules rules = CampaignCodec.decodeUserRules(definition.offer());
+        for (GroupBook each : groups()) {
+            rules = rules.within(each.group());
+        }
+        return rules.caps();
     }
 
     public OrderOfDays orderOfDays() {

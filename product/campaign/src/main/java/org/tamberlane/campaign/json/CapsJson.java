@@ -54,7 +54,7 @@ final class CapsJson {
     private static String per(Value value) {
         String per = value.matching(FrequencyCap.DURATION, PER);
         Duration duration = new FrequencyCap(1, per, "").duration();
-        if (duration.toSeconds() < 10 || duration.compareTo(Duration.ofDays(30)) > 0) {
+        if (duration.toSeconds() < 10 || duration.compareTo(FrequencyCap.LONGEST) > 0) {
             throw value.mustBe(PER);
         }
         return per;

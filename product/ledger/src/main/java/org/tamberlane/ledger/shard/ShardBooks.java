@@ -25,9 +25,11 @@ import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.snapshot.Snapshot;
+import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.CampaignNumbers;
 import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.books.wins.WinRows;
+import org.tamberlane.campaign.FrequencyCap;
 import org.tamberlane.consensus.gate.Origin;
 import org.tamberlane.consensus.storage.DiskWaits;
 import org.tamberlane.consensus.storage.ReplicatedState;
@@ -242,12 +244,38 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         boolean stillAwaitsRestore = awaitsRestore;
         long retentionMillis =
                 withBooks(now -> now.state().timeline().settings().winRetentionMillis());
+        List<CampaignBook> campaigns = retentionMillis == 0 || retentionMillis >= FrequencyCap.LONGEST.toMillis()
+                ? List.of()
+                : withBooks(now -> List.copyOf(now.state().campaigns()));
         return out -> {
             writeHeader(out, capture.winLogEnd(), stillAwaitsRestore);
             capture.books().writeTo(out);
             history.syncAndExpire(capture.historyStart());
-            winLog.syncAndExpire(retentionMillis == 0 ? 0 : capture.reachedWallMillis() - retentionMillis);
+            winLog.syncAndExpire(
+                    retentionMillis == 0 ? 0 : capture.reachedWallMillis() - keptMillis(retentionMillis, campaigns));
         };
+    }
+
+    /** A retention below a cap's {@code per} is not followed, since the next rebuild of a store would lift that cap. */
+    private long keptMillis(long retentionMillis, List<CampaignBook> campaigns) {
+        long keptMillis = retentionMillis;
+        String keeper = null;
+        for (CampaignBook campaign : campaigns) {
+            long capMillis =
+                    FrequencyCap.longestOf(withBooks(_ -> campaign.caps())).toMillis();
+            if (capMillis > keptMillis) {
+                keptMillis = capMillis;
+                keeper = withBooks(_ -> campaign.terms().id());
+            }
+        }
+        if (keeper != null) {
+            LOG.warn(
+                    "Shard {} refuses its win_retention, and keeps wins for the {} hours that a frequency cap on the campaign '{}' counts. Shorten that cap, or raise win_retention",
+                    shard,
+                    Math.ceilDiv(keptMillis, TimeUnit.HOURS.toMillis(1)),
+                    keeper);
+        }
+        return keptMillis;
     }
 
     @Override

@@ -169,8 +169,9 @@ public final class Valkey implements StoreReader {
         }
         return single.connectAsync(ByteArrayCodec.INSTANCE, firstUri)
                 .toCompletableFuture()
-                .thenCompose(connection ->
-                        connection.async().get(key(0, name)).whenComplete((_, _) -> connection.closeAsync()))
+                .thenCompose(connection -> connection.async().get(key(0, name)).whenComplete((_, _) -> {
+                    var _ = connection.closeAsync();
+                }))
                 .thenApply(value -> Objects.requireNonNullElse(value, NOTHING));
     }
 
