@@ -6,14 +6,17 @@
 
 import ctypes
 import fcntl
+import multiprocessing
 import os
 import queue
 import re
+import select
 import struct
 import subprocess
 import sys
 import threading
 import time
+from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
@@ -24,6 +27,7 @@ from lib.cluster import Cluster, Node, local_cluster
 from wire_tools import Wire, port_of
 
 BALANCER, NEAR, FAR = "10.1.0.1", "10.2.0.2", "10.3.0.2"
+MIRRORED = "10.9.0.2"
 BIDS, NOTICES = 8080, 8081
 FAR_ROUND_TRIP_S = 0.08
 SHIPPED = Path("deploy/load-balancer")
@@ -86,6 +90,27 @@ def delay(source: int, sink: int) -> None:
 
     for work in (take, give):
         threading.Thread(target=work, daemon=True).start()
+
+
+def mirror(device: int, one_way_s: float, parent: int) -> None:
+    """Returns each packet a little later, with its addresses swapped."""
+    on_the_way = deque()
+    while os.getppid() == parent:
+        wait_s = max(0, on_the_way[0][0] - time.monotonic()) if on_the_way else 0.2
+        if select.select([device], [], [], wait_s)[0] and (packet := os.read(device, 2048))[0] >> 4 == 4:
+            on_the_way.append((time.monotonic() + one_way_s, packet[:12] + packet[16:20] + packet[12:16] + packet[20:]))
+        while on_the_way and on_the_way[0][0] <= time.monotonic():
+            os.write(device, on_the_way.popleft()[1])
+
+
+def lay_mirror(round_trip_s: float) -> None:
+    """Makes MIRRORED an address of this namespace itself, at a distance."""
+    here = os.getpid()
+    device = tunnel(here, "far")
+    shell(here, "ip link set lo up; ip address add 10.9.0.1/24 dev far; ip link set far up txqueuelen 10000")
+    multiprocessing.get_context("fork").Process(
+        target=mirror, args=(device, round_trip_s / 2, here), daemon=True
+    ).start()
 
 
 @dataclass

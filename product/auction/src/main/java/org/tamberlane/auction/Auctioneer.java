@@ -42,6 +42,12 @@ public final class Auctioneer {
     /** For all the ads of one answer. */
     private static final int MOST_AD_BYTES = 1 << 20;
 
+    /** About what a bid's ids and notice URLs add to its ad. */
+    private static final int BYTES_AROUND_AD = 512;
+
+    /** Any sound connection sends this much at once. */
+    private static final int SMALL_ANSWER_BYTES = 4 * 1024;
+
     private final BidRequest request = new BidRequest();
     private final Opportunity opportunity;
     private final Bid[] bids = new Bid[Limits.IMPS];
@@ -221,6 +227,13 @@ public final class Auctioneer {
         return imp.floor.inDollars() ? NoBidReason.BILLING_ID : NoBidReason.CURRENCY;
     }
 
+    /** An ad that is too large gives way to a smaller one, or it would turn the whole answer into a no-bid. */
+    private boolean hasRoomFor(long bytesOfAd) {
+        long answerBytes = adBytes + bytesOfAd + (bidCount + 1L) * BYTES_AROUND_AD;
+        return answerBytes <= SMALL_ANSWER_BYTES
+                || (adBytes + bytesOfAd <= MOST_AD_BYTES && buyer.canDeliver((int) answerBytes));
+    }
+
     /** Bids on the selected imp and returns null, or says why not. */
     private @Nullable NoBidReason auction(int imp, Bid bid) {
         NoBidReason reason = NoBidReason.NO_FUNDED_MATCH;
@@ -252,7 +265,7 @@ public final class Auctioneer {
                 continue;
             }
             long bytes = bid.adBytes();
-            if (adBytes + bytes > MOST_AD_BYTES) {
+            if (!hasRoomFor(bytes)) {
                 bid.fit.ruleOutCreative();
                 work.add(bytes / MOST_AD_BYTES * BYTES_PER_WORK);
                 reason = NoBidReason.TOO_COSTLY;

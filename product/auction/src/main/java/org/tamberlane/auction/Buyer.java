@@ -43,6 +43,11 @@ public interface Buyer {
     /** Whether this request has had its time, so that its remaining imps get no bid. Asked only during a costly request. */
     boolean isOutOfTime();
 
+    /** Whether an answer of about this size would reach the exchange in time. Asked only of large ones. */
+    default boolean canDeliver(int answerBytes) {
+        return true;
+    }
+
     /** Reads the memory that a bid of this campaign would need, so that its cache misses overlap the index's. Returns any number. */
     default long fetch(int slot) {
         return 0;

@@ -23,6 +23,16 @@ class CostlyCampaignsTest {
     }
 
     @Test
+    void anAdThatCannotArriveInTimeGivesWayToOneThatCan() {
+        Market market = Market.withCreative(BANNER.replace("<img src=x>", "x".repeat(20_000)))
+                .add("small", "1", "", BANNER);
+        assertThat(market.answer(BANNER_IMP, "")).isEqualTo("c");
+
+        market.deliverableBytes = 14_000;
+        assertThat(market.answer(BANNER_IMP, "")).isEqualTo("small");
+    }
+
+    @Test
     void billingMacrosAndRepeatedAssetsCountTowardsIt() {
         Market macros = Market.withCreative(BANNER.replace("<img src=x>", Creative.BILLING_MACRO.repeat(2_600)));
         assertThat(macros.answer(BANNER_IMP, "")).isEqualTo("TOO_COSTLY");

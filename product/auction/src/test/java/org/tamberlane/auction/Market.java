@@ -53,6 +53,7 @@ final class Market implements Buyer, Reservation {
     final List<Long> askedCpmNanoUsd = new ArrayList<>();
     final List<Long> reservedNanoUsd = new ArrayList<>();
     final Map<String, Integer> funnel = new TreeMap<>();
+    int deliverableBytes = Integer.MAX_VALUE;
     ExchangeSettings exchange = ExchangeSettings.standard("default", false);
     long leastCpmNanoUsd;
     /** By format. */
@@ -220,6 +221,11 @@ final class Market implements Buyer, Reservation {
     @Override
     public Rates rates() {
         return rates;
+    }
+
+    @Override
+    public boolean canDeliver(int answerBytes) {
+        return answerBytes <= deliverableBytes;
     }
 
     @Override

@@ -204,6 +204,11 @@ final class AnswerQueue implements Responder {
     }
 
     @Override
+    public long sendDelayNanos(int bytes) {
+        return socket.sendDelayNanos(bytes);
+    }
+
+    @Override
     public void allow(long nanos) {
         worker().gathering.allow(nanos);
     }

@@ -12,6 +12,9 @@ public interface Responder {
     /** The shortest of late between this machine and the client, or zero if the kernel does not know. */
     long roundTripNanos();
 
+    /** How long TCP would hold back the end of an answer of so many bytes. It passes any deadline if nothing says how long. */
+    long sendDelayNanos(int bytes);
+
     /** Says how long after its arrival this request had to be answered, which bounds the worker's naps. */
     void allow(long nanos);
 
@@ -24,8 +27,8 @@ public interface Responder {
     void send(Answer answer);
 
     /**
-     * Answers 200 with the first {@code length} bytes of {@code json}, which are copied. If the deadline passes first, or the
-     * socket can't take them all at once, it answers 204 instead. {@link RequestHandler#settle} hears which, once and with this
+     * Answers 200 with the first {@code length} bytes of {@code json}, which are copied. If their end can't be shown to
+     * leave by the deadline, it answers 204 instead. {@link RequestHandler#settle} hears which, once and with this
      * tag, before the worker next polls and even if this throws.
      */
     void sendBefore(long deadlineNanos, byte[] json, int length, int tag);

@@ -204,7 +204,8 @@ class ConnectionEndTest extends ListenerRig {
         }
         await(() -> listener.connections() < 70);
 
-        assertThat(keyed.send("x").read().body()).hasSize(2 << 20);
+        assertThat(keyed.send("x").read().status()).isIn(200, 204);
+        assertThat(echoedLengths).containsExactly(2 << 20);
         unknown.send(WIN.substring(100) + WIN.repeat(WINS));
         await(() -> wins.get() == WINS + 1);
     }

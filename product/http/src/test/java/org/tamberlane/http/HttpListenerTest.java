@@ -427,9 +427,31 @@ class HttpListenerTest extends ListenerRig {
     @Test
     void deliversAResponseLargerThanANewSocketTakesAtOnce() throws Exception {
         String large = "0123456789".repeat(25_000);
-        RawClient client = connect();
-        assertThat(client.send(echo(large)).read().body().equals(large)).isTrue();
+        RawClient client = connectWithWindowFor(large);
         assertThat(client.send(echo("a")).read().body()).isEqualTo("a");
+    }
+
+    @Test
+    void aResponseThatWouldWaitForItsReaderIsANoBid() throws Exception {
+        RawClient client = connect();
+        client.socket.setReceiveBufferSize(32 * 1024);
+        assertThat(client.send(echo("x".repeat(250_000))).read().status()).isEqualTo(204);
+        assertThat(outcomes.take()).isFalse();
+        assertThat(client.send(echo("a")).read().body()).isEqualTo("a");
+    }
+
+    /** A client's kernel widens its window as it reads. It has been sent this body whole. */
+    private RawClient connectWithWindowFor(String body) throws Exception {
+        RawClient client = connect();
+        client.socket.setReceiveBufferSize(2 * body.length());
+        assumeTrue(client.socket.getReceiveBufferSize() >= 2 * body.length(), "net.core.rmem_max is too small");
+        Response echoed = client.send(echo(body)).read();
+        for (int i = 0; i < 20 && echoed.status() == 204; i++) {
+            client.send(post("/large", "", "")).readBytes(LARGE.bytes(false).length);
+            echoed = client.send(echo(body)).read();
+        }
+        assertThat(echoed.body().equals(body)).as("the response came whole").isTrue();
+        return client;
     }
 
     @Test
@@ -707,7 +729,7 @@ class HttpListenerTest extends ListenerRig {
     @Test
     void aLargeResponseThatIsCancelledAfterEncryptionIsANoBid() throws Exception {
         assumeTrue(https, "this case is only for HTTPS");
-        RawClient client = connect();
+        RawClient client = connectWithWindowFor("x".repeat(MEGABYTE.length));
         // The deadlines rise by steps that are shorter than the encryption takes, so some fall inside it.
         for (int micros = 0; micros < 4_000; micros += 50) {
             assertThat(client.send(post("/hurry?" + micros, "", "")).read().status())

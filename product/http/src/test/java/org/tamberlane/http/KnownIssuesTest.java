@@ -16,23 +16,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(60)
 class KnownIssuesTest extends ListenerRig {
     @Test
-    void aBidThatTheKernelHasTakenDoesNotLeaveLate() throws Exception {
-        int deadlineMillis = 10 * SHORT_DEADLINE_MILLIS;
-        String large = "x".repeat(250_000);
-        RawClient client = connect();
-        client.socket.setReceiveBufferSize(32 * 1024);
-        client.send(post("/echo/" + deadlineMillis, "", large));
-        boolean sent = outcomes.take();
-        Thread.sleep(deadlineMillis);
-        int arrivedBytes = client.socket.getInputStream().available();
-        // A stall of the whole deadline would show nothing.
-        if (sent) {
-            assertThat(client.read().body()).isEqualTo(large);
-            expectToFail(() -> assertThat(arrivedBytes).isGreaterThan(large.length()));
-        }
-    }
-
-    @Test
     void moreThanAThreadCanRefuseIsAnsweredInTime() throws Exception {
         int requests = 4 * SHORT_DEADLINE_MILLIS; // Each takes half a millisecond.
         long startNanos = System.nanoTime();

@@ -63,6 +63,7 @@ abstract class ListenerRig {
     final AtomicInteger served = new AtomicInteger();
     final AtomicInteger shed = new AtomicInteger();
     final BlockingQueue<Integer> bodyLengths = new LinkedBlockingQueue<>();
+    final BlockingQueue<Integer> echoedLengths = new LinkedBlockingQueue<>();
     final BlockingQueue<RefusedLine> refusedLines = new LinkedBlockingQueue<>();
     final AtomicInteger wins = new AtomicInteger();
     final AtomicInteger patientHandled = new AtomicInteger();
@@ -198,6 +199,7 @@ abstract class ListenerRig {
             ByteBuffer body = request.body();
             var json = new byte[body.remaining()];
             body.get(json);
+            echoedLengths.add(json.length);
             responder.sendBefore(responder.arrivalNanos() + allowedNanos, json, json.length, 0);
         }
 

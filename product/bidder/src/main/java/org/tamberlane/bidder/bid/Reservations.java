@@ -21,6 +21,7 @@ import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.wallet.FundingState;
 import org.tamberlane.escrow.wallet.Permit;
 import org.tamberlane.escrow.wallet.Wallet;
+import org.tamberlane.http.Responder;
 import org.tamberlane.node.config.BillingConfig;
 import org.tamberlane.status.MatchCounts;
 
@@ -110,6 +111,7 @@ final class Reservations implements Buyer {
     private Rates rates = Rates.NONE;
     private long nowNanos;
     private long sendByNanos;
+    private @Nullable Responder connection;
     private long priceBatches;
     /** Of the bid that was last refused. */
     private int refusedWindow;
@@ -137,6 +139,19 @@ final class Reservations implements Buyer {
         sendByNanos = deadlineNanos;
         priceBatches = parts.campaigns().prices().appliedBatches();
         return admission.admit(exchange, Objects.requireNonNull(source), nowNanos);
+    }
+
+    /** Null if the answer will be compressed, since its size is then known only once it is written. */
+    @SuppressWarnings("ReferenceEquality")
+    void answerOn(@Nullable Responder next) {
+        if (connection != next) {
+            connection = next;
+        }
+    }
+
+    @Override
+    public boolean canDeliver(int answerBytes) {
+        return connection == null || connection.sendDelayNanos(answerBytes) < sendByNanos - nowNanos;
     }
 
     /** The request's deadline, or the end of a permit that was used if that comes first. */

@@ -387,6 +387,11 @@ class RouterTest {
         }
 
         @Override
+        public long sendDelayNanos(int bytes) {
+            return 0;
+        }
+
+        @Override
         public void allow(long nanos) {}
 
         @Override

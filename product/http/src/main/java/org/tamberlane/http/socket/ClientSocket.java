@@ -33,6 +33,7 @@ public final class ClientSocket {
 
     private static final long ROUND_TRIP_KEPT_NANOS = 250_000_000;
 
+    private static final int TLS_RECORD_OVERHEAD_BYTES = 29;
     private static final int SEND_OVERHEAD_BYTES = 1024;
     private static final int MOST_RESENT_BYTES = 256 * 1024;
     private static final byte[] NONE = {};
@@ -42,6 +43,7 @@ public final class ClientSocket {
     private final @Nullable Records tls;
     private final SocketClock clock;
     private final SenderLag lag;
+    private final SendWindow window = new SendWindow();
     private SocketThread thread;
     private int watched;
     private int watchedInNaps;
@@ -227,25 +229,42 @@ public final class ClientSocket {
     /**
      * Sends all of the bytes or none, since a response that has begun can't become a no-bid.
      *
-     * @return false if none were sent, or ever will be: the deadline has passed, the socket has no room for them, or
-     *     the kernel has no timer that could stop them
+     * @return false if none were sent, or ever will be: their end would not leave by the deadline, the socket has no room
+     *     for them, or the kernel has no timer that could stop them
      */
     public boolean sendBefore(long deadlineNanos, byte[] bytes, int from, int to) {
         DeadlineGuard guard = thread.guard;
         if (guard == null || unsent != null || !hasRoomFor(to - from)) {
             return false;
         }
+        long sendByNanos = deadlineNanos - sendDelayNanos(to - from);
         long nowNanos = System.nanoTime();
-        ByteBuffer wire = nowNanos - deadlineNanos < 0 ? encode(bytes, from, to) : null;
+        ByteBuffer wire = nowNanos - sendByNanos < 0 ? encode(bytes, from, to) : null;
         if (wire == null) {
             return false;
         }
-        int sentBytes = guard.sendBefore(deadlineNanos, nowNanos, fd, thread.wireAddress(), wire.limit());
+        int sentBytes = guard.sendBefore(sendByNanos, nowNanos, fd, thread.wireAddress(), wire.limit());
         boolean broken = sentBytes > 0 ? sentBytes < wire.limit() : tls != null && !tls.takeBack(bytes, from, to, wire);
         if (broken) {
             breakOff(); // The kernel is out of memory, or TLS would have to skip a record.
         }
         return sentBytes > 0;
+    }
+
+    /** How long after a send of so many bytes their end would leave. It is longer than any deadline if nothing says when. */
+    public long sendDelayNanos(int length) {
+        if (unsent != null) {
+            return SendWindow.NEVER;
+        }
+        if (window.isKnownToFit(onWire(length))) {
+            return 0;
+        }
+        thread.tcp.read(fd);
+        return window.delayNanos(onWire(length), thread.tcp);
+    }
+
+    private int onWire(int length) {
+        return tls == null ? length : length + TLS_RECORD_OVERHEAD_BYTES * (1 + length / Records.MOST_PLAIN_BYTES);
     }
 
     private boolean hasRoomFor(int length) {
@@ -266,6 +285,7 @@ public final class ClientSocket {
             return null;
         }
         roomBytes = Math.max(0, roomBytes - costOf(to - from));
+        window.count(onWire(to - from));
         if (tls == null) {
             return thread.wire(to - from).put(bytes, from, to - from).flip();
         }

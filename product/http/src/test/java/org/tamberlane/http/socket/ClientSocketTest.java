@@ -19,6 +19,7 @@ import org.tamberlane.http.tls.TlsServer;
 @Timeout(60)
 class ClientSocketTest {
     private static final byte[] BID = new byte[100_000];
+    private static final byte[] FILLER = new byte[20_000];
     private static final byte[] NO_BID = new byte[27];
 
     /** The deadlines rise by steps that are shorter than the encryption takes, so some fall inside it. */
@@ -37,6 +38,7 @@ class ClientSocketTest {
                 Socket client = context.getSocketFactory()
                         .createSocket(
                                 server.address().getAddress(), server.address().getPort())) {
+            client.setReceiveBufferSize(2 * BID.length);
             assertThat(thread.openGuard(false)).isPresent();
             var heard = new FutureTask<>(() -> client.getInputStream().readAllBytes().length);
             Thread.ofPlatform().daemon().start(heard);
@@ -44,6 +46,13 @@ class ClientSocketTest {
 
             int sentBytes = 0;
             for (int micros = 1; micros <= 200; micros++) {
+                // These widen the client's window, without which the bid would be refused before its encryption.
+                while (socket.sendDelayNanos(BID.length) == SendWindow.NEVER) {
+                    socket.send(FILLER, 0, FILLER.length);
+                    socket.sendUnsent();
+                    sentBytes += FILLER.length;
+                    Thread.sleep(1);
+                }
                 if (socket.sendBefore(System.nanoTime() + 1_000L * micros, BID, 0, BID.length)) {
                     sentBytes += BID.length;
                 } else {

@@ -1,0 +1,42 @@
+# A large bid's last byte
+
+## The problem
+
+The deadline held for the `sendmsg`, and the kernel takes far more than it may send at once. [An earlier entry](limits-of-a-deadline.md) argued that nothing could be done about a slow reader.
+That was wrong for two cases that a sender can see beforehand, and nobody had reproduced them over a link with delay.
+
+`wire_large_bid_arrives_late` does, with a round trip of 30 ms, packets of 1,500 bytes and a bid of 50 KB. Each row is eight requests, a second apart.
+
+| Case | `tmax` | 76440c80 | Now |
+|---|---|---|---|
+| A rested connection, whose congestion window is back at 10 segments | 80 ms | 8 bids, in 93 to 104 ms | None late |
+| A receive buffer of 4 KB | 200 ms | 8 bids, in 556 to 568 ms | None late |
+| A rested connection with time enough | 400 ms | In time | In time, and it still bids |
+| A cheaper campaign has a small ad | 80 ms | The large ad, in 94 to 99 ms | It bids in time |
+
+## Options
+
+| Option | Why not |
+|---|---|
+| State it as an assumption, and advise `tcp_slow_start_after_idle=0` | A new connection still starts at 10 segments, and it does nothing for the receive window |
+| Refuse all answers above 14 KB | Most of them have time for one more round trip |
+| Hold the answer in memory until the window opens or the deadline passes | It loses the fewest bids. But a bid's money is settled before the next poll, and answers leave in order, so both would need a new state. Not built |
+| Read `TCP_INFO` before each bid | One more system call for every bid |
+| **Read it only when what is known to be free has been used** | Chosen |
+
+`SendWindow` keeps two lower bounds that no rest can break: the bytes to the right edge of the client's window, which never moves left, and the segments left of the ten that a rested connection gets.
+Each send uses some up, so the kernel is asked about every tenth answer, and only for a bid. Beyond those bounds it counts Reno's round trips, and takes them off the deadline that the kernel's timer enforces.
+
+## What we got wrong
+
+The first design only turned such an answer into a 204. But windows grow only when data flows, so one dear campaign with a large ad would have silenced every request that it matched, for ever.
+The auction now asks the connection before it takes an ad that brings the answer above 4 KB, and passes over one that can't arrive. A gzipped answer's size is not known by then, so it still becomes a 204.
+
+## Costs, and what is left
+
+- An answer above the client's window is refused even if its client reads at once. That window starts at about 64 KB, so a request with very many imps, or a deep pipeline that is read late, gets fewer bids than before.
+- Round trips are counted at the shortest that the kernel has seen. The smoothed one includes the client's delayed acknowledgements, which would refuse most large bids.
+- A lost packet, a slow link and a pacing queue such as `fq` are left to the network allowance. None was tried.
+- The extra system calls were not timed alone.
+
+Three tests sent 100 KB to 2 MB on a new connection. Two now widen the client's window first, since they would otherwise no longer reach the encryption that they test. The third checks that its upload arrived whole, and no longer its echo.
