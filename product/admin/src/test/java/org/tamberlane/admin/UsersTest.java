@@ -58,6 +58,9 @@ class UsersTest {
         home.commit(new UserCommand.SetAudience("a", 1, 1, 0, new UserHasher(TestUsers.KEY).fingerprint()));
         erase().expect(200);
         assertThat(members()).isEqualTo("0");
+        boolean endsLaterWins =
+                home.read(books -> books.state().users().erasures().coversWin(BOB, aheadMillis + 1, false));
+        assertThat(endsLaterWins).isFalse();
     }
 
     @Test
@@ -188,16 +191,13 @@ class UsersTest {
     }
 
     @Test
-    void beforeTheUpgradeTheCallsWorkAndMindVersions() throws IOException {
-        api = TestUsers.api(dir, Format.USERS);
-        String version =
-                upload("a", "ann\nbob", "Idempotency-Key", "k").expect(200).text("version");
-        upload("a", "ann", "If-None-Match", "*").expect(412);
-        api.call("DELETE", "/v1/audiences/a", "", "If-Match", "999").expect(412);
+    void beforeTheUpgradeAnErasureStillFollowsEveryList() throws IOException {
+        api = TestUsers.api(dir, Format.FENCED_USERS);
+        TestUsers.copy(api, Long.MAX_VALUE);
+        erase().expect(200);
+        assertThat(upload("a", "ann\nbob").text("members")).isEqualTo("2");
         erase().expect(200);
         assertThat(members()).isEqualTo("1");
-        api.call("DELETE", "/v1/audiences/a", "", "If-Match", version).expect(200);
-        api.get("/v1/audiences/a").expect(404);
     }
 
     private TestApi.Answer upload(String id, String ids, String... headers) {

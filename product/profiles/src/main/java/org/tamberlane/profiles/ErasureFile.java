@@ -5,7 +5,9 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.tamberlane.books.command.Erasure;
 import org.tamberlane.escrow.token.UserHasher;
@@ -18,6 +20,7 @@ final class ErasureFile implements Closeable {
     private final MirroredRecords file;
     private final IntArrayList lostPlaces = new IntArrayList();
     private final Long2LongOpenHashMap wallMillisByUser = new Long2LongOpenHashMap();
+    private final Set<Long> epochs = new LinkedHashSet<>();
     private volatile long epoch = -1;
     private int count;
 
@@ -29,6 +32,11 @@ final class ErasureFile implements Closeable {
     /** Any thread may ask. */
     boolean isKnownTo(long booksEpoch) {
         return epoch == booksEpoch;
+    }
+
+    /** All that it has been known to. */
+    List<Long> epochs() {
+        return List.copyOf(epochs);
     }
 
     /** Throws if a record is lost, which those books may lack too. */
@@ -81,6 +89,7 @@ final class ErasureFile implements Closeable {
                 lostPlaces.add(count);
             } else if (each.user() == UserHasher.NO_USER) {
                 epoch = each.wallMillis();
+                epochs.add(epoch);
             } else {
                 wallMillisByUser.put(each.user(), each.wallMillis());
             }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Gatherers;
 import org.tamberlane.books.command.Erasure;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.profiles.feed.Ask;
 import org.tamberlane.profiles.feed.Batch;
 import org.tamberlane.profiles.feed.Progress;
@@ -19,16 +20,18 @@ final class ErasureKeeper {
     private final String region;
     private final Feeder.Source ledger;
     private final ErasureFile file;
+    private final boolean acceptsLoss;
 
     /** Each start reads them all again, so it does not matter how old the file is. */
     private Progress progress = Progress.NONE;
 
     private volatile boolean hasCaughtUp;
 
-    ErasureKeeper(String region, Feeder.Source ledger, ErasureFile file) {
+    ErasureKeeper(String region, Feeder.Source ledger, ErasureFile file, boolean acceptsLoss) {
         this.region = region;
         this.ledger = ledger;
         this.file = file;
+        this.acceptsLoss = acceptsLoss;
     }
 
     /** Whether the file has had all the ledger's erasures at some time since the start. */
@@ -69,6 +72,9 @@ final class ErasureKeeper {
                 region,
                 from.forErasures(from.erasures()),
                 0,
-                remembered));
+                remembered,
+                Format.NEWEST,
+                file.epochs(),
+                acceptsLoss));
     }
 }

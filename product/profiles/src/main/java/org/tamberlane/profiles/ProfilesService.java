@@ -34,7 +34,7 @@ final class ProfilesService implements Service {
     private volatile String trouble = CATCHING_UP;
     private volatile @Nullable String erasureTrouble = COPYING;
 
-    ProfilesService(Node<ProfilesConfig> node) throws IOException {
+    ProfilesService(Node<ProfilesConfig> node, boolean acceptsLoss) throws IOException {
         this.node = node;
         ProfilesConfig self = node.self();
         erasures = new ErasureFile(self.dataDir());
@@ -43,7 +43,7 @@ final class ProfilesService implements Service {
         new Links(node.certificate()).listen(self.listenOn(self.linkPort()), self.name(), ownStore);
         node.readiness()
                 .add("store", () -> sealedUntilNanos - System.nanoTime() > 0 ? Optional.empty() : Optional.of(trouble));
-        var keeper = new ErasureKeeper(self.region(), new LedgerLinks(node), erasures);
+        var keeper = new ErasureKeeper(self.region(), new LedgerLinks(node), erasures, acceptsLoss);
         node.readiness().add("erasures", () -> Optional.ofNullable(erasureTrouble));
         start("erasures", () -> copyErasures(keeper));
         start("feed", this::run);

@@ -26,6 +26,7 @@ class ErasureKeeperTest implements Feeder.Source {
     private final List<Erasure> ofLedger = new ArrayList<>(ALL);
     private long epoch = 1;
     private long copied;
+    private List<Long> followed = List.of();
 
     @Test
     void anEmptyDiskGetsEveryErasureAndGivesThemAllToRestoredBooksBeforeItReports() throws Exception {
@@ -37,6 +38,7 @@ class ErasureKeeperTest implements Feeder.Source {
         ofLedger.subList(1, 3).clear();
         catchUp();
         assertThat(copied).isEqualTo(3);
+        assertThat(followed).containsExactly(1L, 2L);
     }
 
     @ParameterizedTest
@@ -83,7 +85,7 @@ class ErasureKeeperTest implements Feeder.Source {
 
     private void catchUp() throws IOException, InterruptedException {
         try (var file = new ErasureFile(dir)) {
-            var keeper = new ErasureKeeper("east", this, file);
+            var keeper = new ErasureKeeper("east", this, file, false);
             while (keeper.copy()) {
                 assertThat(keeper.hasCaughtUp()).isFalse();
             }
@@ -99,6 +101,7 @@ class ErasureKeeperTest implements Feeder.Source {
         if (ask.progress().epoch() == epoch) {
             assertThat(ofLedger).containsExactlyInAnyOrderElementsOf(ALL);
             copied = ask.progress().erasures();
+            followed = Ask.decode(ask.encode()).epochs();
             from = (int) copied;
         }
         int to = Math.min(from + 1, ofLedger.size());

@@ -128,7 +128,19 @@ class FeederFaultsTest implements Feeder.Source, Store {
 
         var gone = List.of(new Batch.ErasedEntry(1, shared.tail()), new Batch.ErasedEntry(1, link.tail()));
         next = new Batch(
-                0, "", at(1), true, NOW, 0, null, List.of(new Erasure(erased, NOW)), List.of(), List.of(), false, gone);
+                0,
+                "",
+                at(1),
+                true,
+                NOW,
+                0,
+                null,
+                List.of(new Erasure(erased, NOW)),
+                List.of(),
+                List.of(),
+                false,
+                gone,
+                List.of());
         feeder.feed();
         assertThat(profiles.get(1L)).hasSize(Profile.ENTRY_BYTES);
         assertThat(Profile.tailAt(profiles.get(1L), 0)).isEqualTo(own.tail());

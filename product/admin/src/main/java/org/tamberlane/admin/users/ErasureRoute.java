@@ -4,8 +4,6 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Condition;
@@ -20,6 +18,7 @@ import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Erasure;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.UserCommand;
+import org.tamberlane.books.state.ShardState;
 import org.tamberlane.books.users.Audience;
 import org.tamberlane.books.users.UserBook;
 import org.tamberlane.campaign.Profile;
@@ -64,8 +63,9 @@ record ErasureRoute(UserShard home, Stalls stalls) {
                 .boxed()
                 .filter(user -> !users.contains(user))
                 .toList();
+        long bidsUntilMillis = nowMillis + lagMillis;
         long erasedMillis = Stream.concat(users.stream(), hidden.stream())
-                .mapToLong(user -> home.read(state -> pastListsOf(user, nowMillis + lagMillis, state.users())))
+                .mapToLong(user -> home.read(state -> pastAllOf(user, bidsUntilMillis, state)))
                 .max()
                 .orElseThrow();
         List<Erasure> erasures =
@@ -77,26 +77,17 @@ record ErasureRoute(UserShard home, Stalls stalls) {
                 fence,
                 CampaignWrite.ANY_VERSION,
                 key,
-                conditions -> new UserCommand.Erase(erasures, conditions, hidden));
+                conditions -> new UserCommand.Erase(erasures, conditions, hidden, bidsUntilMillis));
         // No cut may queue behind the waits.
         call.ticket().moveTo(Lane.NONE, 0);
-        if (home.hasFormat(Format.FENCED_USERS)) {
-            awaitCopy();
-        }
+        awaitCopy();
         UserShard.sleep(Duration.ofMillis(doubtMillis).minusNanos(System.nanoTime() - readNanos));
         requireNoListOfOtherKey(hasher);
         call.reply().json(200, Json.MAPPER.createObjectNode().put("erased", true));
     }
 
-    private List<Long> usersOf(String id, UserHasher hasher) {
-        // It may be a device's id, which a bidder of format 7 seeks only in lower case.
-        long ofOlderBidders =
-                home.hasFormat(Format.FENCED_USERS) ? UserHasher.NO_USER : hasher.hash(id.toLowerCase(Locale.ROOT));
-        List<Long> users = LongStream.concat(hasher.erasedWith(id), LongStream.of(ofOlderBidders))
-                .distinct()
-                .filter(user -> user != UserHasher.NO_USER)
-                .boxed()
-                .toList();
+    private static List<Long> usersOf(String id, UserHasher hasher) {
+        List<Long> users = hasher.erasedWith(id).distinct().boxed().toList();
         if (users.isEmpty()) {
             throw Problem.invalid(
                     "id",
@@ -105,8 +96,13 @@ record ErasureRoute(UserShard home, Stalls stalls) {
         return users;
     }
 
-    /** That time, or the later date of a list that has the user. */
-    private static long pastListsOf(long user, long wallMillis, UserBook book) {
+    /** That time, or the later date of a list that has the user or of their last erasure. Such a date may be false. */
+    private static long pastAllOf(long user, long nowMillis, ShardState state) {
+        UserBook book = state.users();
+        // At format 8 this date would also end the user's later wins.
+        long wallMillis = state.timeline().format() < Format.ORDERED_ERASURES
+                ? nowMillis
+                : Math.max(nowMillis, book.erasures().dateOf(user) + 1);
         return book.audiences().stream()
                 .filter(audience -> audience.uploadedWallMillis() > wallMillis && book.lists(audience, user))
                 .mapToLong(Audience::uploadedWallMillis)
@@ -136,7 +132,7 @@ record ErasureRoute(UserShard home, Stalls stalls) {
         }
         long count = home.read(state -> state.users().erasures().count());
         if (!home.comesWithin(COPYING, state -> state.users().copies().count() >= count)) {
-            throw new UnavailableException(unsafe + "; each is down, cut off or of an older release");
+            throw new UnavailableException(unsafe + "; each is down or cut off");
         }
     }
 }

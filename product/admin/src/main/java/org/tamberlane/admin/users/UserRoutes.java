@@ -34,7 +34,6 @@ import org.tamberlane.campaign.json.Json;
 import org.tamberlane.campaign.json.Value;
 import org.tamberlane.command.Durations;
 import org.tamberlane.escrow.token.UserHasher;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.ProfilesConfig;
 import org.tamberlane.node.config.Secret;
@@ -153,18 +152,15 @@ public final class UserRoutes {
                     version,
                     key,
                     conditions -> new UserCommand.SetAudience(
-                            id, list, pages, ttl.toMillis(), hasher.fingerprint(), conditions));
+                            id,
+                            list,
+                            pages,
+                            ttl.toMillis(),
+                            hasher.fingerprint(),
+                            conditions,
+                            System.currentTimeMillis()));
             if (!isDone) {
                 requireVersion(call);
-            }
-            // The books of format 7 don't say when they leave it undone.
-            if (!isDone
-                    || (!home.hasFormat(Format.FENCED_USERS)
-                            && stored(call)
-                                    .filter(set -> set.list() == list
-                                            || (set.list() == Audience.EXPIRED
-                                                    && set.uploadedWallMillis() == beganMillis))
-                                    .isEmpty())) {
                 throw new Problem(
                         Problem.Status.CONFLICT,
                         "another call changed this audience or took its room meanwhile, so this list is not in force");
@@ -207,9 +203,6 @@ public final class UserRoutes {
 
     /** One that must fail still goes to books that can judge it, since it may change nothing. */
     private long basedOnVersion(Call call) {
-        if (!home.hasFormat(Format.FENCED_USERS)) {
-            requireVersion(call);
-        }
         LongPredicate allowed = call.versionCondition();
         long version = home.read(state -> state.users().versionOf(call.id()));
         return allowed == null ? CampaignWrite.ANY_VERSION : allowed.test(version) ? version : Long.MAX_VALUE;
@@ -287,6 +280,12 @@ public final class UserRoutes {
                                     - books.state().timeline().wallClock().nowMillis());
                 }
                 json.put("expires_in_seconds", Math.max(0, Math.ceilDiv(leftMillis, 1_000)));
+            }
+            if (waiting.stream().anyMatch(books.state().users().copies()::isAwaited)) {
+                json.put(
+                        "warning",
+                        "the restored ledger may lack erasures, so no campaign targets a list until each region's profiles node "
+                                + "runs on its data folder from before the restore, or with --accept-loss");
             }
             return isOfOtherKey
                     ? json.put("warning", "it was hashed under another user key, so upload it again")

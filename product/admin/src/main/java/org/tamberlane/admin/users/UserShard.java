@@ -18,7 +18,6 @@ import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.token.UserHasher;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.Secret;
 
@@ -36,14 +35,6 @@ record UserShard(Shard shard, Supplier<FleetConfig> fleet) {
     /** Catches up, or fails quickly if another node would do better. */
     void beginWrite(Call call) {
         new Shards(List.of(shard)).catchUpOrRefuse(call.seen());
-        // An older leader could not even read the commands.
-        if (!hasFormat(Format.USERS)) {
-            throw new Problem(Problem.Status.CONFLICT, "audiences and erasures need `ledger upgrade` first");
-        }
-    }
-
-    boolean hasFormat(int format) {
-        return read(state -> state.timeline().formatToWrite()) >= format;
     }
 
     /** Throws unless this node's key is the fleet's, since a hash under any other names nobody. */
@@ -56,9 +47,7 @@ record UserShard(Shard shard, Supplier<FleetConfig> fleet) {
         }
         var hasher = new UserHasher(key.text());
         OptionalLong own = OptionalLong.of(hasher.fingerprint());
-        if (hasFormat(Format.STAMPED_USERS)
-                && !comesWithin(
-                        VOTING, state -> state.users().keyVotes().agreed().equals(own))) {
+        if (!comesWithin(VOTING, state -> state.users().keyVotes().agreed().equals(own))) {
             throw new UnavailableException(
                     "this node's user key is not the one that most ledger nodes have; copy user_key_file to all of them");
         }
@@ -75,9 +64,6 @@ record UserShard(Shard shard, Supplier<FleetConfig> fleet) {
 
     /** Commits a command under a call's fence. Returns false if it was stale. */
     boolean commit(Call call, Fence fence, long version, long key, Function<Conditions, UserCommand> command) {
-        if (!hasFormat(Format.FENCED_USERS)) {
-            fence.requireWaiting();
-        }
         while (true) {
             Result result = submit(command.apply(new Conditions(version, key, fence.at(shard))));
             if (!(result instanceof Result.Fenced(EditPosition position))) {

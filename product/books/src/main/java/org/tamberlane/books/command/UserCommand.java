@@ -2,6 +2,7 @@ package org.tamberlane.books.command;
 
 import java.util.List;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -28,11 +29,15 @@ public sealed interface UserCommand extends Command {
      *
      * @param ttlMillis zero if it never expires
      * @param fingerprint of the key under which its ids were hashed
+     * @param senderMillis its sender's wall clock, or zero. If that agrees with the books, they are not behind after an outage
      */
-    record SetAudience(String id, long list, int pages, long ttlMillis, long fingerprint, Conditions conditions)
+    record SetAudience(
+            String id, long list, int pages, long ttlMillis, long fingerprint, Conditions conditions, long senderMillis)
             implements UserCommand {
+        private static final Tag<Long> SENDER_MILLIS = Tag.ofLong(1);
+
         public SetAudience(String id, long list, int pages, long ttlMillis, long fingerprint) {
-            this(id, list, pages, ttlMillis, fingerprint, Conditions.NONE);
+            this(id, list, pages, ttlMillis, fingerprint, Conditions.NONE, 0);
         }
 
         @Override
@@ -44,10 +49,18 @@ public sealed interface UserCommand extends Command {
         public void write(WireWriter out) {
             out.text(id).number(list).number(pages).number(ttlMillis).number(fingerprint);
             conditions.write(out);
+            out.tagged(SENDER_MILLIS, senderMillis);
         }
 
         static SetAudience read(WireReader in) {
-            return new SetAudience(in.text(), in.number(), in.index(), in.amount(), in.number(), Conditions.read(in));
+            return new SetAudience(
+                    in.text(),
+                    in.number(),
+                    in.index(),
+                    in.amount(),
+                    in.number(),
+                    Conditions.read(in),
+                    in.tagged(SENDER_MILLIS));
         }
     }
 
@@ -64,10 +77,17 @@ public sealed interface UserCommand extends Command {
         }
     }
 
-    /** @param hidden the id's other spellings, which stay in their lists but no longer count for a device */
-    record Erase(List<Erasure> erasures, Conditions conditions, List<Long> hidden) implements UserCommand {
+    /**
+     * @param hidden the id's other spellings, which stay in their lists but no longer count for a device
+     * @param bidsUntilMillis the wins of later bids count. Zero if a profiles node hands the erasures in after a restore
+     */
+    record Erase(List<Erasure> erasures, Conditions conditions, List<Long> hidden, long bidsUntilMillis)
+            implements UserCommand {
+        private static final Tag<Long> BIDS_UNTIL = Tag.ofLong(1);
+
+        /** As a profiles node hands them in. */
         public Erase(List<Erasure> erasures, Conditions conditions) {
-            this(erasures, conditions, List.of());
+            this(erasures, conditions, List.of(), 0);
         }
 
         @Override
@@ -81,20 +101,28 @@ public sealed interface UserCommand extends Command {
             if (out.has(Format.FENCED_USERS)) {
                 out.list(hidden, WireWriter::number);
             }
+            out.tagged(BIDS_UNTIL, bidsUntilMillis);
         }
 
         static Erase read(WireReader in) {
             return new Erase(
-                    in.list(Erasure::read), Conditions.read(in), in.more() ? in.list(WireReader::number) : List.of());
+                    in.list(Erasure::read),
+                    Conditions.read(in),
+                    in.more() ? in.list(WireReader::number) : List.of(),
+                    in.tagged(BIDS_UNTIL));
         }
     }
 
     /**
      * A region's profiles node has handed in the erasures that it knew, and has so many of the books' on its disk.
      *
+     * @param region or {@link #NO_REGION}
      * @param regions all that have a profiles node
      */
     record ErasuresCopied(String region, long count, List<String> regions) implements UserCommand {
+        /** For a node whose folder may lack the erasures that its region had before a restore. */
+        public static final String NO_REGION = "";
+
         @Override
         public CommandType type() {
             return CommandType.ERASURES_COPIED;

@@ -113,6 +113,9 @@ final class EpochHandler {
         long restoreMillis = Math.max(restore.wallMillis(), backupMillis);
         long leaseFloor = restoreMillis * LEASE_IDS_PER_SECOND / 1000;
         int known = campaigns.all().size();
+        if (timeline.format() >= Format.WITNESSED_ERASURES) {
+            users.loseBooksOf(epochs.tag());
+        }
         int epoch;
         if (timeline.format() >= Format.RECORDS) {
             long foreignFrom = leaseBound(leases, timeline);

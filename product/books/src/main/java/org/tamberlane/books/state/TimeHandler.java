@@ -127,7 +127,7 @@ final class TimeHandler {
                 noteLeapFrom(beforeMillis);
             }
             timeline.keyVotes.count(time);
-            userEdits.followWallTime();
+            userEdits.hear(time);
         } else if (timeline.medianClock.hear(
                 time, timeline.format(), !campaigns.all().isEmpty())) {
             campaigns.calendar.goBack();

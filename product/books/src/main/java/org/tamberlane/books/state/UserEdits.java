@@ -11,9 +11,11 @@ import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Conditions;
 import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.users.UserBook;
+import org.tamberlane.campaign.Profile;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -64,14 +66,25 @@ public final class UserEdits {
         };
     }
 
-    /** A list gets its end in wall time at the first call after it was set. The books may be behind the clocks then, and leap later. */
-    void followWallTime() {
+    void hear(TimeCommand.WallTime report) {
+        if (followWallTime()) {
+            users.provisionalEnds().hear(report);
+        }
+    }
+
+    /**
+     * A list gets its end in wall time at the first call after it was set. The books may be behind the clocks then, and leap later.
+     * Returns false if the time is not known.
+     */
+    boolean followWallTime() {
         WallClock clock = timeline.wallClock;
         OptionalLong clocksMillis = clock.isSet() ? clock.clocksMillis() : OptionalLong.empty();
-        if (timeline.format() >= Format.STAMPED_USERS && (clocksMillis.isPresent() || !clock.awaitsTime())) {
-            long latestMillis = Math.max(clock.nowMillis(), clocksMillis.orElse(0));
-            users.followWallTime(timeline.wallMillis(), latestMillis - timeline.ledgerMillis());
+        if (timeline.format() < Format.STAMPED_USERS || (clocksMillis.isEmpty() && clock.awaitsTime())) {
+            return false;
         }
+        long latestMillis = Math.max(clock.nowMillis(), clocksMillis.orElse(0));
+        users.followWallTime(timeline.wallMillis(), latestMillis - timeline.ledgerMillis());
+        return true;
     }
 
     /** Earlier formats kept no marks, so any list may have been set after any position of theirs. */
@@ -102,6 +115,11 @@ public final class UserEdits {
         marks.set(set.id(), order.nextMark());
         if (refusal == null) {
             make(set);
+            if (timeline.format() >= Format.REPORTED_ENDS
+                    && set.ttlMillis() != 0
+                    && Math.abs(set.senderMillis() - timeline.wallClock.nowMillis()) > Profile.MOST_CLOCK_LEAD_MILLIS) {
+                users.provisionalEnds().add(set.list());
+            }
             followWallTime();
         }
         return Result.DONE;
@@ -133,13 +151,25 @@ public final class UserEdits {
             return fenced();
         }
         erasureMark = order.nextMark();
-        Result result = make(erase);
+        if (timeline.format() < Format.ORDERED_ERASURES) {
+            make(erase);
+        } else {
+            users.erase(erase, latestBidMillis(timeline));
+        }
         membersById.forEach((id, before) -> {
             if (membersOf(id) < before || hidesMember(erase, id)) {
                 users.raiseVersion(id);
             }
         });
-        return result;
+        return Result.DONE;
+    }
+
+    /** No bid so far has a later date, unless its bidder's clock has just leapt. */
+    static long latestBidMillis(Timeline timeline) {
+        WallClock clock = timeline.wallClock;
+        return clock.isSet() && !clock.awaitsTime()
+                ? clock.nowMillis() + Profile.MOST_CLOCK_LEAD_MILLIS
+                : Long.MAX_VALUE;
     }
 
     private boolean hidesMember(UserCommand.Erase erase, String audience) {

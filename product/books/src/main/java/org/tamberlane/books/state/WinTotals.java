@@ -5,9 +5,12 @@ import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.books.wins.WinRow.Timing;
 import org.tamberlane.books.wins.WinSink;
+import org.tamberlane.campaign.Profile;
+import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.message.TakenBy;
+import org.tamberlane.escrow.token.UserHasher;
 import org.tamberlane.escrow.wire.Format;
 
 /** Writes each row of the win log, and counts it in its day's figures and the shard's. */
@@ -40,7 +43,25 @@ final class WinTotals {
             count(exchange, win.totals(), book, day);
         }
         addDoubted(win.doubtedNanoUsd(notice, timeline.format()), book, day);
-        winLog.add(book.id, notice, win, timeline.ledgerMillis());
+        winLog.add(book.id, notAhead(notice), win, timeline.ledgerMillis());
+    }
+
+    /** A capped win from a bidder whose clock has just leapt would count for too long, and would outlast its user's erasure. */
+    private NoticeFields notAhead(NoticeFields notice) {
+        long bidMillis = notice.bidTimeMillis();
+        if (bidMillis <= timeline.wallMillis() + Profile.MOST_CLOCK_LEAD_MILLIS
+                || notice.get(BidField.USER) == UserHasher.NO_USER
+                || timeline.format() < Format.BOUNDED_WIN_TIMES) {
+            return notice;
+        }
+        long boundedMillis = Math.min(bidMillis, UserEdits.latestBidMillis(timeline));
+        var bounded = new NoticeFields(notice);
+        bounded.copy(notice);
+        bounded.set(BidField.TIME, boundedMillis);
+        // A notice may truly be later than the books, after an outage. So it moves only as far as its bid, and not
+        // before that.
+        bounded.correctTime(Math.max(boundedMillis - bidMillis, Math.min(0, boundedMillis - notice.timeMillis())));
+        return bounded;
     }
 
     private static void addDoubted(long nanoUsd, CampaignBook book, Day day) {

@@ -17,6 +17,7 @@ import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.SnapshotReader;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -30,6 +31,15 @@ public final class UserBook {
     /** Far longer than a node waits for one commit. */
     private static final long IDLE_UPLOAD_MILLIS = 60_000;
 
+    /** Far more often than the time of one epoch is ever taken back. */
+    private static final int MOST_TURNS = 1_024;
+
+    private static final Tag<List<ProvisionalEnds.Item>> PROVISIONAL_ENDS =
+            Tag.ofList(1, ProvisionalEnds.Item::write, ProvisionalEnds.Item::read);
+    private static final Tag<Long> ERASURES_BEFORE_RESTORE = Tag.ofLong(2);
+    private static final Tag<Long> SERIAL_BEFORE_RESTORE = Tag.ofLong(3);
+    private static final Tag<Long> LOST_EPOCH = Tag.ofLong(4);
+
     private final NavigableMap<String, Audience> audiences = new TreeMap<>();
     private final Map<Long, NavigableMap<Integer, Part>> pagesByList = new TreeMap<>();
 
@@ -39,10 +49,17 @@ public final class UserBook {
     private final Erasures erasures = new Erasures();
     private final ErasureCopies copies = new ErasureCopies();
     private final UserKeyVotes keyVotes = new UserKeyVotes();
+    private final ProvisionalEnds provisionalEnds = new ProvisionalEnds();
     private long timesTakenBack;
     private long turnLedgerMillis;
     private long serial;
     private long members;
+
+    /** No list of the restored backup has a later serial. */
+    private long serialBeforeRestore;
+
+    /** Of the books whose last erasures a restore lost. */
+    private long lostEpoch;
 
     /** No audience expires before this. */
     private long nextExpiryMillis;
@@ -72,10 +89,31 @@ public final class UserBook {
                     drop(list);
                 }
             }
-            case UserCommand.Erase erase -> erase.erasures().forEach(this::erase);
+            case UserCommand.Erase erase -> {
+                for (Erasure erasure : erase.erasures()) {
+                    if (erasures.isNews(erasure)) {
+                        erase(erasure, Erasures.Reach.byDateOf(erasure));
+                    }
+                }
+            }
             case UserCommand.ErasuresCopied copied -> copies.note(copied);
         }
         return Result.DONE;
+    }
+
+    /**
+     * From format 9. A user's erasures have rising dates, so one that is handed in is known unless its date is the latest.
+     *
+     * @param latestMillis no erasure that is handed in can have been meant for a later bid, though it may have a false date
+     */
+    public void erase(UserCommand.Erase erase, long latestMillis) {
+        for (Erasure erasure : erase.erasures()) {
+            if (erase.bidsUntilMillis() != 0) {
+                erase(erasure, new Erasures.Reach(erase.bidsUntilMillis(), true));
+            } else if (!erasures.covers(erasure.user(), erasure.wallMillis())) {
+                erase(erasure, new Erasures.Reach(Math.min(erasure.wallMillis(), latestMillis), false));
+            }
+        }
     }
 
     /** Lets go of expired lists, and of uploads that were given up. */
@@ -114,7 +152,9 @@ public final class UserBook {
             if (each.expiresMillis() == Audience.NEVER || each.list() == Audience.EXPIRED || wallMillis == 0) {
                 return each;
             }
-            long endsMillis = each.endsWallMillis() != 0 ? each.endsWallMillis() : each.expiresMillis() + leadMillis;
+            long endsMillis = each.endsWallMillis() != 0 && !provisionalEnds.has(each.list())
+                    ? each.endsWallMillis()
+                    : each.expiresMillis() + leadMillis;
             boolean hasEnded = wallMillis >= endsMillis;
             return endsMillis == each.endsWallMillis() && hasEnded == each.hasEnded()
                     ? each
@@ -125,6 +165,24 @@ public final class UserBook {
     /** A store's progress holds only within one epoch of the books and under one key, since lists of another key leave it. */
     public long storeEpoch(long booksEpoch, long fingerprint) {
         return (booksEpoch ^ fingerprint) + timesTakenBack;
+    }
+
+    /**
+     * Whether a profiles node's report may end the wait for its region. A folder that was made after the restore lacks the lost
+     * erasures, which matters for as long as a list of the backup is left.
+     *
+     * @param storeEpochs all that its folder has followed
+     */
+    public boolean believesCopy(List<Long> storeEpochs, long fingerprint) {
+        return storeEpochs.stream()
+                        .map(epoch -> epoch - (lostEpoch ^ fingerprint))
+                        .anyMatch(turns -> turns >= 0 && turns < MOST_TURNS)
+                || !hasRestoredList();
+    }
+
+    private boolean hasRestoredList() {
+        return audiences.values().stream()
+                .anyMatch(each -> each.serial() <= serialBeforeRestore && each.list() != Audience.EXPIRED);
     }
 
     /** Stores may have swept live counts on the false date, so each must be fed from the start. */
@@ -139,11 +197,15 @@ public final class UserBook {
         return turnLedgerMillis;
     }
 
-    /** What format 8 adds. */
+    /** What formats 8 and 9 add. */
     public void writeAdded(WireWriter out) {
         copies.write(out);
         keyVotes.write(out);
         out.number(timesTakenBack).number(turnLedgerMillis).number(erasures.countBeforeTurn());
+        out.tagged(PROVISIONAL_ENDS, provisionalEnds.items())
+                .tagged(ERASURES_BEFORE_RESTORE, erasures.countBeforeRestore())
+                .tagged(SERIAL_BEFORE_RESTORE, serialBeforeRestore)
+                .tagged(LOST_EPOCH, lostEpoch);
     }
 
     public void readAdded(WireReader in) {
@@ -152,6 +214,10 @@ public final class UserBook {
         timesTakenBack = in.amount();
         turnLedgerMillis = in.amount();
         erasures.turnAfter(in.amount());
+        provisionalEnds.set(in.tagged(PROVISIONAL_ENDS));
+        erasures.restoreAfter(in.tagged(ERASURES_BEFORE_RESTORE));
+        serialBeforeRestore = in.tagged(SERIAL_BEFORE_RESTORE);
+        lostEpoch = in.tagged(LOST_EPOCH);
     }
 
     /** By id. */
@@ -214,6 +280,21 @@ public final class UserBook {
         copies.afterRestore();
     }
 
+    /** What a restore does first from format 9. */
+    public void loseBooksOf(long booksEpoch) {
+        // A backup that still awaited copies lacks the erasures of the books before it.
+        if (!copies.areAwaited() || !hasRestoredList()) {
+            lostEpoch = booksEpoch;
+        }
+        serialBeforeRestore = serial;
+        erasures.restoreAfter(erasures.count());
+        provisionalEnds.set(List.of());
+    }
+
+    public ProvisionalEnds provisionalEnds() {
+        return provisionalEnds;
+    }
+
     public ErasureCopies copies() {
         return copies;
     }
@@ -262,7 +343,7 @@ public final class UserBook {
             }
         }
         for (int left = header.index(); left > 0; left--) {
-            snapshot.next().list(Erasure::read).forEach(erasures::add);
+            erasures.readPage(snapshot.next());
         }
     }
 
@@ -307,12 +388,9 @@ public final class UserBook {
         uploads.remove(list);
     }
 
-    private void erase(Erasure erasure) {
+    private void erase(Erasure erasure, Erasures.Reach reach) {
         long user = erasure.user();
-        if (!erasures.isNews(erasure)) {
-            return;
-        }
-        erasures.add(erasure);
+        erasures.add(erasure, reach);
         for (Map<Integer, Part> list : pagesByList.values()) {
             for (Part part : list.values()) {
                 if (part.members.wallMillis() <= erasure.wallMillis() && has(part.members.users(), user)) {

@@ -27,9 +27,10 @@ import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.wins.WinRows;
 import org.tamberlane.escrow.message.KeyPins;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.knownissues.KnownIssues;
 
 class UserBookTest {
+    private static final long START_MILLIS = 1_800_000_000_000L;
+
     private Books books = new Books();
 
     @Test
@@ -128,22 +129,89 @@ class UserBookTest {
         long trueMillis = startMillis + 10_000_000;
         apply(report(startMillis, 1_000), page(1, 0, 10), set(1, 1, 100_000), report(trueMillis, 2_000));
         apply(new TimeCommand.ConfirmTime(trueMillis), report(trueMillis + 1_000, 3_000));
-        KnownIssues.expectToFail(() -> assertThat(members()).containsExactly(10));
+        assertThat(members()).containsExactly(10);
+
+        apply(report(trueMillis + 101_000, 103_000));
+        assertThat(members()).isEmpty();
+    }
+
+    @Test
+    void aListsEndWaitsForAMajoritysReports() throws IOException {
+        long trueMillis = START_MILLIS + 10_000_000;
+        apply(report("a", START_MILLIS), report("b", START_MILLIS), report("c", START_MILLIS));
+        apply(page(1, 0, 10), set(1, 1, 100_000), report("a", START_MILLIS + 1), report("a", trueMillis));
+        apply(report("b", trueMillis), report("c", trueMillis));
+        assertThat(members()).containsExactly(10);
+
+        apply(report("a", trueMillis + 101_000), report("b", trueMillis + 101_000));
+        assertThat(members()).isEmpty();
+    }
+
+    @Test
+    void aListThatIsUploadedJustBeforeAnOutageEndsDuringIt() throws IOException {
+        var set = new SetAudience("a", 1, 1, 100_000, 0, Conditions.NONE, START_MILLIS + 300);
+        apply(report(START_MILLIS, 1_000), page(1, 0, 10), set, report(START_MILLIS + 200_000, 201_000));
+        assertThat(members()).isEmpty();
+    }
+
+    @Test
+    void anErasureThatTakesAListsFalseDateSparesLaterWins() throws IOException {
+        apply(page(900, 0, 10), set(900, 1, 0), made(new Erasure(10, 900), 100));
+        assertThat(members()).isEmpty();
+        assertThat(users().erasures().coversWin(10, 100, false)).isTrue();
+        assertThat(users().erasures().coversWin(10, 101, false)).isFalse();
+
+        apply(made(new Erasure(10, 901), 200));
+        apply(new UserCommand.Erase(List.of(new Erasure(10, 900), new Erasure(10, 901)), Conditions.NONE));
+        assertThat(users().erasures().coversWin(10, 200, false)).isTrue();
+        assertThat(users().erasures().coversWin(10, 201, false)).isFalse();
+    }
+
+    @Test
+    void onlyAnErasureThatWasMadeSinceTheLastRestoreTakesEveryStoredWin() throws IOException {
+        apply(report(START_MILLIS, 1_000), made(new Erasure(10, 900), 100));
+        assertThat(users().erasures().storedWinsUntil(0)).isEqualTo(Long.MAX_VALUE);
+
+        restore(1);
+        var lost = List.of(new Erasure(11, 200), new Erasure(12, START_MILLIS + 600_000));
+        apply(report(START_MILLIS, 1_000), new UserCommand.Erase(lost, Conditions.NONE), made(new Erasure(13, 5), 5));
+        assertThat(LongStream.range(0, 4).map(users().erasures()::storedWinsUntil))
+                .containsExactly(100L, 200L, START_MILLIS + 1_500, Long.MAX_VALUE);
+    }
+
+    @Test
+    void aFolderThatWasMadeAfterARestoreIsNotBelievedWhileAListOfTheBackupIsLeft() throws IOException {
+        apply(report(START_MILLIS, 1_000), page(1, 0, 10), set(1, 1, 0));
+        long lost = storeEpoch();
+        restore(1);
+        long restored = storeEpoch();
+        restore(2);
+        apply(report(START_MILLIS, 1_000));
+
+        assertThat(users().believesCopy(List.of(restored, storeEpoch()), 7)).isFalse();
+        assertThat(users().believesCopy(List.of(lost, storeEpoch()), 7)).isTrue();
+        assertThat(users().believesCopy(List.of(lost + 1), 7))
+                .as("once the lost books went back")
+                .isTrue();
+        apply(new ErasuresCopied(ErasuresCopied.NO_REGION, 0, List.of("east")));
+        assertThat(users().copies().isAwaited("east")).isTrue();
+
+        apply(page(2, 0, 11), set(2, 1, 0));
+        assertThat(users().believesCopy(List.of(storeEpoch()), 7)).isTrue();
     }
 
     @Test
     void erasuresAndWinsKeepTheirOrderWhenTheTimeIsTakenBack() throws IOException {
-        var onFalseDate = new UserCommand.Erase(List.of(new Erasure(10, 900)), Conditions.NONE);
-        apply(onFalseDate);
+        apply(made(new Erasure(10, 900), 900));
         users().afterTimeWentBack(1);
-        apply(onFalseDate, new UserCommand.Erase(List.of(new Erasure(11, 100)), Conditions.NONE));
+        apply(new UserCommand.Erase(List.of(new Erasure(10, 900)), Conditions.NONE), made(new Erasure(11, 100), 100));
 
         assertThat(users().erasures().coversWin(10, 800, true)).isTrue();
         assertThat(users().erasures().coversWin(10, 200, false)).isFalse();
         assertThat(users().erasures().coversWin(11, 800, true)).isTrue();
         assertThat(users().erasures().coversWin(11, 200, false)).isFalse();
 
-        apply(new UserCommand.Erase(List.of(new Erasure(10, 300)), Conditions.NONE));
+        apply(made(new Erasure(10, 901), 300));
         assertThat(users().erasures().coversWin(10, 200, false)).isTrue();
     }
 
@@ -195,6 +263,24 @@ class UserBookTest {
     private static Command report(long wallMillis, long monotonicMillis) {
         return new TimeCommand.WallTime(
                 "a", new ClockReading(wallMillis, 1, monotonicMillis), 0, List.of("a"), null, KeyPins.NONE, 0);
+    }
+
+    /** One of three, whose machine has not booted. */
+    private static Command report(String replica, long wallMillis) {
+        var clocks = new ClockReading(wallMillis, 1, wallMillis - START_MILLIS);
+        return new TimeCommand.WallTime(replica, clocks, 0, List.of("a", "b", "c"), null, KeyPins.NONE, 0);
+    }
+
+    private static Command made(Erasure erasure, long bidsUntilMillis) {
+        return new UserCommand.Erase(List.of(erasure), Conditions.NONE, List.of(), bidsUntilMillis);
+    }
+
+    private void restore(long nonce) {
+        books.apply(List.of(new EpochCommand.Restore(START_MILLIS, 0, nonce)), new WinRows());
+    }
+
+    private long storeEpoch() {
+        return users().storeEpoch(books.state().epochs().getLast().tag(), 7);
     }
 
     private static Command vote(String replica, long userKey) {

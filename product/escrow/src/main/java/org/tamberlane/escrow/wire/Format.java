@@ -284,6 +284,18 @@ public final class Format {
 
     // Format 9: erasures
 
+    /** An erasure has its own time for wins, apart from its place among lists, and says whether it was made or handed in. */
+    public static final int ORDERED_ERASURES = 9;
+
+    /** A list's end in wall time follows the clocks until a majority has reported since its upload. */
+    public static final int REPORTED_ENDS = 9;
+
+    /** The row of a capped win is dated no further ahead of the books than an erasure is. */
+    public static final int BOUNDED_WIN_TIMES = 9;
+
+    /** After a restore, only a profiles node's folder that followed the lost books can report for its region. */
+    public static final int WITNESSED_ERASURES = 9;
+
     // Format 9: stores
 
     // Format 9: keys

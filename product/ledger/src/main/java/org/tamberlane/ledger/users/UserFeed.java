@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.admin.users.StoreBoard;
@@ -131,11 +132,11 @@ public final class UserFeed {
     private Batch answer(Ask ask, Link link) throws IOException {
         long fingerprint = fingerprintIn(fleet.get());
         Shard first = shards.all().getFirst();
-        if (fingerprint == 0 || first.read(books -> books.state().timeline().format()) < Format.USERS) {
-            throw new IOException(
-                    fingerprint == 0
-                            ? "its fleet file has no user_key_file"
-                            : "the ledger is starting, or needs `ledger upgrade`");
+        if (fingerprint == 0) {
+            throw new IOException("its fleet file has no user_key_file");
+        }
+        if (!first.read(books -> books.state().timeline().wallClock().isSet())) {
+            throw new IOException("the ledger nodes' clocks have not agreed on the time yet");
         }
         if (!ask.remembered().isEmpty()) {
             var _ = first.submit(new UserCommand.Erase(ask.remembered(), Conditions.NONE));
@@ -151,24 +152,27 @@ public final class UserFeed {
             });
         }
         long epoch = epoch(first, fingerprint);
-        // An older node could not tell its bidders.
-        if (ask.newestFormat() < Format.FENCED_USERS
-                && first.read(books -> books.state().users().copies().areAwaited())) {
-            throw new IOException("the restored ledger waits for the erasures of the profiles nodes in "
-                    + first.read(books -> books.state().users().copies().awaitedAmong(regions())));
-        }
-        if (!first.read(books -> books.state().timeline().wallClock().isSet())) {
-            throw new IOException("the ledger nodes' clocks have not agreed on the time yet");
-        }
         Progress from =
                 ask.progress().epoch() == epoch && ask.progress().winRows().size() == wins.size()
                         ? ask.progress()
                         : start(epoch);
+        // Erasures go first, so each that a store gets follows all the wins that it has been given.
+        boolean isOnlyErasures =
+                first.read(books -> books.state().users().erasures().count()) - from.erasures() > Erasures.PAGE_SIZE;
         List<CappedWins.Read> reads = new ArrayList<>();
         for (CappedWins ofShard : wins) {
-            reads.add(ofShard.read(from.winRows().get(reads.size()), MOST_WINS));
+            reads.add(ofShard.read(from.winRows().get(reads.size()), isOnlyErasures ? 0 : MOST_WINS));
         }
-        Batch batch = first.read(books -> batch(ask, from, reads, books, fingerprint));
+        // Another shard's win that is later than this replica may follow an erasure which it has yet to hear of.
+        long firstMillis =
+                first.read(books -> books.state().timeline().wallClock().nowMillis());
+        if (reads.stream()
+                .skip(1)
+                .flatMap(read -> read.wins().stream())
+                .anyMatch(win -> win.bidMillis() > firstMillis)) {
+            first.catchUp();
+        }
+        Batch batch = first.read(books -> batch(ask, from, reads, books, fingerprint, isOnlyErasures));
         givenByLink.replace(
                 link,
                 new Given(
@@ -193,10 +197,14 @@ public final class UserFeed {
         first.catchUp();
         long epoch = epoch(first, fingerprint);
         long from = ask.progress().epoch() == epoch ? ask.progress().erasures() : 0;
-        var copied = new UserCommand.ErasuresCopied(ask.region(), from, regions());
+        // A node of format 8 does not say which books its folder has followed.
+        boolean isBelieved = ask.acceptsLoss()
+                || ask.newestFormat() < Format.WITNESSED_ERASURES
+                || first.read(books -> books.state().users().believesCopy(ask.epochs(), fingerprint));
+        var copied = new UserCommand.ErasuresCopied(
+                isBelieved ? ask.region() : UserCommand.ErasuresCopied.NO_REGION, from, regions());
         if (ask.progress().epoch() == epoch
-                && first.read(books -> books.state().timeline().format() >= Format.FENCED_USERS
-                        && books.state().users().copies().isNews(copied))) {
+                && first.read(books -> books.state().users().copies().isNews(copied))) {
             var _ = first.submit(copied);
         }
         return first.read(books -> {
@@ -220,7 +228,13 @@ public final class UserFeed {
     }
 
     /** In one look at the books, so that no win or member in it is older than an erasure in it. */
-    private static Batch batch(Ask ask, Progress from, List<CappedWins.Read> reads, Books books, long fingerprint) {
+    private static Batch batch(
+            Ask ask,
+            Progress from,
+            List<CappedWins.Read> reads,
+            Books books,
+            long fingerprint,
+            boolean isOnlyErasures) {
         UserBook users = books.state().users();
         List<Audience> audiences = users.audiences().stream()
                 .filter(audience -> audience.fingerprint() == fingerprint)
@@ -228,7 +242,7 @@ public final class UserFeed {
         List<Members> members = new ArrayList<>();
         long serial = from.serial();
         int page = from.page();
-        int room = MOST_MEMBERS;
+        int room = isOnlyErasures ? 0 : MOST_MEMBERS;
         for (Audience audience : audiences.stream()
                 .filter(each -> each.serial() >= from.serial())
                 .sorted(Comparator.comparingLong(Audience::serial))
@@ -246,7 +260,9 @@ public final class UserFeed {
             serial++;
             page = 0;
         }
-        List<Erasure> erasures = users.erasures().after(from.erasures());
+        List<Erasure> erasures = isOnlyErasures
+                ? users.erasures().after(from.erasures())
+                : users.erasures().between(from.erasures(), users.erasures().count());
         var next = new Progress(
                 from.epoch(),
                 reads.stream().map(CappedWins.Read::nextRow).toList(),
@@ -281,6 +297,9 @@ public final class UserFeed {
                 impressions,
                 members,
                 users.copies().areAwaited(),
-                List.copyOf(erased));
+                List.copyOf(erased),
+                LongStream.range(from.erasures(), next.erasures())
+                        .mapToObj(users.erasures()::storedWinsUntil)
+                        .toList());
     }
 }

@@ -3,6 +3,7 @@ package org.tamberlane.profiles.feed;
 import java.util.List;
 import org.tamberlane.books.command.Erasure;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -12,6 +13,8 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param catalogDigest of the ledger's catalog as the sender last heard it
  * @param remembered erasures that a restore may have lost, to be committed first
  * @param newestFormat that the sender knows
+ * @param epochs all whose erasures its folder has copied. A node of format 8 names none
+ * @param acceptsLoss its operator has given up the erasures that an earlier folder of the region had
  */
 public record Ask(
         long id,
@@ -20,9 +23,14 @@ public record Ask(
         Progress progress,
         long catalogDigest,
         List<Erasure> remembered,
-        int newestFormat) {
+        int newestFormat,
+        List<Long> epochs,
+        boolean acceptsLoss) {
+    private static final Tag<List<Long>> EPOCHS = Tag.ofList(1, WireWriter::number, WireReader::number);
+    private static final Tag<Boolean> ACCEPTS_LOSS = Tag.ofFlag(2);
+
     public Ask(long id, Kind kind, String region, Progress progress, long catalogDigest, List<Erasure> remembered) {
-        this(id, kind, region, progress, catalogDigest, remembered, Format.NEWEST);
+        this(id, kind, region, progress, catalogDigest, remembered, Format.NEWEST, List.of(), false);
     }
 
     /** The order is part of the format. */
@@ -38,6 +46,7 @@ public record Ask(
     public byte[] encode() {
         return new WireWriter()
                 .header(Format.USERS)
+                .inFormat(Format.NEWEST)
                 .number(id)
                 .choice(kind)
                 .text(region)
@@ -45,6 +54,8 @@ public record Ask(
                 .number(catalogDigest)
                 .list(remembered, Erasure::write)
                 .number(newestFormat)
+                .tagged(EPOCHS, epochs)
+                .tagged(ACCEPTS_LOSS, acceptsLoss)
                 .toBytes();
     }
 
@@ -58,6 +69,8 @@ public record Ask(
                 in.record(Progress::read),
                 in.number(),
                 in.list(Erasure::read),
-                in.atEnd() ? Format.USERS : in.index());
+                in.atEnd() ? Format.USERS : in.index(),
+                in.tagged(EPOCHS),
+                in.tagged(ACCEPTS_LOSS));
     }
 }

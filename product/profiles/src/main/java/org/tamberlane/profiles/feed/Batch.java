@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Erasure;
 import org.tamberlane.books.command.Members;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -19,6 +20,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param catalog null if the sender has it
  * @param mayLackErasures the books were restored, and some profiles node has yet to hand in its copy
  * @param erased the entries of those wins in it that had several ids, and that an erasure covers
+ * @param winsUntil for each erasure, the date up to which it takes stored wins. Empty if those are the erasures' own dates
  */
 public record Batch(
         long id,
@@ -32,7 +34,9 @@ public record Batch(
         List<Impression> impressions,
         List<Members> members,
         boolean mayLackErasures,
-        List<ErasedEntry> erased) {
+        List<ErasedEntry> erased,
+        List<Long> winsUntil) {
+    private static final Tag<List<Long>> WINS_UNTIL = Tag.ofList(1, WireWriter::number, WireReader::amount);
 
     public Batch(
             long id,
@@ -58,6 +62,7 @@ public record Batch(
                 impressions,
                 members,
                 mayLackErasures,
+                List.of(),
                 List.of());
     }
 
@@ -94,12 +99,18 @@ public record Batch(
                 List.of(),
                 List.of(),
                 mayLackErasures,
-                erased);
+                erased,
+                winsUntil);
+    }
+
+    public long winsUntilMillis(int place) {
+        return winsUntil.isEmpty() ? erasures.get(place).wallMillis() : winsUntil.get(place);
     }
 
     public byte[] encode() {
         return new WireWriter()
                 .header(Format.USERS)
+                .inFormat(Format.NEWEST)
                 .number(id)
                 .text(refusal)
                 .record(next, Progress::write)
@@ -118,6 +129,7 @@ public record Batch(
                 .list(impressions, (out, each) -> out.number(each.lostFromMillis))
                 .flag(mayLackErasures)
                 .list(erased, (out, each) -> out.number(each.user).number(each.tail))
+                .tagged(WINS_UNTIL, winsUntil)
                 .toBytes();
     }
 
@@ -149,6 +161,18 @@ public record Batch(
             dated.add(new Impression(each.user, each.head, each.tail, each.most, millis.get(dated.size())));
         }
         return new Batch(
-                id, refusal, next, hasAllWins, wallMillis, fingerprint, catalog, erasures, dated, members, lacks, gone);
+                id,
+                refusal,
+                next,
+                hasAllWins,
+                wallMillis,
+                fingerprint,
+                catalog,
+                erasures,
+                dated,
+                members,
+                lacks,
+                gone,
+                in.tagged(WINS_UNTIL));
     }
 }
