@@ -28,7 +28,7 @@ Answers leave in order, so one repeat that awaits the ledger keeps the places of
 | `stress_repeats_lose_busy_senders_wins`: 60 connections of repeats, and one of new wins | 0 of 7,887 |
 | The same with 10 such connections, and nine repeats before each new win on its own connection | 0 of 7,839 |
 
-In the second the flood was about 26,000 repeats a second, of which 44% got 503.
+In the second the flood was about 26,000 repeats a second, of which 44% got 503. That run does not show the old loss: on the last release it counted 0 lost too, but only 3,761 of its 8,000 wins had reached the bidder by the kills, since the connection was held back. The listener's test is what failed before.
 
 **Tests.** `HttpListenerTest.aWinIsReadThoughItsConnectionAlsoFloods`, and two cases of `NoticeCommitterTest`. The path that runs short of places was not reached on real processes.
 

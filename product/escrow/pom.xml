@@ -15,6 +15,10 @@
       <artifactId>fastutil-core</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.tamberlane</groupId>
       <artifactId>tamberlane-known-issues</artifactId>
       <version>${project.version}</version>

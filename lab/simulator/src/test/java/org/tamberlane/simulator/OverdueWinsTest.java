@@ -248,19 +248,25 @@ class OverdueWinsTest {
         assertThat(spend().heldNanoUsd()).isZero();
     }
 
-    /** The slow reading stands for a spool of millions. */
-    @ParameterizedTest
-    @ValueSource(longs = {2, 60_000})
-    void itIsChargedThoughItsRestartedBidderTakesLongToReadItsSpool(long readMillis) {
+    /** The slow reading stands for a spool of millions. A file without sums is read first, so it waits for no others. */
+    @ParameterizedTest(name = "each access takes {0} ms, a read {1} ms more, and the sums are lost: {2}")
+    @CsvSource({"2, 0, false", "2, 60000, false", "10000, 50000, false", "2, 0, true", "5000, 0, true"})
+    void itIsChargedThoughItsRestartedBidderTakesLongToReadItsSpool(
+            long accessMillis, long readMillis, boolean losesSums) {
+        VirtualDisk disk = bidder.disks().getFirst();
         spoolTheWin(NOTICES);
         run(ofSeconds(60));
         bidder.crash();
-        bidder.disks().getFirst().set(VirtualDisk.Health.SOUND, readMillis);
+        disk.set(VirtualDisk.Health.SOUND, accessMillis);
+        disk.setFurtherReadMillis(readMillis);
+        if (losesSums) {
+            disk.loseSums();
+        }
         bidder.start();
         run(ofSeconds(55));
-        bidder.disks().getFirst().set(VirtualDisk.Health.SOUND, VirtualDisk.USUAL_ACCESS_MILLIS);
+        disk.set(VirtualDisk.Health.SOUND, VirtualDisk.USUAL_ACCESS_MILLIS);
         world.network().removeFilter(NOTICES);
-        run(ofSeconds(15));
+        run(ofSeconds(15).plusMillis(accessMillis));
 
         assertItIsCharged();
     }

@@ -158,6 +158,7 @@ public final class ExchangeBooks implements Observer {
     @Override
     public void froze(Node node) {
         cuts.paused(node);
+        taken.froze(node);
     }
 
     @Override

@@ -15,12 +15,13 @@ import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.simulator.check.Tally.Figure;
 import org.tamberlane.simulator.world.BidderNode;
+import org.tamberlane.simulator.world.Node;
 import org.tamberlane.simulator.world.VirtualDisk;
 import org.tamberlane.simulator.world.World;
 
 /**
  * Follows each win notice from the bidder that took it to the ledger, throwing a {@link Violation}. One that came in time
- * to a connected bidder must be charged, and one that was spooled must end up on record.
+ * to a connected bidder must be charged, and one that was spooled, or that it had time to write to a page, must end up on record.
  */
 final class TakenWins {
     /** A bidder is connected while the newest stamp that it has heard was given less than this much ledger time ago. */
@@ -35,6 +36,12 @@ final class TakenWins {
     /** A slow write that began before the disk was mended may take 4 s. */
     private static final int MOST_LOOKS_UNSAVED = 7;
 
+    /** By then the first write of a win has been synced, on a disk that is well. */
+    private static final long FIRST_SYNC_MILLIS = 20;
+
+    /** A bidder makes no first writes while it takes its disk to be failing, which can outlast the fault by a slow write. */
+    private static final long CALM_MILLIS = 6_000;
+
     /** One notice at one bidder. */
     private static final class Copy {
         final SentBid sent;
@@ -44,6 +51,7 @@ final class TakenWins {
         final long horizonAgeMillis;
         boolean timely;
         boolean onDisk;
+        boolean inPage;
         boolean keptInMemory;
         long claimableUntilMillis;
         /** For how many looks in a row only memory has had it although the disk was sound. */
@@ -70,6 +78,7 @@ final class TakenWins {
     private final Set<Copy> unanswered = new LinkedHashSet<>();
     private final Set<Copy> refused = new LinkedHashSet<>();
     private final Map<BidderNode, long[]> newestStamps = new HashMap<>();
+    private final Map<Node, Long> frozenAtMillis = new HashMap<>();
 
     TakenWins(World world, SentBids bids, Tally tally) {
         this.world = world;
@@ -86,12 +95,24 @@ final class TakenWins {
         copiesByBid.computeIfAbsent(sent, _ -> new ArrayList<>()).add(copy);
         unanswered.add(copy);
         stillHeld(copy);
+        world.scheduler().after(FIRST_SYNC_MILLIS, () -> copy.inPage = unanswered.contains(copy) && wasCalm(copy));
         if (copy.ageMillis <= sent.windowMillis && isConnected(copy)) {
             copy.timely = true;
             timely.add(copy);
             sent.timelyWinsWaiting++;
             sent.updateRisk();
         }
+    }
+
+    /** Whether nothing has kept the bidder from writing and syncing a win that it has just taken. */
+    private boolean wasCalm(Copy copy) {
+        return copy.bidder.isRunning()
+                && world.scheduler().millis() - frozenAtMillis.getOrDefault(copy.bidder, -CALM_MILLIS) >= CALM_MILLIS
+                && copy.bidder.disks().get(copy.sent.bid.shard()).hasBeenWellFor(CALM_MILLIS);
+    }
+
+    void froze(Node node) {
+        frozenAtMillis.put(node, world.scheduler().millis());
     }
 
     void answered(BidderNode bidder, Notice notice, NoticeOutcome outcome) {
@@ -148,6 +169,7 @@ final class TakenWins {
         for (List<Copy> copies : copiesByBid.values()) {
             for (Copy copy : copies) {
                 if (copy.bidder.equals(bidder) && !copy.onDisk) {
+                    tally.add(Figure.WINS_LEFT_IN_PAGES, copy.inPage && copy.sent.recorded == null ? 1 : 0);
                     copy.keptInMemory = false;
                     excuse(copy);
                 }
@@ -204,7 +226,8 @@ final class TakenWins {
         return copiesByBid.entrySet().stream()
                 .filter(each -> each.getKey().recorded == null)
                 .flatMap(each -> each.getValue().stream())
-                .filter(copy -> (copy.onDisk || copy.keptInMemory) && copy.horizonAgeMillis < sureHorizonMillis())
+                .filter(copy -> (copy.onDisk || copy.inPage || copy.keptInMemory)
+                        && copy.horizonAgeMillis < sureHorizonMillis())
                 .map(copy -> copy.sent.bid.id() + " at " + copy.bidder)
                 .toList();
     }
@@ -216,6 +239,9 @@ final class TakenWins {
     }
 
     private void lookAtDisks(BidderNode bidder) {
+        if (bidder.isFrozen()) {
+            froze(bidder);
+        }
         for (int shard = 0; shard < bidder.disks().size(); shard++) {
             newestStampMillis(bidder, shard);
             if (!bidder.disks().get(shard).isEmpty()) {

@@ -15,6 +15,8 @@ public final class Tally {
         WINS_REFUSED,
         WINS_SPOOLED,
         WINS_THE_DISK_REFUSED,
+        WINS_LEFT_IN_PAGES,
+        BAD_SECTORS,
         TIMELY_WINS_COMMITTED_LATE,
         CORRECTIONS,
         FINAL_LOSSES,

@@ -155,7 +155,7 @@ final class FaultScript extends Script {
             throw new Stall(exchange.unansweredWins() + " win notices never got an answer, or a spool is not empty");
         }
         if (!scheduler.runUntil(() -> books.owedWins().isEmpty(), RECOVERY_MILLIS)) {
-            throw new Violation("wins that got 503 are not on record: %s", books.owedWins());
+            throw new Violation("wins that a bidder had kept are not on record: %s", books.owedWins());
         }
         awaitSettled(promisedMillis, _ -> 0, "the last win");
         books.checkReports();

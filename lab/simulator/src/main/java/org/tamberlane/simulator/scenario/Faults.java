@@ -31,6 +31,7 @@ final class Faults {
     private final List<Fault> kinds = new ArrayList<>(List.of(Fault.SNAPSHOT));
     private final List<LedgerNode> wrongClocks;
     private final Partitions partitions;
+    private final SectorFaults sectors;
     private final long meanGapMillis;
     private long longFaultEndMillis;
     private boolean over;
@@ -48,6 +49,10 @@ final class Faults {
         // The promises assume that most replicas know the time.
         wrongClocks = List.of(dice.pick(world.ledgers()), dice.pick(world.ledgers()));
         partitions = new Partitions(world, dice);
+        sectors = new SectorFaults(world, dice, tally, trace);
+        if (kinds.contains(Fault.SPOOL_DISK)) {
+            world.observe(sectors);
+        }
         meanGapMillis = dice.spread(1_000, 8_000);
     }
 
@@ -80,6 +85,7 @@ final class Faults {
         world.network().heal();
         world.shards().forEach(shard -> shard.setDiskMillis(ShardLog.USUAL_DISK_MILLIS));
         world.bidders().forEach(Faults::mendDisks);
+        sectors.mendAll();
         wrongClocks.forEach(node -> node.setWallError(0));
         operator.setStopped(false);
         world.nodes().forEach(Node::thaw);
@@ -256,6 +262,7 @@ final class Faults {
     }
 
     private String spoilDisks(BidderNode bidder, long millis) {
+        sectors.spoil(bidder);
         VirtualDisk.Health health = dice.pick(List.of(VirtualDisk.Health.values()));
         long accessMillis =
                 health == VirtualDisk.Health.SOUND ? dice.spread(50, 4_000) : VirtualDisk.USUAL_ACCESS_MILLIS;

@@ -33,6 +33,9 @@ public abstract class Node {
     /** Builds the state of a fresh process. */
     abstract void onStart();
 
+    /** Leaves behind what an ending process does. */
+    void onEnd() {}
+
     abstract void onTick();
 
     abstract void onMessage(Node from, Message message);
@@ -53,6 +56,10 @@ public abstract class Node {
         return up && !frozen;
     }
 
+    public final boolean isFrozen() {
+        return frozen;
+    }
+
     /** Starts the process, unless it is up. Its monotonic clock starts anywhere. */
     public final void start() {
         if (!up) {
@@ -68,6 +75,7 @@ public abstract class Node {
         frozen = false;
         incarnation++;
         waiting.clear();
+        onEnd();
         world.observers.forEach(observer -> observer.ended(this));
     }
 

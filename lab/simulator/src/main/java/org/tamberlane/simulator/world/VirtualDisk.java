@@ -1,56 +1,63 @@
 package org.tamberlane.simulator.world;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.helpers.NOPLogger;
 import org.tamberlane.escrow.message.Notice;
-import org.tamberlane.escrow.message.NoticeFields;
-import org.tamberlane.escrow.notice.SpoolDisk;
-import org.tamberlane.escrow.notice.WinSums;
+import org.tamberlane.escrow.spool.Spool;
+import org.tamberlane.escrow.spool.SpoolThreads.Job;
 import org.tamberlane.escrow.wallet.WindowNotes;
 
 /**
- * A bidder's spool for one shard, which outlasts the bidder's processes. A crash may or may not keep the append that is
- * under way, and may bring back a segment that was just removed.
+ * The drive under the real {@link Spool} of one shard, which outlasts its bidder's processes. A crash cuts the spool's work
+ * short at any call, and half of them are losses of power.
  */
 public final class VirtualDisk {
     /** What is wrong with a disk. */
     public enum Health {
         SOUND,
-        /** An append fails, perhaps after some of its batches. */
+        /** It has room for a few records at most, and for what is deleted. */
         FULL,
-        /** Appends wait until the disk is mended. Reads go on. */
+        /** Writes wait until the disk is mended. Reads go on. */
         STALLED,
-        /** Appends and reads fail. */
+        /** Writes and reads fail. */
         FAILING
     }
 
     public static final long USUAL_ACCESS_MILLIS = 2;
 
-    private static final long STALL_POLL_MILLIS = 100;
+    private static final Path DATA_DIR = Path.of("data");
+    private static final int MOST_FREE_WHEN_FULL = 400;
 
     private final BidderNode bidder;
+    private final int shard;
+    private final Scheduler scheduler;
     private final SplittableRandom random;
-    private final NavigableMap<Long, List<Notice>> segments = new TreeMap<>();
-    private final Map<Long, List<Notice>> beingDeleted = new HashMap<>();
-    private final NavigableMap<Long, List<Notice>> pages = new TreeMap<>();
+    private final VirtualFiles files;
+    private @Nullable Spool spool;
+    private @Nullable VirtualSpoolThreads threads;
     private List<WindowNotes.Note> windowNotes = List.of();
-    private Runnable beingAppended = () -> {};
     private Health health = Health.SOUND;
     private long accessMillis = USUAL_ACCESS_MILLIS;
+    private long furtherReadMillis;
+    private long changedMillis;
     private int segmentWins = 20;
 
-    VirtualDisk(BidderNode bidder, SplittableRandom random) {
+    VirtualDisk(BidderNode bidder, int shard, Scheduler scheduler, SplittableRandom random) {
         this.bidder = bidder;
+        this.shard = shard;
+        this.scheduler = scheduler;
         this.random = random;
+        files = new VirtualFiles(scheduler, random);
     }
 
     public Health health() {
@@ -61,42 +68,160 @@ public final class VirtualDisk {
         return health == Health.SOUND && accessMillis == USUAL_ACCESS_MILLIS;
     }
 
-    /** {@code millis} is how long an append, a read or a deletion takes. */
+    /** Whether it has been well for so long, with no new bad sector. */
+    public boolean hasBeenWellFor(long millis) {
+        return isWell() && scheduler.millis() - changedMillis >= millis;
+    }
+
+    /** {@code millis} is how long each of the spool's tasks takes, and at a start the reading of each file of sums. */
     public void set(Health changed, long millis) {
         health = changed;
         accessMillis = millis;
+        changedMillis = scheduler.millis();
+        long freeBytes = changed == Health.FULL ? random.nextInt(MOST_FREE_WHEN_FULL) : VirtualFiles.UNLIMITED;
+        files.set(changed == Health.FAILING, freeBytes);
+    }
+
+    /** Has the reading of a segment take so much longer, which stands for a spool of many more. */
+    public void setFurtherReadMillis(long millis) {
+        furtherReadMillis = millis;
     }
 
     /** Segments are tiny at first, so that a few wins make several. */
     public void setSegmentWins(int wins) {
         segmentWins = wins;
-    }
-
-    public boolean isEmpty() {
-        return segments.isEmpty();
-    }
-
-    public Stream<Notice> wins() {
-        return segments.values().stream().flatMap(List::stream);
-    }
-
-    /** The disk as a new process finds it. */
-    SpoolDisk open() {
-        if (health == Health.SOUND && random.nextBoolean()) {
-            beingAppended.run();
+        if (spool != null) {
+            spool.setSegmentWins(wins);
         }
-        beingAppended = () -> {};
-        segments.putAll(beingDeleted);
-        beingDeleted.clear();
-        List<List<Notice>> left = Stream.concat(segments.values().stream(), pages.values().stream())
+    }
+
+    /** As the gauge {@code spool_bytes} of its latest process says. */
+    public boolean isEmpty() {
+        return spool == null || spool.bytes() == 0;
+    }
+
+    /** Those in its segments, whatever has become of their sectors since. */
+    public Stream<Notice> wins() {
+        return files.all().entrySet().stream()
+                .filter(each -> isSegment(each.getKey().toString()))
+                .flatMap(each -> each.getValue().wins().stream());
+    }
+
+    private static boolean isSegment(String name) {
+        return name.endsWith(".spool") || name.endsWith(".refused") || name.matches(".*-\\d+\\.damaged");
+    }
+
+    /**
+     * Loses a sector for good, of a file whose twin has the same bytes: no system keeps what all its copies lose. A silent one
+     * reads as zeros, and another fails until {@link #mendSectors}. Returns false if no file is so backed.
+     */
+    public boolean loseSector(boolean silently) {
+        List<VirtualFile> backed = new ArrayList<>();
+        for (Twins twins : twins()) {
+            if (twins.file.isBackedBy(twins.copy) && files.isNamedForGood(twins.copy)) {
+                backed.add(twins.file);
+            }
+            if (twins.copy.isBackedBy(twins.file) && files.isNamedForGood(twins.file)) {
+                backed.add(twins.copy);
+            }
+        }
+        if (!backed.isEmpty()) {
+            VirtualFile file = backed.get(random.nextInt(backed.size()));
+            int sector = file.anySector(random);
+            file.garble(sector);
+            if (!silently) {
+                file.hide(sector);
+            }
+            changedMillis = scheduler.millis();
+        }
+        return !backed.isEmpty();
+    }
+
+    /** Has the same sector of a file and its copy fail until {@link #mendSectors}. Returns false if there is no such pair. */
+    public boolean hideSector() {
+        List<Twins> sound = twins().stream()
+                .filter(twins -> twins.file.isUnharmed() && twins.copy.isUnharmed())
                 .toList();
-        // Pages have no sums.
-        Map<Long, WinSums> unread = new HashMap<>();
-        segments.values().forEach(wins -> unread.put(unread.size() + 1L, WinSums.of(wins)));
-        pages.clear();
-        segments.clear();
-        left.forEach(wins -> segments.put(segments.size() + 1L, wins));
-        return new Opened(left.size(), unread);
+        if (!sound.isEmpty()) {
+            Twins twins = sound.get(random.nextInt(sound.size()));
+            int sector = twins.file.anySector(random);
+            twins.file.hide(sector);
+            twins.copy.hide(sector);
+            changedMillis = scheduler.millis();
+        }
+        return !sound.isEmpty();
+    }
+
+    /** Loses a sector of every file of sums. */
+    public void loseSums() {
+        files.all().forEach((name, file) -> {
+            if (name.toString().endsWith(".sums") && file.isUnharmed()) {
+                file.garble(file.anySector(random));
+            }
+        });
+    }
+
+    public void mendSectors() {
+        files.all().values().forEach(VirtualFile::mend);
+    }
+
+    private record Twins(VirtualFile file, VirtualFile copy) {}
+
+    private List<Twins> twins() {
+        Map<Path, VirtualFile> all = files.all();
+        List<Twins> twins = new ArrayList<>();
+        all.forEach((name, file) -> {
+            VirtualFile copy = all.get(Path.of(name.toString().replace(".spool", "") + ".copy"));
+            if (copy != null) {
+                twins.add(new Twins(file, copy));
+            }
+        });
+        return twins;
+    }
+
+    long millisFor(Job job) {
+        return accessMillis + (job == Job.READ ? furtherReadMillis : 0);
+    }
+
+    /** The spool of a new process. */
+    Spool open() {
+        threads = new VirtualSpoolThreads(bidder, this);
+        try {
+            spool = new Spool(shard, DATA_DIR, files, threads, random, NOPLogger.NOP_LOGGER);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        spool.setSegmentWins(segmentWins);
+        return spool;
+    }
+
+    /** A process does nothing else until it has read the sums, which takes a slow disk some time. */
+    void awaitSums() {
+        long sums = files.all().keySet().stream()
+                .filter(name -> name.toString().endsWith(".sums"))
+                .count();
+        if (sums > 0 && accessMillis > USUAL_ACCESS_MILLIS) {
+            bidder.freeze();
+            thawAfter(sums, Objects.requireNonNull(threads));
+        }
+    }
+
+    private void thawAfter(long accesses, VirtualSpoolThreads ofProcess) {
+        if (accesses > 0) {
+            scheduler.after(accessMillis, () -> thawAfter(accesses - 1, ofProcess));
+        } else if (!ofProcess.isClosed()) {
+            bidder.thaw();
+        }
+    }
+
+    void endProcess() {
+        if (threads != null && !threads.isClosed()) {
+            threads.close();
+            threads.underWay().forEach(files::cutShort);
+            if (random.nextBoolean()) {
+                files.losePower();
+            }
+        }
     }
 
     public void loseWindowNotes() {
@@ -124,95 +249,5 @@ public final class VirtualDisk {
                 return result;
             }
         };
-    }
-
-    private void write(long segment, List<List<Notice>> batches) {
-        batches.forEach(segments.computeIfAbsent(segment, _ -> new ArrayList<>())::addAll);
-    }
-
-    private final class Opened implements SpoolDisk {
-        private final int inherited;
-        private final Map<Long, WinSums> unread;
-
-        Opened(int inherited, Map<Long, WinSums> unread) {
-            this.unread = unread;
-            this.inherited = inherited;
-        }
-
-        @Override
-        public int inherited() {
-            return inherited;
-        }
-
-        @Override
-        public int segmentWins() {
-            return segmentWins;
-        }
-
-        @Override
-        public CompletableFuture<Void> append(long segment, List<List<Notice>> batches) {
-            beingAppended = () -> write(segment, batches);
-            var result = new CompletableFuture<Void>();
-            bidder.runAfter(accessMillis, () -> finishAppend(segment, batches, result));
-            return result;
-        }
-
-        @Override
-        public CompletableFuture<List<Notice>> read(long segment) {
-            var result = new CompletableFuture<List<Notice>>();
-            List<Notice> wins = List.copyOf(segments.getOrDefault(segment, List.of()));
-            bidder.runAfter(accessMillis, () -> {
-                if (health == Health.FAILING) {
-                    result.completeExceptionally(new IOException("the disk is failing"));
-                } else {
-                    unread.remove(segment);
-                    result.complete(wins);
-                }
-            });
-            return result;
-        }
-
-        @Override
-        public @Nullable WinSums unread(long segment) {
-            return unread.get(segment);
-        }
-
-        @Override
-        public void remove(long segment) {
-            List<Notice> wins = segments.remove(segment);
-            if (wins != null) {
-                beingDeleted.put(segment, wins);
-                bidder.runAfter(accessMillis, () -> beingDeleted.remove(segment));
-            }
-        }
-
-        @Override
-        public void copy(long page, NoticeFields win) {
-            if (health == Health.SOUND) {
-                pages.computeIfAbsent(page, _ -> new ArrayList<>()).add(win.notice());
-            }
-        }
-
-        @Override
-        public void removePage(long page) {
-            pages.remove(page);
-        }
-
-        private void finishAppend(long segment, List<List<Notice>> batches, CompletableFuture<Void> result) {
-            if (health == Health.STALLED) {
-                bidder.runAfter(STALL_POLL_MILLIS, () -> finishAppend(segment, batches, result));
-                return;
-            }
-            beingAppended = () -> {};
-            if (health == Health.SOUND) {
-                write(segment, batches);
-                result.complete(null);
-            } else {
-                if (health == Health.FULL && batches.size() > 1) {
-                    write(segment, batches.subList(0, 1));
-                }
-                result.completeExceptionally(new IOException("the disk is " + health));
-            }
-        }
     }
 }

@@ -17,7 +17,7 @@ import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.bidder.notice.ThreadedSpool;
+import org.tamberlane.bidder.notice.SpoolExecutors;
 import org.tamberlane.command.UserError;
 import org.tamberlane.escrow.bidder.BidderShard;
 import org.tamberlane.escrow.bidder.SourceWatch;
@@ -28,6 +28,8 @@ import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.notice.NoticeCommitter;
+import org.tamberlane.escrow.spool.DiskFiles;
+import org.tamberlane.escrow.spool.Spool;
 import org.tamberlane.escrow.wallet.Wallet;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.config.BidderConfig;
@@ -43,7 +45,7 @@ public final class Uplink implements AutoCloseable {
     private final ScheduledExecutorService control;
     private final Map<String, Dialer> dialersByBroker = new ConcurrentHashMap<>();
     private final List<BidderShard> shards = new ArrayList<>();
-    private final List<ThreadedSpool> spools = new ArrayList<>();
+    private final List<Spool> spools = new ArrayList<>();
     private final List<Wallet> wallets;
     private final List<NoticeCommitter> committers;
     private final SourceWatch sources;
@@ -67,7 +69,7 @@ public final class Uplink implements AutoCloseable {
         List<String> names = brokers.stream().map(BrokerConfig::name).toList();
         var random = new SecureRandom();
         for (int shard = 0; shard < fleet.shards(); shard++) {
-            var spool = new ThreadedSpool(shard, self.dataDir(), control);
+            var spool = SpoolExecutors.open(shard, self.dataDir(), new DiskFiles(), control);
             long nowNanos = System.nanoTime();
             var wallet = new Wallet(
                     shard,
@@ -114,7 +116,7 @@ public final class Uplink implements AutoCloseable {
     }
 
     public long spoolBytes() {
-        return spools.stream().mapToLong(ThreadedSpool::bytes).sum();
+        return spools.stream().mapToLong(Spool::bytes).sum();
     }
 
     /** The lowest of the shards'. */
@@ -123,7 +125,7 @@ public final class Uplink implements AutoCloseable {
     }
 
     public boolean isSpoolFailing() {
-        return spools.stream().anyMatch(ThreadedSpool::isFailing);
+        return spools.stream().anyMatch(Spool::isFailing);
     }
 
     public boolean reaches(String broker) {
@@ -156,7 +158,7 @@ public final class Uplink implements AutoCloseable {
     public void close() {
         closed = true;
         dialersByBroker.values().forEach(Dialer::close);
-        spools.forEach(ThreadedSpool::close);
+        spools.forEach(Spool::close);
     }
 
     /** To the broker that holds the first shard's lease, if it is connected. Call it on the links' thread. */

@@ -5,6 +5,7 @@ import static org.tamberlane.bidder.notice.Samples.loss;
 import static org.tamberlane.bidder.notice.Samples.win;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,8 +38,9 @@ import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.escrow.notice.NoticeOutcome;
+import org.tamberlane.escrow.spool.DiskFiles;
+import org.tamberlane.escrow.spool.Spool;
 import org.tamberlane.escrow.wire.Format;
-import org.tamberlane.knownissues.KnownIssues;
 
 @Timeout(60)
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -51,13 +54,13 @@ class NoticeCommitterTest {
     private final List<NoticeMessage.Claims> claims = new ArrayList<>();
     private BlockingQueue<Runnable> controlTasks;
     private long nowNanos;
-    private ThreadedSpool spool;
+    private Spool spool;
     private NoticeCommitter committer;
 
     @BeforeEach
     void open() throws IOException {
         controlTasks = new LinkedBlockingQueue<>();
-        spool = new ThreadedSpool(0, dataDir, controlTasks::add);
+        spool = SpoolExecutors.open(0, dataDir, new DiskFiles(), controlTasks::add);
         committer = new NoticeCommitter(0, spool, (_, message) -> record(message), new SplittableRandom(), 0);
     }
 
@@ -69,15 +72,9 @@ class NoticeCommitterTest {
     @Test
     void aFileThatWasSetAsideIsForwardedOnceItCanBeRead() throws Exception {
         spool.close();
-        new Spool(0, dataDir).append(1, List.of(List.of(win(1))));
+        leave(win(1));
         var failing = new AtomicBoolean(true);
-        Spool.Reader reader = (file, block, at) -> {
-            if (failing.get()) {
-                throw new IOException("Input/output error");
-            }
-            return file.read(block, at);
-        };
-        spool = new ThreadedSpool(new Spool(0, dataDir, reader), controlTasks::add);
+        spool = SpoolExecutors.open(0, dataDir, failingWhile(failing), controlTasks::add);
         committer = new NoticeCommitter(0, spool, (_, message) -> record(message), new SplittableRandom(), 0);
         while (committer.awaitsReceipts()) {
             committer.tick("a", 0, LedgerTerms.UNKNOWN, nowNanos += 5 * SECOND);
@@ -99,11 +96,8 @@ class NoticeCommitterTest {
     @Test
     void aFileThatIsSetAsideClaimsItsMoneyMeanwhile() throws Exception {
         spool.close();
-        new Spool(0, dataDir).append(1, List.of(List.of(win(1).in(new TakenBy(7, 0, true)))));
-        Spool.Reader failing = (_, _, _) -> {
-            throw new IOException("Input/output error");
-        };
-        spool = new ThreadedSpool(new Spool(0, dataDir, failing), controlTasks::add);
+        leave(win(1).in(new TakenBy(7, 0, true)));
+        spool = SpoolExecutors.open(0, dataDir, failingWhile(new AtomicBoolean(true)), controlTasks::add);
         committer = new NoticeCommitter(0, spool, (_, message) -> record(message), new SplittableRandom(), 0);
         while (committer.awaitsReceipts()) {
             committer.tick("a", 0, LedgerTerms.UNKNOWN, nowNanos += 5 * SECOND);
@@ -125,7 +119,7 @@ class NoticeCommitterTest {
         var terms = new LedgerTerms(Format.NEWEST, 1, 300_000, 0, win(1).bid().epoch(), 0, 0, List.of());
         close();
         var takenBy = new TakenBy(7, win(1).bid().stampMillis() + millis, true);
-        new Spool(0, dataDir).append(1, List.of(List.of(win(1).in(takenBy))));
+        leave(win(1).in(takenBy));
 
         for (Receipt receipt : List.of(Receipt.GONE, Receipt.GONE, Receipt.SAVED)) {
             sent.clear();
@@ -165,10 +159,7 @@ class NoticeCommitterTest {
             runControlTask();
         }
 
-        var restarted = new Spool(0, dataDir);
-        assertThat(restarted.read(restarted.adoptRefused().getFirst()))
-                .extracting(Notice::bid)
-                .containsExactly(win(1).bid());
+        assertThat(left(Spool::nextMended)).extracting(Notice::bid).containsExactly(win(1).bid());
     }
 
     @ParameterizedTest(name = "its sector is lost: {0}")
@@ -185,10 +176,9 @@ class NoticeCommitterTest {
             Files.write(page, new byte[Math.toIntExact(Files.size(page))]);
         }
 
-        List<Notice> read = new Spool(0, dataDir).read(1);
+        List<Notice> read = left(_ -> 1);
 
-        KnownIssues.expectToFailIf(
-                isDamaged, () -> assertThat(read).map(Notice::bid).containsExactly(win(1).bid()));
+        assertThat(read).map(Notice::bid).containsExactly(win(1).bid());
     }
 
     @Test
@@ -488,7 +478,7 @@ class NoticeCommitterTest {
         tick("a", 0, NoticeCommitter.PATIENCE_NANOS + SECOND);
         controlTasks.take().run();
 
-        assertThat(new Spool(0, dataDir).read(1)).extracting(Notice::bid).containsExactly(win(1).bid());
+        assertThat(left(_ -> 1)).extracting(Notice::bid).containsExactly(win(1).bid());
     }
 
     @Test
@@ -523,6 +513,33 @@ class NoticeCommitterTest {
             Thread.sleep(5);
         }
         assertThat(files()).isEmpty();
+    }
+
+    /** As an earlier process would. */
+    private void leave(Notice win) throws IOException {
+        try (Spool earlier = SpoolExecutors.open(0, dataDir, new DiskFiles(), Runnable::run)) {
+            earlier.append(1, List.of(List.of(win))).join();
+        }
+    }
+
+    /** What the next process would find in a segment. */
+    private List<Notice> left(ToLongFunction<Spool> segment) throws IOException {
+        try (Spool next = SpoolExecutors.open(0, dataDir, new DiskFiles(), Runnable::run)) {
+            return next.read(segment.applyAsLong(next)).join();
+        }
+    }
+
+    /** Only the sums can be read meanwhile. */
+    private static DiskFiles failingWhile(AtomicBoolean failing) {
+        return new DiskFiles() {
+            @Override
+            public void read(Path file, ByteBuffer into, long position) throws IOException {
+                if (failing.get() && !file.toString().endsWith(".sums")) {
+                    throw new IOException("Input/output error");
+                }
+                super.read(file, into, position);
+            }
+        };
     }
 
     private void runControlTask() throws InterruptedException {

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.TakenBy;
+import org.tamberlane.escrow.spool.DiskFiles;
+import org.tamberlane.escrow.spool.Spool;
 import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.token.Tokens;
 
@@ -100,11 +102,15 @@ class ReleasedFormatsTest {
         Files.write(
                 folder.resolve("000000000000000001.spool"),
                 Base64.getMimeDecoder().decode(spoolFile));
-        var spool = new Spool(shard, dataDir);
-        List<Notice> wins = spool.read(1);
-        spool.remove(1);
-        assertThat(folder).as("nothing is set aside as damaged").isEmptyDirectory();
-        return wins;
+        try (Spool spool = SpoolExecutors.open(shard, dataDir, new DiskFiles(), Runnable::run)) {
+            List<Notice> wins = spool.read(1).join();
+            spool.remove(1);
+            while (spool.bytes() > 0) {
+                Thread.onSpinWait();
+            }
+            assertThat(folder).as("nothing is set aside as damaged").isEmptyDirectory();
+            return wins;
+        }
     }
 
     private static Bid bidOf346d2d1(long number, long timeMillis) {

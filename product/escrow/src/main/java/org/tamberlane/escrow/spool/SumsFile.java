@@ -1,12 +1,8 @@
-package org.tamberlane.bidder.notice;
-
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
+package org.tamberlane.escrow.spool;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -18,7 +14,7 @@ import org.tamberlane.escrow.notice.WinSums;
  * Has a record for each of a segment's, with where that starts and ends and what its wins have reserved. So their money
  * can be claimed while they are unread. It is not synced, as a segment whose sums are incomplete is read first.
  */
-record SumsFile(Path path) {
+record SumsFile(SpoolFiles files, Path path) {
     private static final int PLACE_BYTES = 2 * Integer.BYTES;
 
     /** The batches' records follow each other from {@code from} on. */
@@ -30,7 +26,9 @@ record SumsFile(Path path) {
             payload.putInt(at).putInt(at + records.get(i).limit()).put(sums);
             all.writeBytes(SpoolRecords.of(payload.array()).array());
         }
-        Files.write(path, all.toByteArray(), CREATE, APPEND);
+        try (SpoolFiles.Output file = files.open(path)) {
+            file.write(ByteBuffer.wrap(all.toByteArray()), files.size(path));
+        }
     }
 
     /** Of the records whose start and end are wanted. Null unless it tells of all of a segment of that length. */
@@ -38,7 +36,7 @@ record SumsFile(Path path) {
     WinSums read(long length, BiPredicate<Integer, Integer> isWanted) {
         ByteBuffer all;
         try {
-            all = ByteBuffer.wrap(Files.readAllBytes(path));
+            all = files.readAll(path);
         } catch (IOException _) {
             return null;
         }

@@ -1,4 +1,4 @@
-package org.tamberlane.bidder.notice;
+package org.tamberlane.escrow.spool;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,27 +8,20 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.notice.SpoolDisk;
 import org.tamberlane.escrow.notice.WinSums;
+import org.tamberlane.escrow.spool.SpoolThreads.Job;
 
-/** A {@link Spool} with a thread each to write, read, reread, delete and count, as a stalled disk can often still be read. */
-public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(ThreadedSpool.class);
-
-    /** About a megabyte. */
-    private static final int SEGMENT_WINS = 8_000;
+/** Gives each call on a shard's spool to its thread, and tries again when the disk has failed. */
+public final class Spool implements SpoolDisk, AutoCloseable {
+    /** Under a megabyte. */
+    public static final int SEGMENT_WINS = 8_000;
 
     /** Longer than the gap between the tries of a refused append, which say more than a probe. */
     private static final long PROBE_MILLIS = 1_000;
@@ -38,33 +31,31 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
 
     private static final long LONGEST_REREAD_MILLIS = 300_000;
 
-    private final Spool spool;
+    private final SpoolFolder folder;
+    private final Segments segments;
+    private final RefusedWins refused;
     private final RecentPages recent;
-    private final Executor control;
-    private final ScheduledExecutorService writer = thread("spool-write");
-    private final ExecutorService reader = thread("spool-read");
-    private final ScheduledExecutorService rereader = thread("spool-reread");
+    private final SpoolThreads threads;
     private final Queue<Long> mended = new ConcurrentLinkedQueue<>();
-    private final ExecutorService deleter = thread("spool-delete");
-    private final ExecutorService counter = thread("spool-count");
+    private volatile int segmentWins = SEGMENT_WINS;
     private volatile boolean failing;
 
-    /** The writer's own. */
-    private Future<?> nextProbe = CompletableFuture.completedFuture(null);
+    /** How many have been tried. Only the thread that appends uses it. */
+    private long appends;
 
-    public ThreadedSpool(int shard, Path dataDir, Executor control) throws IOException {
-        this(new Spool(shard, dataDir), control);
-    }
-
-    ThreadedSpool(Spool spool, Executor control) {
-        this.spool = spool;
-        this.control = control;
-        recent = new RecentPages(spool);
-        mended.addAll(spool.adoptRefused());
+    /** Blocks while it looks at what earlier processes left. Only the thread that removes uses {@code random}. */
+    public Spool(int shard, Path dataDir, SpoolFiles files, SpoolThreads threads, RandomGenerator random, Logger log)
+            throws IOException {
+        this.threads = threads;
+        folder = new SpoolFolder(shard, dataDir, files, log);
+        segments = new Segments(folder);
+        refused = new RefusedWins(folder, random);
+        recent = new RecentPages(folder, threads);
+        mended.addAll(segments.refused());
     }
 
     public long bytes() {
-        return spool.bytes();
+        return segments.bytes();
     }
 
     /** Whether the last write failed. */
@@ -72,27 +63,32 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
         return failing;
     }
 
+    /** For a simulation, in which a few wins should make several segments. */
+    public void setSegmentWins(int wins) {
+        segmentWins = wins;
+    }
+
     @Override
     public int inherited() {
-        return spool.inherited();
+        return segments.inherited();
     }
 
     @Override
     public int segmentWins() {
-        return SEGMENT_WINS;
+        return segmentWins;
     }
 
     @Override
     public CompletableFuture<Void> append(long segment, List<List<Notice>> batches) {
-        return on(writer, () -> {
-            nextProbe.cancel(false);
+        return on(Job.APPEND, () -> {
+            appends++;
             try {
-                spool.append(segment, batches);
+                segments.get(segment).append(batches);
                 failing = false;
                 return null;
             } catch (IOException e) {
                 if (!failing) {
-                    LOG.error(
+                    folder.log.error(
                             "Cannot write the notice spool, so uncommitted wins are only in memory: {}", e.toString());
                 }
                 failing = true;
@@ -104,26 +100,31 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
 
     /** The ledger may take the refused wins, and a load balancer then sends no more that could show the disk to be sound. */
     private void probeLater() {
-        nextProbe = writer.schedule(this::probe, PROBE_MILLIS, TimeUnit.MILLISECONDS);
+        long appendsThen = appends;
+        threads.run(Job.APPEND, PROBE_MILLIS, () -> {
+            if (appends == appendsThen) {
+                probe();
+            }
+        });
     }
 
     private void probe() {
         try {
-            spool.probe();
+            folder.probe();
             failing = false;
-            LOG.info("The notice spool takes writes again");
-        } catch (IOException | RuntimeException _) {
+            folder.log.info("The notice spool takes writes again");
+        } catch (IOException _) {
             probeLater();
         }
     }
 
     @Override
     public CompletableFuture<List<Notice>> read(long segment) {
-        return on(reader, () -> {
+        return on(Job.READ, () -> {
             try {
-                return spool.read(segment);
+                return segments.get(segment).read();
             } catch (IOException e) {
-                LOG.error("Cannot forward the notice spool: {}", e.toString());
+                folder.log.error("Cannot forward the notice spool: {}", e.toString());
                 throw new UncheckedIOException(e);
             }
         });
@@ -131,13 +132,13 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
 
     @Override
     public @Nullable WinSums unread(long segment) {
-        return spool.unread(segment);
+        return segments.get(segment).unread();
     }
 
     @Override
     public void remove(long segment) {
-        deleter.execute(() -> {
-            if (!spool.remove(segment)) {
+        threads.run(Job.REMOVE, 0, () -> {
+            if (!segments.remove(segment)) {
                 rereadAfter(FIRST_REREAD_MILLIS, segment);
             }
         });
@@ -145,9 +146,9 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> keepRefused(List<Notice> wins) {
-        return on(deleter, () -> {
+        return on(Job.REMOVE, () -> {
             try {
-                spool.keepRefused(wins);
+                refused.keep(wins);
                 return null;
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
@@ -156,14 +157,13 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
     }
 
     private void rereadAfter(long millis, long segment) {
-        Runnable reread = () -> {
-            if (spool.isMended(segment)) {
+        threads.run(Job.REREAD, millis, () -> {
+            if (segments.get(segment).isMended()) {
                 mended.add(segment);
             } else {
                 rereadAfter(Math.min(2 * millis, LONGEST_REREAD_MILLIS), segment);
             }
-        };
-        var _ = rereader.schedule(reread, millis, TimeUnit.MILLISECONDS);
+        });
     }
 
     @Override
@@ -184,26 +184,16 @@ public final class ThreadedSpool implements SpoolDisk, AutoCloseable {
 
     @Override
     public Executor counter() {
-        return counter;
+        return threads.of(Job.COUNT);
     }
 
     @Override
     public void close() {
-        counter.shutdownNow();
-        writer.shutdownNow();
-        reader.shutdownNow();
-        rereader.shutdownNow();
-        deleter.shutdown();
-        recent.close();
+        threads.close();
     }
 
-    private <T extends @Nullable Object> CompletableFuture<T> on(Executor thread, Supplier<T> access) {
-        return CompletableFuture.supplyAsync(access, thread).whenCompleteAsync((_, _) -> {}, control);
-    }
-
-    /** It drops what it is given once it is closed, as a last tick or receipt may still come. */
-    private static ScheduledExecutorService thread(String name) {
-        return new ScheduledThreadPoolExecutor(
-                1, Thread.ofPlatform().daemon().name(name).factory(), new ThreadPoolExecutor.DiscardPolicy());
+    private <T extends @Nullable Object> CompletableFuture<T> on(Job job, Supplier<T> access) {
+        return CompletableFuture.supplyAsync(access, threads.of(job))
+                .whenCompleteAsync((_, _) -> {}, threads.control());
     }
 }

@@ -1,4 +1,4 @@
-package org.tamberlane.bidder.notice;
+package org.tamberlane.escrow.spool;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.helpers.NOPLogger;
 
 class SpoolRoomTest {
     @TempDir
@@ -20,7 +21,7 @@ class SpoolRoomTest {
         Path ofDamaged = copy(1, "2", "w..s", "wins");
         Path longer = copy(1, "3", "wi", "wins");
         Path alone = Files.writeString(dataDir.resolve("notices-0/2.copy"), "wins");
-        var room = new SpoolRoom(dataDir, () -> 0);
+        var room = room(0);
 
         room.make();
 
@@ -34,9 +35,19 @@ class SpoolRoomTest {
     void anotherFaultOfTheDiskTakesNoCopy() throws IOException {
         Path equal = copy(0, "1", "wins", "wins");
 
-        new SpoolRoom(dataDir, () -> Long.MAX_VALUE).make();
+        room(Long.MAX_VALUE).make();
 
         assertThat(equal).exists();
+    }
+
+    private SpoolRoom room(long free) {
+        var files = new DiskFiles() {
+            @Override
+            public long freeBytes(Path folder) {
+                return free;
+            }
+        };
+        return new SpoolRoom(dataDir, dataDir.resolve("notices-0"), files, NOPLogger.NOP_LOGGER);
     }
 
     private Path copy(int shard, String name, String ofSegment, String ofCopy) throws IOException {
