@@ -12,9 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.cluster.relay.Route;
 import org.tamberlane.command.ClusterFile;
 import org.tamberlane.command.Durations;
 import org.tamberlane.command.Ports;
@@ -28,8 +26,8 @@ import org.tamberlane.node.setup.Credentials;
 /** Lays out a new cluster in a folder: its nodes and ports, fleet file, credentials and plan. */
 final class Blueprint {
     static final String FLEET_FILE = "fleet.yaml";
+    static final String HOST = "127.0.0.1";
 
-    private static final String HOST = "127.0.0.1";
     private static final int LEASE_SECONDS = 10;
 
     /** A node, and the port that its exchanges or other nodes dial. */
@@ -38,7 +36,6 @@ final class Blueprint {
     private final ClusterSpec spec;
     private final Ports ports = new Ports();
     private final List<Place> places = new ArrayList<>();
-    private final List<Route> routes = new ArrayList<>();
 
     private Blueprint(ClusterSpec spec) {
         this.spec = spec;
@@ -55,17 +52,6 @@ final class Blueprint {
         for (int region = 0; region < spec.regions() && spec.profiles(); region++) {
             place(Role.PROFILES, region, 1);
         }
-        for (Place target : places) {
-            switch (target.role()) {
-                case LEDGER -> {
-                    routeTo(target, target.servicePort(), role -> role != Role.BIDDER);
-                    routeTo(target, target.raftPort(), role -> role == Role.LEDGER);
-                }
-                case BROKER -> routeTo(target, target.servicePort(), role -> role == Role.BIDDER);
-                // A look-up has no time for the relay.
-                case BIDDER, PROFILES -> {}
-            }
-        }
     }
 
     /** Writes everything but {@code cluster.json}, whose content it returns. */
@@ -78,7 +64,11 @@ final class Blueprint {
                 dir.resolve(LocalHttps.CERT_FILE),
                 dir.resolve(LocalHttps.KEY_FILE));
         blueprint.plan().write(dir);
-        return blueprint.clusterFile(FleetConfig.read(dir.resolve(FLEET_FILE)));
+        ClusterFile cluster = blueprint.clusterFile(FleetConfig.read(dir.resolve(FLEET_FILE)));
+        var wiring = new Wiring(dir, blueprint.ports);
+        wiring.links(cluster).stream().filter(link -> !link.isLookUp()).forEach(wiring::lay);
+        wiring.save(() -> {});
+        return cluster;
     }
 
     /** The options of {@code cluster up} that give this shape. */
@@ -110,33 +100,6 @@ final class Blueprint {
         String name = regionName(region) + "-" + role + "-" + number;
         Place place = new Place(name, role, region, ports.take(), ports.take(), role == Role.LEDGER ? ports.take() : 0);
         places.add(place);
-    }
-
-    /** Every node gets ports of its own, so that the relay can tell it from the others. */
-    private void routeTo(Place target, int port, Predicate<Role> dials) {
-        for (Place from : places) {
-            if (dials.test(from.role()) && !from.equals(target)) {
-                route(from.name(), from.region(), target, port);
-            }
-        }
-        for (int from = 0; from < spec.regions(); from++) {
-            if (from != target.region()) {
-                route(regionName(from), from, target, port);
-            }
-        }
-    }
-
-    private void route(String from, int fromRegion, Place target, int port) {
-        int roundTripMillis = fromRegion == target.region()
-                ? 0
-                : spec.rtt().millisBetween(fromRegion, target.region(), spec.regions());
-        routes.add(new Route(from, target.name(), ports.take(), port, roundTripMillis));
-    }
-
-    private void writeRoutes(String from, ObjectNode into) {
-        routes.stream()
-                .filter(route -> route.from().equals(from))
-                .forEach(route -> into.put(HOST + ":" + route.targetPort(), HOST + ":" + route.port()));
     }
 
     private ObjectNode fleet() {
@@ -198,11 +161,8 @@ final class Blueprint {
             if (index < spec.profileStores().size()) {
                 settings.put("profile_store", spec.profileStores().get(index));
             }
-            writeRoutes(region, settings.putObject("routes"));
-            ObjectNode byNode = settings.putObject("node_routes");
-            places.stream()
-                    .filter(place -> regionName(place.region()).equals(region))
-                    .forEach(place -> writeRoutes(place.name(), byNode.putObject(place.name())));
+            settings.putObject("routes");
+            settings.putObject("node_routes");
         }
         return fleet;
     }
@@ -216,7 +176,7 @@ final class Blueprint {
             launches.put(
                     place.name(), new Plan.Launch(arguments, spec.javaOptions().getOrDefault(place.role(), "")));
         }
-        return new Plan(Plan.VERSION, optionsOf(spec), launches, ports.take(), routes);
+        return new Plan(Plan.VERSION, optionsOf(spec), launches, ports.take(), List.of());
     }
 
     private ClusterFile clusterFile(FleetConfig fleet) {

@@ -124,7 +124,8 @@ public final class ClusterCommand implements Subcommand {
     void relay(@Mixin ClusterDir dir) throws IOException {
         Plan plan = Plan.read(dir.path());
         try (Relay relay = new Relay(plan.routes())) {
-            new RelayControl(plan.relayPort()).serve(relay);
+            new RelayControl(plan.relayPort())
+                    .serve(relay, () -> Plan.read(dir.path()).routes());
         }
     }
 

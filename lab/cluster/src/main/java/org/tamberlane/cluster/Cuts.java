@@ -5,12 +5,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.tamberlane.cluster.relay.Cut;
-import org.tamberlane.cluster.relay.Route;
 import org.tamberlane.command.ClusterFile;
 import org.tamberlane.command.UserError;
 
 /** Translates between the nodes, roles and regions that users name, and the relay's cuts. */
-record Cuts(ClusterFile cluster, List<Route> routes) {
+record Cuts(ClusterFile cluster) {
     /** Each side is a comma-separated list of node names, roles or regions. */
     Set<Cut> between(String sideA, String sideB, boolean oneWay) {
         return between(select(sideA), select(sideB), oneWay);
@@ -59,11 +58,6 @@ record Cuts(ClusterFile cluster, List<Route> routes) {
         List<String> wholeRegions = cluster.regions().stream()
                 .filter(region -> side.containsAll(select(region)))
                 .toList();
-        boolean routedByRegion =
-                routes.stream().allMatch(route -> cluster.regions().contains(route.from()));
-        if (routedByRegion && !side.stream().allMatch(node -> wholeRegions.contains(node.region()))) {
-            throw new UserError("an earlier version made this cluster, so only whole regions can be cut apart");
-        }
         return Stream.concat(side.stream().map(ClusterFile.Node::name), wholeRegions.stream())
                 .toList();
     }
@@ -80,8 +74,9 @@ record Cuts(ClusterFile cluster, List<Route> routes) {
                 .filter(node -> List.of(node.name(), node.role(), node.region()).contains(name))
                 .toList();
         if (found.isEmpty()) {
-            throw new UserError("'" + name + "' is not a node (see cluster status), a role (ledger, broker, bidder)"
-                    + " or a region (" + String.join(", ", cluster.regions()) + ")");
+            throw new UserError(
+                    "'" + name + "' is not a node (see cluster status), a role (ledger, broker, bidder, profiles)"
+                            + " or a region (" + String.join(", ", cluster.regions()) + ")");
         }
         return found;
     }

@@ -14,9 +14,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
+import org.tamberlane.cluster.relay.Cut;
 import org.tamberlane.cluster.relay.Route;
 import org.tamberlane.command.ClusterFile;
+import org.tamberlane.command.Ports;
 import org.tamberlane.command.UserError;
 import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.FleetConfig;
@@ -29,6 +32,7 @@ import org.tamberlane.node.config.LedgerConfig;
 public final class LocalCluster implements AutoCloseable {
     private static final Duration READY_LIMIT = Duration.ofMinutes(3);
     private static final Duration STOP_LIMIT = Duration.ofSeconds(30);
+    private static final Duration RELOAD_LIMIT = Duration.ofSeconds(15);
     private static final int LOG_LINES_SHOWN = 15;
 
     private final Path dir;
@@ -36,6 +40,10 @@ public final class LocalCluster implements AutoCloseable {
     private final RelayProcess relay;
 
     private Map<String, String> environment = Map.of();
+
+    private interface Change<T> {
+        T make() throws IOException;
+    }
 
     private LocalCluster(Path dir) {
         this.dir = dir;
@@ -56,7 +64,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         LocalCluster cluster = open(dir);
         cluster.environment = environment;
-        cluster.withListedLedgers(cluster.file()).write(cluster.dir);
+        var _ = cluster.locked(cluster::takeUpListedLedgers);
         cluster.startAll(isNew);
         return cluster;
     }
@@ -98,13 +106,11 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** As {@link #start(String)}, with more variables in its environment, such as another build's class path. */
-    public synchronized boolean start(String name, Map<String, String> variables) {
-        try (FileChannel lock = FileChannel.open(
-                        dir.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                var _ = lock.lock()) {
+    public boolean start(String name, Map<String, String> variables) {
+        return locked(() -> {
             ClusterFile file = file();
             if (file.nodes().stream().noneMatch(each -> each.name().equals(name))) {
-                file = withListedLedgers(file);
+                file = takeUpListedLedgers();
             }
             ClusterFile.Node node = file.node(name);
             relay.start();
@@ -125,6 +131,15 @@ public final class LocalCluster implements AutoCloseable {
                     .toList();
             file.withNodes(nodes).write(dir);
             return true;
+        });
+    }
+
+    /** Keeps other threads and processes from changing the cluster's files meanwhile. */
+    private synchronized <T> T locked(Change<T> change) {
+        try (FileChannel lock = FileChannel.open(
+                        dir.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                var _ = lock.lock()) {
+            return change.make();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -199,7 +214,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Silently drops traffic between this region and all others, beside any region that is already cut off. */
     public void partition(String region) {
-        relay.cut(cuts().around(region));
+        cut(cuts().around(region));
     }
 
     /**
@@ -207,7 +222,47 @@ public final class LocalCluster implements AutoCloseable {
      * is a comma-separated list of node names, roles or regions.
      */
     public void cut(String sideA, String sideB, boolean oneWay) {
-        relay.cut(cuts().between(sideA, sideB, oneWay));
+        cut(cuts().between(sideA, sideB, oneWay));
+    }
+
+    /** Cuts nothing unless every link between the two sides passes through the relay. */
+    private void cut(Set<Cut> wanted) {
+        locked(() -> layLookUpsAmong(wanted)).forEach(this::awaitUse);
+        relay.cut(wanted);
+    }
+
+    private List<Wiring.Link> layLookUpsAmong(Set<Cut> wanted) throws IOException {
+        var wiring = new Wiring(dir, new Ports());
+        List<Wiring.Link> links = wiring.links(file()).stream()
+                .filter(link -> link.isAmong(wanted))
+                .toList();
+        List<Wiring.Link> direct =
+                links.stream().filter(link -> !wiring.isLaid(link)).toList();
+        for (Wiring.Link link : direct) {
+            if (!link.isLookUp()) {
+                throw new UserError("%s dials %s past the relay, as %s has no route for it to %s. Nothing was cut"
+                        .formatted(link.from(), link.to().name(), fleetFile(), link.target()));
+            }
+        }
+        if (!direct.isEmpty()) {
+            direct.forEach(wiring::lay);
+            wiring.save(relay::replan);
+        }
+        return links.stream().filter(Wiring.Link::isLookUp).toList();
+    }
+
+    /** A bidder drops its direct link to the store before it dials the relay. */
+    private void awaitUse(Wiring.Link lookUp) {
+        boolean isInUse = Processes.await(
+                RELOAD_LIMIT,
+                () -> process(lookUp.from()).isEmpty()
+                        || traffic().keySet().stream()
+                                .anyMatch(route -> route.from().equals(lookUp.from())
+                                        && route.to().equals(lookUp.to().name())));
+        if (!isInUse) {
+            throw new UserError("%s has not taken up its route to %s, and may be frozen. Nothing was cut"
+                    .formatted(lookUp.from(), lookUp.to().name()));
+        }
     }
 
     public void heal() {
@@ -217,7 +272,7 @@ public final class LocalCluster implements AutoCloseable {
     /** The bytes that have passed along each route that is in use, both ways together, since the cluster started. */
     public Map<Route, Long> traffic() {
         Map<Integer, Long> byPort = relay.traffic();
-        return plan.routes().stream()
+        return Plan.read(dir).routes().stream()
                 .filter(route -> byPort.containsKey(route.port()))
                 .collect(Collectors.toMap(route -> route, route -> byPort.getOrDefault(route.port(), 0L)));
     }
@@ -228,7 +283,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private Cuts cuts() {
-        return new Cuts(file(), plan.routes());
+        return new Cuts(file());
     }
 
     /** Stops every node and keeps the data. Bidders go first and the ledger last, so each can return what it holds. */
@@ -362,8 +417,9 @@ public final class LocalCluster implements AutoCloseable {
         return plan.launches().getOrDefault(node.name(), new Plan.Launch(List.of(), ""));
     }
 
-    /** With the ledger nodes that have been added to the fleet file, and without the stopped ones that have left it. */
-    private ClusterFile withListedLedgers(ClusterFile file) {
+    /** Takes in the ledger nodes that have been added to the fleet file, and drops the stopped ones that have left it. */
+    private ClusterFile takeUpListedLedgers() throws IOException {
+        ClusterFile file = file();
         Map<String, LedgerConfig> added = new LinkedHashMap<>();
         FleetConfig.read(fleetFile()).ledgers().forEach(ledger -> added.put(ledger.name(), ledger));
         List<ClusterFile.Node> nodes = new ArrayList<>(file.nodes());
@@ -385,6 +441,18 @@ public final class LocalCluster implements AutoCloseable {
                     null,
                     null));
         }
-        return file.withNodes(nodes);
+        ClusterFile next = file.withNodes(nodes);
+        List<String> fresh = added.values().stream()
+                .filter(ledger -> ledger.host().equals(Blueprint.HOST) && !Files.exists(ledger.dataDir()))
+                .map(LedgerConfig::name)
+                .toList();
+        if (!fresh.isEmpty()) {
+            relay.start();
+            var wiring = new Wiring(dir, new Ports());
+            wiring.layNewLedgers(next, fresh);
+            wiring.save(relay::replan);
+        }
+        next.write(dir);
+        return next;
     }
 }

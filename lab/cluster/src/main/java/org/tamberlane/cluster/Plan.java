@@ -3,7 +3,9 @@ package org.tamberlane.cluster;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import org.tamberlane.cluster.relay.Route;
@@ -36,7 +38,10 @@ record Plan(int version, Map<String, String> options, Map<String, Launch> launch
         }
     }
 
+    /** In one step, since another command may be reading it. */
     void write(Path dir) throws IOException {
-        JSON.writerWithDefaultPrettyPrinter().writeValue(dir.resolve(NAME).toFile(), this);
+        Path draft = dir.resolve(NAME + ".new");
+        JSON.writerWithDefaultPrettyPrinter().writeValue(draft.toFile(), this);
+        Files.move(draft, dir.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
     }
 }

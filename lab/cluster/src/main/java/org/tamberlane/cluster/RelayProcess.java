@@ -57,6 +57,10 @@ final class RelayProcess {
         runningControl().cut(more);
     }
 
+    void replan() {
+        runningControl().replan();
+    }
+
     void heal() {
         runningControl().heal();
     }

@@ -25,12 +25,23 @@ import org.tamberlane.command.UserError;
  */
 public final class Relay implements AutoCloseable {
     private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    private final Set<Route> served = new HashSet<>();
     private final Set<Connection> connections = new HashSet<>();
     private final Map<Integer, LongAdder> bytesByPort = new ConcurrentHashMap<>();
     private volatile Set<Cut> cuts = Set.of();
 
     public Relay(List<Route> routes) {
-        routes.forEach(this::listen);
+        try {
+            serve(routes);
+        } catch (UserError e) {
+            close();
+            throw e;
+        }
+    }
+
+    /** Listens on those of the routes that are new. */
+    public void serve(List<Route> routes) {
+        routes.stream().filter(route -> !served.contains(route)).forEach(this::listen);
     }
 
     public Set<Cut> cuts() {
@@ -68,10 +79,10 @@ public final class Relay implements AutoCloseable {
                 .bind(InetAddress.getLoopbackAddress(), route.port())
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
-            close();
             throw new UserError("cannot listen on port " + route.port() + ": "
                     + bound.cause().getMessage());
         }
+        served.add(route);
     }
 
     @Override

@@ -8,8 +8,10 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.command.UserError;
@@ -20,6 +22,7 @@ public record RelayControl(int port) {
     private static final int TIMEOUT_MILLIS = 10_000;
     private static final String CUT = "cut";
     private static final String HEAL = "heal";
+    private static final String REPLAN = "replan";
     private static final String STATUS = "status";
     private static final String TRAFFIC = "traffic";
 
@@ -33,6 +36,11 @@ public record RelayControl(int port) {
 
     public void heal() {
         order(HEAL, Set.of());
+    }
+
+    /** Returns once the relay listens on every route that is planned now. */
+    public void replan() {
+        order(REPLAN, Set.of());
     }
 
     public Set<Cut> cuts() {
@@ -60,7 +68,7 @@ public record RelayControl(int port) {
     }
 
     /** Obeys orders until the process ends. */
-    public void serve(Relay relay) throws IOException {
+    public void serve(Relay relay, Supplier<List<Route>> planned) throws IOException {
         try (ServerSocket server = new ServerSocket(port, 0, InetAddress.getLoopbackAddress())) {
             while (true) {
                 try (Socket socket = server.accept()) {
@@ -71,11 +79,14 @@ public record RelayControl(int port) {
                     Set<Cut> more = read(in);
                     if (order.equals(TRAFFIC)) {
                         write(out, relay.traffic());
+                    } else if (order.equals(REPLAN)) {
+                        relay.serve(planned.get());
+                        write(out, relay.cuts());
                     } else {
                         obey(relay, order, more);
                         write(out, relay.cuts());
                     }
-                } catch (IOException e) {
+                } catch (IOException | UserError e) {
                     LOG.warn("An order broke off: {}", e.toString());
                 }
             }

@@ -107,6 +107,11 @@ class OwnStoreTest {
         nodes.heal();
         shop.assertTellsApart("twice", 1, "bob", "cat");
 
+        nodes.cut("us-west-bidder-1", "profiles", false);
+        shop.assertRefused(1, "twice", "bob");
+        nodes.heal();
+        shop.assertTellsApart("twice", 1, "bob", "cat");
+
         nodes.pause("us-east-profiles-1");
         shop.assertRefused(0, "twice", "bob");
         shop.awaitStage("for", "bob", "no_profile");
