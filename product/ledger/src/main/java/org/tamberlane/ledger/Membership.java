@@ -8,7 +8,6 @@ import java.util.TreeSet;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.consensus.ReplicatedLog;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.ledger.shard.HostedShard;
 
 /**
@@ -28,17 +27,11 @@ record Membership(String self, List<HostedShard> shards, Runnable beforeLeaving)
     }
 
     void add(String joining) {
-        requireUpgraded();
-        if (shards.stream().noneMatch(shard -> shard.log().members().contains(joining))) {
-            requireSafeFormat();
-        }
         change(Set.of(), Set.of(joining));
     }
 
     void remove(String leaving) throws IOException {
-        requireUpgraded();
         requireMemberOrRepeat("node", leaving, "it leave", log -> log.hasRemoved(leaving));
-        requireSafeToTakeOut(leaving);
         if (!keepsAMemberOfEveryShard(leaving)
                 && shards.getFirst().log().members().size() > 1) {
             throw new Problem(Problem.Status.CONFLICT, "no other member is in every shard. Repeat `ledger add` first");
@@ -61,9 +54,6 @@ record Membership(String self, List<HostedShard> shards, Runnable beforeLeaving)
             throw Problem.invalid(
                     "new", "%s is a member already. To take %s out, run `ledger remove`".formatted(joining, leaving));
         }
-        if (!wasBegun) {
-            requireSafeToTakeOut(leaving);
-        }
         if (shards.size() > 1 && !keepsAMemberOfEveryShard(leaving)) {
             shards.getFirst().log().announce(leaving, joining);
             change(Set.of(), Set.of(joining));
@@ -80,36 +70,6 @@ record Membership(String self, List<HostedShard> shards, Runnable beforeLeaving)
         shards.forEach(shard -> staying.retainAll(shard.log().members()));
         staying.remove(leaving);
         return !staying.isEmpty();
-    }
-
-    /** A node of the last release takes its fleet file for the list of voters. */
-    private void requireUpgraded() {
-        shards.forEach(HostedShard::catchUp);
-        if (shards.stream().anyMatch(shard -> shard.books().format() < Format.CHANGING_MEMBERS)) {
-            throw new Problem(Problem.Status.CONFLICT, "the number of members can change only after `ledger upgrade`");
-        }
-    }
-
-    /** The upgrade needs an answer from every member, so a lost one may go before it. So may one that has begun to. */
-    private void requireSafeToTakeOut(String leaving) {
-        if (awaitsUpgrade()
-                && shards.stream().allMatch(shard -> shard.log().members().contains(leaving))
-                && (leaving.equals(self) || shards.getFirst().hears(leaving))) {
-            requireSafeFormat();
-        }
-    }
-
-    /** A node of an earlier release can lose wins in a change of members, and until the upgrade one may still run. */
-    private void requireSafeFormat() {
-        if (awaitsUpgrade()) {
-            throw new Problem(
-                    Problem.Status.CONFLICT,
-                    "run `ledger upgrade` first. Until then, members change only to take out one that does not answer");
-        }
-    }
-
-    private boolean awaitsUpgrade() {
-        return shards.stream().anyMatch(shard -> shard.books().format() < Format.WHOLE_MEMBERS);
     }
 
     /** One that has left is no member, as after a slip. Only a note of that change tells its repeat. */

@@ -33,7 +33,7 @@ public record Origin(Stage stage, String seed, Map<String, Long> founders, long 
 
     public static final Origin BLANK = new Origin(Stage.BLANK, "", Map.of());
 
-    /** Of every cluster that a build without origins founded, and of every node that runs such a build. */
+    /** Of every cluster that a build without origins founded. */
     public static final Origin UNNAMED = new Origin(Stage.FOUNDED, "", Map.of());
 
     /** The epoch of every history whose state is known to have begun before states had one. */

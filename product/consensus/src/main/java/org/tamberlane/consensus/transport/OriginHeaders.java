@@ -20,8 +20,7 @@ import org.tamberlane.consensus.gate.Lineage;
 import org.tamberlane.consensus.gate.Origin;
 
 /**
- * Puts a replica's {@link Origin} on each call and each answer, and lets neither through unless both ends are kin. What
- * names no origin comes from a build that has none.
+ * Puts a replica's {@link Origin} on each call and each answer, and lets neither through unless both ends are kin.
  *
  * @param onFailure told when the {@link Lineage} says that this node must stop
  */
@@ -86,17 +85,17 @@ public record OriginHeaders(Lineage lineage, Consumer<Throwable> onFailure) impl
                 "the two nodes are not known to have one history: " + who + " " + origin.describe());
     }
 
-    /** Empty if it can't be read. */
+    /** Empty if it is missing or can't be read. */
     private static Optional<Origin> originIn(Metadata headers) {
         byte[] bytes = headers.get(KEY);
         try {
-            return Optional.of(bytes == null ? Origin.UNNAMED : Origin.decode(bytes));
+            return bytes == null ? Optional.empty() : Optional.of(Origin.decode(bytes));
         } catch (IOException _) {
             return Optional.empty();
         }
     }
 
-    /** A build without origins answers anybody, so its answers are dropped here. */
+    /** Learns a peer's origin from its answers, and drops those of one that is not kin. */
     private static final class Answers<A> extends SimpleForwardingClientCallListener<A> {
         private final OriginHeaders origins;
         private final String peer;
