@@ -12,7 +12,7 @@ Raft was not the limit, since Ratis catches a node up and then changes the membe
 | A field of the fleet file that marks voters | It makes each change two rounds of copying files, and a slip loses wins |
 | **The witness with the longest log** | Chosen |
 
-That is safe by the gate's own argument, used once more. Suppose the witnesses name the voters C, and the ledger has since moved on. The move needed its joint entry on a majority of C. The replica has heard enough of C to meet every majority, so one of its witnesses has that entry, and names both lists. It then needs enough of each.
+**This argument was wrong,** as [a later entry](bug-gate-misses-a-change-of-members.md) tells. We took that to be safe by the gate's own argument, used once more. Suppose the witnesses name the voters C, and the ledger has since moved on. The move needed its joint entry on a majority of C. The replica has heard enough of C to meet every majority, so one of its witnesses has that entry, and names both lists. It then needs enough of each.
 `GateTest` has both cases. `GateModelTest` runs the new counting, but its model has no change of members. The lists travel in a spare field of Ratis's own answer. Nodes of 3ed93135 send none and count by their file, which is why `add` and `remove` wait for the upgrade.
 
 **Permits.** A broker needs a majority of every list of members that any replica names. A new node starts with the fleet file's list, and then replays each list that the ledger ever had. One whose majority is long gone would have stopped all bids for 6 s. So a replica names no list until its gate is open. We found that by reading, and did not provoke it.

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.tamberlane.knownissues.KnownIssues;
 import org.tamberlane.simulator.gate.GateModel;
 import org.tamberlane.simulator.mutants.Mutant;
 import org.tamberlane.simulator.mutants.Mutant.Edit;
@@ -23,6 +24,7 @@ class GateModelTest {
 
     private static final String GATE = "consensus/gate/Gate";
     private static final String POLL = "consensus/gate/Poll";
+    private static final String MAJORITY = "members.size() / 2 + 1";
 
     static List<Mutant> mutants() {
         return List.of(
@@ -53,8 +55,28 @@ class GateModelTest {
                         "a fence outlives a restart",
                         new Edit(GATE, "disk.saveFenceTerm(term);", ""),
                         new Edit(GATE, "Math.max(raftTerm, fenceTerm)", "raftTerm")),
-                without("three of four must answer", POLL, "members - members / 2", "members / 2"),
-                without("only all four may skip the rounds", POLL, "members -> members)", "Poll::peersNeeded)"),
+                without("three of four must answer", POLL, MAJORITY, "members.size() / 2"),
+                without("half of an even number is too few", POLL, MAJORITY, "(members.size() + 1) / 2"),
+                without(
+                        "one of two voters can't do with the other",
+                        POLL,
+                        MAJORITY,
+                        "Math.min(members.size() - 1, " + MAJORITY + ")"),
+                without(
+                        "only all four may skip the rounds",
+                        POLL,
+                        "this::othersIn) && silentPeers().isEmpty()",
+                        "Poll::majorityOf)"),
+                without(
+                        "a listed node may be a voter by now",
+                        POLL,
+                        "this::othersIn) && silentPeers().isEmpty()",
+                        "this::othersIn)"),
+                without(
+                        "the longest log names the voters",
+                        POLL,
+                        "testimony.last().reaches(floor.last())",
+                        "memberLists.isEmpty()"),
                 without("a poll outwaits old votes", POLL, "nowNanos - startNanos >= WAIT_NANOS", "true"),
                 without(
                         "votes lapse",
@@ -82,6 +104,14 @@ class GateModelTest {
     @Test
     void noCommittedEntryIsLostAndEveryRunRecovers() {
         assertThat(new GateModel().apply(SEEDS)).isEmpty();
+    }
+
+    @Test
+    void aLeaderIsElectedThoughOnlyANodeThatJoinsOrLeavesHasALostDisksLastEntry() {
+        var model = new GateModel();
+        assertThat(model.apply(1_000)).isEmpty();
+
+        KnownIssues.expectToFail(() -> assertThat(model.knownStalls()).isZero());
     }
 
     @ParameterizedTest

@@ -182,7 +182,7 @@ public final class Replica<R> implements Closeable {
         listedAddresses = Map.copyOf(addressByName);
         listed = Set.copyOf(addressByName.keySet());
         roster.follow(addressByName, this::isMember);
-        lineage.relist(roster.probers().size() + 1);
+        lineage.relist(listed.size(), roster.probers().size() + 1);
     }
 
     /** Of any shard. */

@@ -1,7 +1,5 @@
 package org.tamberlane.simulator.gate;
 
-import static org.tamberlane.simulator.gate.Member.MEMBERS;
-
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,26 +12,40 @@ import org.tamberlane.consensus.gate.Position;
 import org.tamberlane.consensus.gate.Testimony;
 
 /**
- * Five newly founded replicas and the messages between them. A request may reach a later life of its addressee. An
- * answer, like a gRPC one, dies with the asker.
+ * The nodes of a fleet file, of which the first have just founded a ledger, and the messages between them. A request may
+ * reach a later life of its addressee. An answer, like a gRPC one, dies with the asker.
  */
 final class Cluster {
     interface Delivery {
         void run() throws IOException;
     }
 
-    final Member[] members = new Member[MEMBERS];
+    final Member[] members;
     final List<Delivery> inFlight = new ArrayList<>();
     private final History history = new History();
     private final BooleanSupplier delays;
+    private final Log emptyLog;
     private long nowNanos;
 
     /** {@code delays} says of each message whether it stays in flight, or arrives at once. */
-    Cluster(BooleanSupplier delays) throws IOException {
+    Cluster(int nodes, int founders, BooleanSupplier delays) throws IOException {
+        this.members = new Member[nodes];
         this.delays = delays;
-        for (int id = 0; id < MEMBERS; id++) {
-            start(id, Image.founded());
+        this.emptyLog = new Log(Voters.firstOf(founders));
+        for (int id = 0; id < nodes; id++) {
+            start(id, id < founders ? foundersDisk() : emptyDisk());
         }
+    }
+
+    Image emptyDisk() {
+        return new Image(emptyLog);
+    }
+
+    /** As it was before the first start. */
+    Image foundersDisk() {
+        Image disk = emptyDisk();
+        disk.markWitness();
+        return disk;
     }
 
     void passSeconds(int seconds) {
@@ -45,7 +57,7 @@ final class Cluster {
     }
 
     void start(int id, Image disk) throws IOException {
-        members[id] = new Member(id, disk, history, nowNanos);
+        members[id] = new Member(id, members.length, disk, history, nowNanos);
     }
 
     void poll(Member asker, Member... audience) throws IOException {
@@ -56,6 +68,8 @@ final class Cluster {
                     Optional<Testimony> testimony = members[peer.id].onQuestion(question);
                     if (testimony.isPresent()) {
                         answer(asker, () -> asker.onTestimony(peer.id, question, testimony.get()));
+                    } else {
+                        answer(asker, () -> asker.onNonWitness(peer.id, question));
                     }
                 });
             }

@@ -2,23 +2,31 @@ package org.tamberlane.simulator.gate;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongFunction;
 
-/** Plays the scripted runs, then the seeds below a limit, and describes the first that is unsafe. A stall throws. */
+/** Plays the scripted runs, then the seeds below a limit, and describes the first that is unsafe. An unknown stall throws. */
 public final class GateModel implements LongFunction<Optional<String>> {
+    private int knownStalls;
+
+    /** How many runs so far have ended with the longest log on no node that may stand. */
+    public int knownStalls() {
+        return knownStalls;
+    }
+
     @Override
     public Optional<String> apply(long seeds) {
         String run = "";
         try {
-            for (Map.Entry<String, ScriptedRun.Script> script : ScriptedRun.SCRIPTS) {
-                run = script.getKey();
-                new ScriptedRun().run(script.getValue());
+            for (ScriptedRun.Script script : ScriptedRun.SCRIPTS) {
+                run = script.name();
+                new ScriptedRun(script).run();
             }
             for (long seed = 0; seed < seeds; seed++) {
-                run = "seed " + seed;
-                new RandomRun(seed).run();
+                for (RandomRun.Members members : RandomRun.Members.values()) {
+                    run = "seed " + seed + " with members " + members;
+                    knownStalls += new RandomRun(seed, members).run() ? 0 : 1;
+                }
             }
             return Optional.empty();
         } catch (History.Unsafe e) {

@@ -52,14 +52,15 @@ final class History {
     }
 
     private static boolean couldWin(Member rival, long term, Member[] members) {
-        if (rival.disk.term >= term || !rival.wouldVote(term, rival.disk.log.last)) {
+        Voters voters = rival.disk.log.voters;
+        if (rival.disk.term >= term || !voters.includes(rival.id) || !rival.wouldVote(term, rival.disk.log.last)) {
             return false;
         }
         int votes = 0;
         for (Member voter : members) {
-            votes += voter.wouldVote(term, rival.disk.log.last) ? 1 : 0;
+            votes |= voter.wouldVote(term, rival.disk.log.last) ? 1 << voter.id : 0;
         }
-        return votes >= Member.MAJORITY;
+        return voters.haveMajorityIn(votes);
     }
 
     private static void requireKept(Event commit, Event election) {

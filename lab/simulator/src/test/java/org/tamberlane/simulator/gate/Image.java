@@ -8,21 +8,18 @@ final class Image implements Gate.Disk {
 
     long term;
     int votedFor = NOBODY;
-    Log log = Log.EMPTY;
+    Log log;
     private boolean witness;
     private long fenceTerm;
 
-    static Image founded() {
-        var image = new Image();
-        image.markWitness();
-        return image;
+    Image(Log log) {
+        this.log = log;
     }
 
     Image copy() {
-        var copy = new Image();
+        var copy = new Image(log);
         copy.term = term;
         copy.votedFor = votedFor;
-        copy.log = log;
         copy.witness = witness;
         copy.fenceTerm = fenceTerm;
         return copy;

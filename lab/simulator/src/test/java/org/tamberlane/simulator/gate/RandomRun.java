@@ -1,7 +1,5 @@
 package org.tamberlane.simulator.gate;
 
-import static org.tamberlane.simulator.gate.Member.MEMBERS;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,14 +8,21 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.tamberlane.consensus.gate.Floor;
 import org.tamberlane.consensus.gate.Gate;
+import org.tamberlane.consensus.gate.Position;
 
 /**
- * Five replicas under a seeded adversary, who chooses who hears each message and when, and restarts replicas on their
- * own, old or empty disks. It keeps to what the gate promises to survive: one old disk or two empty ones, until their
- * gates have opened.
+ * Replicas under a seeded adversary, who chooses who hears each message and when, and restarts replicas on their own,
+ * old or empty disks. It keeps to what the gate promises to survive until the gates have opened: one old disk or two
+ * empty ones among five members that stay, and one of either while members change.
  */
 final class RandomRun {
     private static final int STEPS = 150;
+
+    enum Members {
+        FIVE,
+        /** Three to six nodes are listed, and two or more of them vote. */
+        CHANGING
+    }
 
     private enum Loss {
         NONE,
@@ -42,9 +47,10 @@ final class RandomRun {
     }
 
     private final SplittableRandom random;
-    private final Cluster cluster = new Cluster(this::delays);
-    private final Member[] members = cluster.members;
-    private final Loss[] losses = new Loss[MEMBERS];
+    private final boolean changes;
+    private final Cluster cluster;
+    private final Member[] members;
+    private final Loss[] losses;
     private final List<Image[]> backups = new ArrayList<>();
 
     /** Each run draws its moves from a mix of its own. */
@@ -52,21 +58,28 @@ final class RandomRun {
 
     private final boolean wipes;
     private int delayPercent;
+    private boolean hasLostADisk;
 
-    RandomRun(long seed) throws IOException {
+    RandomRun(long seed, Members kind) throws IOException {
         random = new SplittableRandom(seed);
         wipes = random.nextBoolean();
         delayPercent = random.nextInt(3) * 10;
         for (Move move : Move.values()) {
             deck.addAll(Collections.nCopies(1 + random.nextInt(move.mostCards), move));
         }
+        changes = kind == Members.CHANGING;
+        int nodes = changes ? random.nextInt(3, Voters.MOST_NODES + 1) : 5;
+        cluster = new Cluster(nodes, changes ? nodes - random.nextInt(2) : nodes, this::delays);
+        members = cluster.members;
+        losses = new Loss[nodes];
     }
 
     private boolean delays() {
         return random.nextInt(100) < delayPercent;
     }
 
-    void run() throws IOException {
+    /** False if it ends in the one stall that is known. */
+    boolean run() throws IOException {
         Arrays.fill(losses, Loss.NONE);
         for (int step = 0; step < STEPS; step++) {
             if (step == 0 || random.nextInt(10) == 0) {
@@ -75,11 +88,11 @@ final class RandomRun {
             }
             step();
         }
-        requireRecovery();
+        return recovers();
     }
 
     private void step() throws IOException {
-        Member member = members[random.nextInt(MEMBERS)];
+        Member member = members[random.nextInt(members.length)];
         switch (deck.get(random.nextInt(deck.size()))) {
             case REPLICATE -> replicateAnywhere();
             case STAND -> cluster.stand(member, audience(member));
@@ -102,7 +115,7 @@ final class RandomRun {
 
     /** Some of a member's peers, in random order. */
     private Member[] audience(Member speaker) {
-        return audience(speaker, 1 + random.nextInt(MEMBERS - 1));
+        return audience(speaker, 1 + random.nextInt(members.length - 1));
     }
 
     private Member[] audience(Member speaker, int size) {
@@ -117,8 +130,8 @@ final class RandomRun {
     }
 
     private Member[] peersOf(Member member) {
-        Member[] peers = new Member[MEMBERS - 1];
-        Arrays.setAll(peers, i -> members[(member.id + 1 + i) % MEMBERS]);
+        Member[] peers = new Member[members.length - 1];
+        Arrays.setAll(peers, i -> members[(member.id + 1 + i) % members.length]);
         return peers;
     }
 
@@ -127,6 +140,9 @@ final class RandomRun {
             if (leader.leads() && random.nextBoolean()) {
                 if (random.nextInt(3) == 0) {
                     leader.propose();
+                }
+                if (changes && random.nextBoolean()) {
+                    leader.change(members[random.nextInt(members.length)]);
                 }
                 Log log = leader.disk.log;
                 Log prefix = random.nextInt(8) == 0 ? log.upTo(log.last.index() - 1) : log;
@@ -140,7 +156,7 @@ final class RandomRun {
     private void pollAnywhere() throws IOException {
         for (Member member : members) {
             if (member.gate.stage() != Gate.Stage.OPEN && random.nextBoolean()) {
-                Member[] audience = random.nextBoolean() ? audience(member) : audience(member, MEMBERS - 2);
+                Member[] audience = random.nextBoolean() ? audience(member) : audience(member, members.length - 2);
                 for (int left = random.nextInt(5); left >= 0; left--) {
                     cluster.passSeconds(random.nextInt(3));
                     cluster.poll(member, audience);
@@ -153,6 +169,7 @@ final class RandomRun {
     }
 
     private void loseDisk(int id) throws IOException {
+        hasLostADisk = true;
         int others = 0;
         for (Member member : members) {
             if (member.gate.stage() == Gate.Stage.OPEN) {
@@ -160,13 +177,17 @@ final class RandomRun {
             }
             others += member.id != id && losses[member.id] != Loss.NONE ? 1 : 0;
         }
-        if (wipes && others < 2) {
+        if (wipes && others < mostEmptyDisks()) {
             losses[id] = Loss.EMPTY_DISK;
-            cluster.start(id, new Image());
+            cluster.start(id, cluster.emptyDisk());
         } else if (!wipes && others == 0) {
             losses[id] = Loss.OLD_DISK;
             cluster.start(id, backups.get(random.nextInt(backups.size()))[id].copy());
         }
+    }
+
+    private int mostEmptyDisks() {
+        return changes ? 1 : 2;
     }
 
     private void restart(Member[] crashed) throws IOException {
@@ -178,11 +199,14 @@ final class RandomRun {
         }
     }
 
-    /** Two peers are too few for a poll, so the operator must speak for the disks that are left. */
-    private void vouchIfTwoDisksAreEmpty() throws IOException {
+    /** The peers that are left may be too few for a poll, so the operator must speak for their disks. */
+    private void vouchIfTooManyDisksAreEmpty() throws IOException {
         List<Member> witnesses =
                 Arrays.stream(members).filter(member -> member.gate.isWitness()).toList();
-        if (witnesses.size() == MEMBERS - 2) {
+        long emptied = Arrays.stream(members)
+                .filter(member -> !member.gate.isWitness() && losses[member.id] != Loss.NONE)
+                .count();
+        if (emptied == mostEmptyDisks()) {
             for (Member member : witnesses) {
                 member.gate.learn(Floor.NONE);
                 member.gate.advance(member.disk.log.last, true);
@@ -191,24 +215,39 @@ final class RandomRun {
     }
 
     /** Once every message arrives, some member must be elected, commit an entry, and open every gate. */
-    private void requireRecovery() throws IOException {
+    private boolean recovers() throws IOException {
         delayPercent = 0;
-        vouchIfTwoDisksAreEmpty();
-        for (int turn = 0; turn < 10 * MEMBERS; turn++) {
+        vouchIfTooManyDisksAreEmpty();
+        for (int turn = 0; turn < 10 * members.length; turn++) {
             cluster.passSeconds(1);
             for (Member member : members) {
                 cluster.poll(member, peersOf(member));
             }
-            Member member = members[turn % MEMBERS];
+            Member member = members[turn % members.length];
             cluster.stand(member, peersOf(member));
             if (member.leads()) {
                 cluster.replicate(member, member.disk.log, peersOf(member));
                 if (member.commitIndex >= 0
                         && Arrays.stream(members).allMatch(each -> each.gate.stage() == Gate.Stage.OPEN)) {
-                    return;
+                    return true;
                 }
             }
         }
-        throw new IllegalStateException("no recovery after the faults ended");
+        if (!(hasLostADisk && noLongestLogMayStand())) {
+            throw new IllegalStateException("no recovery after the faults ended");
+        }
+        return false;
+    }
+
+    /**
+     * A known stall, which loses nothing: only a node that is joining or leaving has the last entry of a lost disk. The
+     * gate wants a leader with that entry, and Ratis lets no such node stand.
+     */
+    private boolean noLongestLogMayStand() {
+        Position longest = Collections.max(
+                Arrays.stream(members).map(member -> member.disk.log.last).toList());
+        return Arrays.stream(members)
+                .noneMatch(
+                        member -> member.disk.log.last.equals(longest) && member.disk.log.voters.includes(member.id));
     }
 }

@@ -25,7 +25,7 @@ public final class Departure {
     /** Call it only while no leader sends this replica anything. */
     public synchronized void hear(Testimony testimony, Position own, long nowNanos) {
         List<List<String>> lists = testimony.memberLists();
-        if (testimony.leads() && !lists.isEmpty() && testimony.last().reaches(own)) {
+        if (testimony.leads() && testimony.last().reaches(own)) {
             Absence known = absence;
             absence = lists.stream().anyMatch(members -> members.contains(self))
                     ? null

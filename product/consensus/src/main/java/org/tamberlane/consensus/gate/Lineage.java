@@ -17,7 +17,7 @@ import org.tamberlane.consensus.gate.Origin.Stage;
  * Settles a node's {@link Origin} from those of its peers, ahead of every shard's {@link Gate}.
  *
  * <ul>
- *   <li>A prepared disk founds a cluster with as many peers of its seed as a {@link Poll} needs, or joins one that
+ *   <li>A prepared disk founds a cluster with as many peers of its seed as meet every majority, or joins one that
  *       counts it among its founders.
  *   <li>An empty disk joins a history that so many peers have. So does a prepared one that missed the founding.
  *   <li>A history without founders' marks gets a random one from its upgrade. Once all members have it, no other disk is kin.
@@ -46,16 +46,17 @@ public final class Lineage {
     private final Map<String, Heard> heardByPeer = new TreeMap<>();
     private final Set<String> peersWithUpgradeMark = new HashSet<>();
     private volatile Origin own;
-    private int needed;
+    private boolean isVouchedFor;
     private volatile int listed;
+    private volatile int known;
     private @Nullable Long enoughSinceNanos;
 
     public Lineage(Origin own, int members, Disk disk) throws IOException {
         this.own = own;
         this.members = members;
         this.listed = members;
+        this.known = members;
         this.disk = disk;
-        this.needed = Poll.peersNeeded(members);
         if (members == 1 && own.stage() == Stage.PREPARED) {
             found(List.of());
         }
@@ -65,14 +66,24 @@ public final class Lineage {
         return own;
     }
 
-    /** Takes the present number of ledger nodes, of which it takes a majority to stop this one. */
-    public void relist(int nodes) {
-        listed = nodes;
+    /**
+     * Takes the present numbers of ledger nodes. A founding still goes by those of the start, which are its first voters.
+     *
+     * @param listedNodes those of the fleet file, by which a disk joins
+     * @param knownNodes with the members that it leaves out. It takes a majority of these to stop this node.
+     */
+    public void relist(int listedNodes, int knownNodes) {
+        listed = listedNodes;
+        known = knownNodes;
     }
 
     /** On an operator's word, a bare majority will do. */
     public synchronized void vouch() {
-        needed = members / 2;
+        isVouchedFor = true;
+    }
+
+    private int peersNeeded(int nodes) {
+        return isVouchedFor ? nodes / 2 : Math.min(nodes - 1, nodes - nodes / 2);
     }
 
     /**
@@ -132,12 +143,12 @@ public final class Lineage {
                 .filter(each ->
                         own.isForeignTo(each) && (own.stage() != Stage.FOUNDED || each.stage() == Stage.FOUNDED))
                 .toList();
-        if (foreign.size() > listed / 2) {
+        if (foreign.size() > known / 2) {
             // An empty disk can join a ledger, but can't help to found one.
             String advice = foreign.stream()
                                     .filter(each -> each.stage() == Stage.FOUNDED)
                                     .count()
-                            > listed / 2
+                            > known / 2
                     ? "start it without init or restore"
                     : "prepare it as they were, with init or with a restore of the same file";
             throw new IOException("Most ledger nodes come from another founding, restore or backup: " + differences()
@@ -157,7 +168,7 @@ public final class Lineage {
         List<String> blank = blankPeers();
         if (own.stage() == Stage.PREPARED && !blank.isEmpty()) {
             return Optional.of("this node %s. That takes %d prepared nodes, and %s have empty disks"
-                    .formatted(own.describe(), needed + 1, blank));
+                    .formatted(own.describe(), peersNeeded(members) + 1, blank));
         }
         return own.stage() == Stage.FOUNDED ? Optional.empty() : Optional.of("this node " + own.describe());
     }
@@ -177,7 +188,7 @@ public final class Lineage {
                     become(origin);
                     return;
                 }
-                if (heard.stream().filter(origin::isKinOf).count() >= needed) {
+                if (heard.stream().filter(origin::isKinOf).count() >= peersNeeded(listed)) {
                     if (own.stage() == Stage.PREPARED) {
                         disk.disown();
                     }
@@ -190,7 +201,7 @@ public final class Lineage {
         List<Origin> founders = heard.stream()
                 .filter(each -> each.stage() == Stage.PREPARED && !own.isForeignTo(each))
                 .toList();
-        if (own.stage() != Stage.PREPARED || founders.size() < needed) {
+        if (own.stage() != Stage.PREPARED || founders.size() < peersNeeded(members)) {
             enoughSinceNanos = null;
             return;
         }

@@ -6,19 +6,25 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /**
  * Finds a starting replica's {@link Floor}: the most that any peer has testified to. If it is still asked long after
  * that, and hears no leader, it starts afresh, as the floor may be an uncommitted entry whose last copy has since been lost.
  *
- * <p>If every peer answers, whoever holds a forgotten promise has answered too. Otherwise a silent peer might still add
- * a forgotten promise to new ones, and the {@link Round}s shut that out. Each needs enough answers to meet every majority
- * that included this replica: three of the other four.
+ * <p>If every listed node answers, whoever holds a forgotten promise has answered too. Otherwise a silent peer might still
+ * add a forgotten promise to new ones, and the {@link Round}s shut that out. Each needs a majority of the voters, without
+ * this replica: three of the other four.
  *
- * <p>Only voters' answers count, and the longest log says who those are. The fleet file may list more nodes, and this
- * replica's own log may be old. A later change of members needed a majority of those voters, so one who answers would have it.
- * That fails if the only voter is this replica, whose poll therefore never ends: see {@link Bystanders}.
+ * <p>The longest log says who the voters are, as the fleet file may list more nodes, and this replica's own log may be old.
+ * The ledger may have gone on to a list that differs by one name with no entry on any majority of these voters, because a
+ * leader that Ratis elects during a change skips the joint step. But a majority of them meets every majority of such a
+ * list, so a witness has its entry, and names it. Half would not: of A, B, C and D, the witnesses C and D miss what A and B
+ * commit once D is removed.
+ *
+ * <p>One of two voters can hear no majority, so it needs every listed node. The poll of the only voter never ends: see
+ * {@link Bystanders}.
  */
 public final class Poll {
     public enum Round {
@@ -44,9 +50,10 @@ public final class Poll {
     private static final long RETRY_NANOS = Duration.ofSeconds(10).toNanos();
 
     private final String self;
-    private final int listed;
+    private final Supplier<List<String>> peersWithADisk;
     private List<List<String>> memberLists = List.of();
     private final Set<String> heard = new TreeSet<>();
+    private final Set<String> nonWitnesses = new HashSet<>();
     private final Set<String> heardThisRound = new HashSet<>();
     private int attempt;
     private long startNanos;
@@ -56,20 +63,12 @@ public final class Poll {
     private long answeringLeaderTerm = -1;
     private long fenceTerm;
 
-    /** @param listed how many nodes the fleet file has, which all count as voters until a witness names those */
-    public Poll(String self, int listed, long startNanos) {
+    /** @param peersWithADisk the fleet file's other nodes, but for those that are known to belong to no ledger yet */
+    public Poll(String self, Supplier<List<String>> peersWithADisk, long startNanos) {
         this.self = self;
-        this.listed = listed;
+        this.peersWithADisk = peersWithADisk;
         this.startNanos = startNanos;
         this.unfinishedNanos = startNanos;
-    }
-
-    static int peersNeeded(int members) {
-        return Math.min(members - 1, meetingEveryMajority(members));
-    }
-
-    private static int meetingEveryMajority(int members) {
-        return members - members / 2;
     }
 
     /** What to ask a peer now. */
@@ -108,35 +107,62 @@ public final class Poll {
         }
         if (question.round() == round && round != Round.WAIT) {
             heardThisRound.add(peer);
-            if (hasVoters(heardThisRound, Poll::meetingEveryMajority)) {
+            if (hasOfEachList(heardThisRound, Poll::majorityOf)) {
                 endRound();
             }
         }
     }
 
+    /** Takes the answer of a peer with no log of its own. It has never led on that disk, so it holds no promise. */
+    public synchronized void hearNonWitness(String peer, Question question) {
+        if (question.attempt() == attempt) {
+            nonWitnesses.add(peer);
+        }
+    }
+
     public synchronized Optional<Floor> floor() {
-        return hasVoters(heard, members -> members) || round == Round.DONE ? Optional.of(floor) : Optional.empty();
+        boolean hasEverybody =
+                hasOfEachList(heard, this::othersIn) && silentPeers().isEmpty();
+        return hasEverybody || round == Round.DONE ? Optional.of(floor) : Optional.empty();
     }
 
     /** Says how far the poll has come, for the operator. */
     public synchronized String progress() {
-        int needed = peersNeeded(memberLists.stream().mapToInt(List::size).max().orElse(listed));
+        if (memberLists.isEmpty()) {
+            return "has heard from no peer with a log of its own";
+        }
+        if (memberLists.stream().anyMatch(members -> majorityOf(members) > othersIn(members))
+                && !silentPeers().isEmpty()) {
+            return "is one of two members, and needs an answer from the listed nodes " + silentPeers();
+        }
+        int needed = memberLists.stream()
+                .mapToInt(members -> Math.min(othersIn(members), majorityOf(members)))
+                .max()
+                .orElseThrow();
         return "needs " + needed + " peers with a log of their own, has heard from " + heard;
     }
 
-    /** Whether these peers include, of each list of voters, as many as its size calls for, or all but this replica. */
-    private boolean hasVoters(Set<String> peers, IntUnaryOperator wanted) {
-        if (memberLists.isEmpty()) {
-            return peers.size() >= Math.min(listed - 1, wanted.applyAsInt(listed));
-        }
-        if (memberLists.getFirst().equals(List.of(self))) {
+    private List<String> silentPeers() {
+        return peersWithADisk.get().stream()
+                .filter(peer -> !heard.contains(peer) && !nonWitnesses.contains(peer))
+                .toList();
+    }
+
+    private static int majorityOf(List<String> members) {
+        return members.size() / 2 + 1;
+    }
+
+    private int othersIn(List<String> members) {
+        return members.size() - (members.contains(self) ? 1 : 0);
+    }
+
+    /** Whether these peers include, of each list of voters, as many as are wanted of it. */
+    private boolean hasOfEachList(Set<String> peers, ToIntFunction<List<String>> wanted) {
+        if (memberLists.isEmpty() || memberLists.getFirst().equals(List.of(self))) {
             return false;
         }
-        return memberLists.stream().allMatch(members -> {
-            int others = members.size() - (members.contains(self) ? 1 : 0);
-            return members.stream().filter(peers::contains).count()
-                    >= Math.min(others, wanted.applyAsInt(members.size()));
-        });
+        return memberLists.stream()
+                .allMatch(members -> members.stream().filter(peers::contains).count() >= wanted.applyAsInt(members));
     }
 
     /** It waits again, so that a leader in reach answers before the survey can end without it and fence it off. */
@@ -145,6 +171,7 @@ public final class Poll {
         startNanos = nowNanos;
         unfinishedNanos = nowNanos;
         heard.clear();
+        nonWitnesses.clear();
         heardThisRound.clear();
         round = Round.WAIT;
         memberLists = List.of();

@@ -34,7 +34,7 @@ final class Messages {
     /** Of a testimony, far past Ratis's own fields. */
     private static final int MEMBERS_FIELD = 1_000;
 
-    /** Set in the answer to a probe or a heartbeat by a replica that is not whole. Earlier releases never set it. */
+    /** Set in the answer to a probe or a heartbeat by a replica that is not whole. */
     private static final int LACKING_FIELD = 1_001;
 
     /** Of a probe or its answer: the two names of a replacement that has begun. */

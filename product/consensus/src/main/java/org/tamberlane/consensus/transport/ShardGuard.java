@@ -106,7 +106,7 @@ public final class ShardGuard {
         this.strain = strain;
         this.onFailure = onFailure;
         this.stateIsWhole = stateIsWhole;
-        this.poll = new Poll(division.getId().toString(), members, System.nanoTime());
+        this.poll = new Poll(division.getId().toString(), peersWithADisk, System.nanoTime());
         this.files = new PromiseFiles(folder, division.getRaftStorage().getMetadataFile(), disk, onFailure);
         files.installIn(division);
         new StretchedTimeouts(
@@ -254,11 +254,11 @@ public final class ShardGuard {
     void hear(String peer, Poll.Question question, RequestVoteReplyProto answer) throws IOException {
         noteReplacementIn(answer);
         Testimony testimony = Messages.testimony(answer);
-        if (answer.hasLastEntry()) {
-            bystanders.hear(peer, testimony);
-        }
+        bystanders.hear(peer, testimony);
         if (answer.getServerReply().getSuccess()) {
             poll.hear(peer, question, testimony);
+        } else {
+            poll.hearNonWitness(peer, question);
         }
         if (lacksLeader()) {
             departure.hear(testimony, lastPosition(), System.nanoTime());

@@ -14,12 +14,17 @@ class GateTest {
     private static final long LATER = Duration.ofSeconds(3).toNanos();
     private static final List<String> THREE = List.of("b", "c", "d");
     private static final Position LAST = new Position(7, 100);
-    private static final Testimony FOLLOWER = new Testimony(7, LAST, false);
+    private static final Testimony FOLLOWER = ofFive(7, LAST, false);
 
-    private final Poll poll = new Poll("a", 5, 0);
+    private List<String> listed = List.of("b", "c", "d", "e");
+    private final Poll poll = new Poll("a", () -> listed, 0);
 
     @TempDir
     Path disk;
+
+    private static Testimony ofFive(long term, Position last, boolean leads) {
+        return new Testimony(term, last, leads, List.of(List.of("a", "b", "c", "d", "e")));
+    }
 
     private Gate start() throws IOException {
         var folder = new ShardFolder(disk, 0);
@@ -35,9 +40,46 @@ class GateTest {
         }
         assertThat(poll.floor()).isEmpty();
 
-        var withoutThem = new Poll("a", 5, 0);
-        List.of("b", "c").forEach(peer -> withoutThem.hear(peer, withoutThem.question(0), ofThree));
+        var withoutThem = new Poll("a", () -> listed, 0);
+        for (int round = 0; round < 3; round++) {
+            List.of("b", "c").forEach(peer -> withoutThem.hear(peer, withoutThem.question(LATER), ofThree));
+        }
         assertThat(withoutThem.floor()).contains(new Floor(7, LAST));
+    }
+
+    @Test
+    void theRoundsAreSkippedOnlyOnceEveryListedNodeHasAnswered() {
+        hear(THREE, 0, FOLLOWER.withMembers(List.of(List.of("a", "b", "c"))));
+        assertThat(poll.floor()).isEmpty();
+
+        poll.hearNonWitness("e", poll.question(0));
+
+        assertThat(poll.floor()).contains(new Floor(7, LAST));
+    }
+
+    @Test
+    void halfOfAnEvenNumberOfVotersIsTooFew() {
+        Testimony ofFour = FOLLOWER.withMembers(List.of(List.of("a", "b", "c", "d")));
+        for (int round = 0; round < 4; round++) {
+            hear(List.of("c", "d"), LATER, ofFour);
+        }
+
+        assertThat(poll.floor()).isEmpty();
+        assertThat(poll.progress()).startsWith("needs 3 peers");
+    }
+
+    @Test
+    void oneOfTwoVotersWaitsForAListedNodeUntilThatIsUnlisted() {
+        listed = List.of("b", "c");
+        for (int round = 0; round < 4; round++) {
+            hear(List.of("b"), LATER, FOLLOWER.withMembers(List.of(List.of("a", "b"))));
+        }
+        assertThat(poll.floor()).isEmpty();
+        assertThat(poll.progress()).endsWith("the listed nodes [c]");
+
+        listed = List.of("b");
+
+        assertThat(poll.floor()).contains(new Floor(7, LAST));
     }
 
     @Test
@@ -50,7 +92,9 @@ class GateTest {
         }
         assertThat(poll.floor()).isEmpty();
 
-        hear(List.of("d"), LATER, changing);
+        for (int round = 0; round < 3; round++) {
+            hear(List.of("b", "c", "d"), LATER, changing);
+        }
         assertThat(poll.floor()).isPresent();
     }
 
@@ -93,7 +137,7 @@ class GateTest {
         hear(THREE, 0, FOLLOWER);
         assertThat(poll.floor()).isEmpty();
 
-        hear(List.of("e"), 0, new Testimony(9, new Position(6, 200), false));
+        hear(List.of("e"), 0, ofFive(9, new Position(6, 200), false));
 
         assertThat(poll.floor()).contains(new Floor(9, LAST));
     }
@@ -111,17 +155,17 @@ class GateTest {
         hear(THREE, LATER, FOLLOWER);
         assertThat(poll.question(LATER).fenceTerm()).isEqualTo(8);
 
-        hear(List.of("b"), LATER, new Testimony(8, new Position(7, 101), false));
-        hear(List.of("c", "d", "b", "c"), LATER, new Testimony(8, LAST, false));
+        hear(List.of("b"), LATER, ofFive(8, new Position(7, 101), false));
+        hear(List.of("c", "d", "b", "c"), LATER, ofFive(8, LAST, false));
         assertThat(poll.floor()).isEmpty();
-        hear(List.of("d"), LATER, new Testimony(8, LAST, false));
+        hear(List.of("d"), LATER, ofFive(8, LAST, false));
 
         assertThat(poll.floor()).contains(new Floor(8, new Position(7, 101)));
     }
 
     @Test
     void aLeaderThatAnswersIsLeftInOffice() {
-        hear(List.of("b"), LATER, new Testimony(7, LAST, true));
+        hear(List.of("b"), LATER, ofFive(7, LAST, true));
         hear(List.of("c", "d"), LATER, FOLLOWER);
 
         assertThat(poll.question(LATER).fenceTerm()).isEqualTo(7);
@@ -129,7 +173,7 @@ class GateTest {
 
     @Test
     void twoOfFourPeersAreNeverEnough() {
-        hear(List.of("b"), LATER, new Testimony(7, LAST, true));
+        hear(List.of("b"), LATER, ofFive(7, LAST, true));
         hear(List.of("c"), LATER, FOLLOWER);
 
         assertThat(poll.question(LATER).fenceTerm()).isZero();

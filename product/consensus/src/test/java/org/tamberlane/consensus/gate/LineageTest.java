@@ -127,6 +127,18 @@ class LineageTest {
     }
 
     @Test
+    void anEmptyDiskCountsAgainWhenTheFleetFileChanges() throws IOException {
+        found(ALL, "init");
+        running.keySet().retainAll(List.of("a", "b"));
+        start("c", Origin.BLANK);
+
+        running.get("c").relist(3, 5);
+        talk(500);
+
+        assertKin("abc");
+    }
+
+    @Test
     void aFounderThatMissedTheFoundingJoinsAsAnEmptyDisk() throws IOException {
         found("abcd", "a backup");
         found("e", "a backup");
