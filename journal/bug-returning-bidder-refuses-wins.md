@@ -1,6 +1,6 @@
 # A bidder that missed a key's rotation refuses true wins as it starts
 
-State: Fixed, but for what is left below.
+State: Fixed. [A later entry](bug-keys-change-under-the-fleet.md) covers what is left below.
 
 **Found by** an independent tester, a model.
 

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """A confirmed erasure must take its user out of every list, also of one from before a change of the user key (U38).
 
-The key's file is missing where `config keygen` runs, so that makes a new one. A user is erased before the operator puts
+The fleet has not pinned its user key, and that is overwritten. A user is erased before the operator puts
 the old key back. In the control the key is back before the erasure.
 """
 
+import re
 import time
 
 from lib.check import eventually, require, run
@@ -24,10 +25,9 @@ def check() -> str:
 
         file = fleet.dir / "secrets/user-key"
         old_key = file.read_text()
-        file.unlink()
-        fleet.cli("config", "keygen", fleet.file, must_succeed=False)
-        if not file.exists():
-            file.write_text("a new key, which the operator has chosen\n")
+        pins = fleet.dir / "signing.fingerprints"
+        pins.write_text(re.sub("(?m)^user_key=.*", "", pins.read_text()))
+        file.write_text("a new key, which the operator has chosen\n")
         changed = eventually(lambda: not fleet.api("GET", "/v1/audiences/visitors").json()["ready"], 20)
         require(changed, "set-up: the new key was not taken up")
         if CONTROL:

@@ -42,7 +42,7 @@ final class Founder {
     /** A cluster that was made with one certificate for all its nodes gets one for each role, and any gets its keys pinned. */
     static void addMissingCredentials(Path fleetFile) {
         FleetConfig fleet = FleetConfig.read(fleetFile);
-        if (!Files.exists(fleet.signing().fingerprintsFile())
+        if (!Files.exists(fleet.signing().fingerprints().file())
                 || Stream.of(Role.values())
                         .noneMatch(role -> Files.exists(fleet.tls().certFile(role)))) {
             Credentials.createMissing(fleet);

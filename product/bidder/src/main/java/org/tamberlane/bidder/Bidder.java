@@ -73,6 +73,7 @@ final class Bidder implements Service {
         var meters = new Meters(node.metrics());
         auctionLog = startAuctionLog(node, campaigns, meters);
         uplink = new Uplink(node.self(), node.fleet(), node.links(), campaigns::listenerFor, keys::hearLedger);
+        keys.followPermits(uplink::hasPermit);
         var matches = new MatchCounts(node.fleet().shards());
         var isReady = new AtomicBoolean();
         var store = new StoreConnection();

@@ -125,7 +125,7 @@ public final class Ledger implements Service {
             clocks.add(new ClockReporter(
                     self.name(),
                     () -> booksSettings(node.fleet()),
-                    () -> new KeyPins(node.fleet().signing().pinsOfListedKeys()),
+                    () -> new KeyPins(node.fleet().signing().pinsInUse()),
                     () -> UserFeed.fingerprintIn(node.fleet()),
                     shard,
                     dataDir::initClocks));

@@ -33,6 +33,7 @@ final class ConfigWatch {
         this.role = role;
         this.current = first;
         first.secretsOf(role).forEach(Secret::text);
+        first.requireUserKey(role);
     }
 
     FleetConfig current() {
@@ -57,6 +58,7 @@ final class ConfigWatch {
         try {
             FleetConfig next = FleetConfig.read(file);
             next.secretsOf(role).forEach(Secret::text);
+            next.requireUserKey(role);
             requireCompatible(next);
             if (!next.equals(current)) {
                 listeners.forEach(listener -> listener.accept(next));
@@ -94,7 +96,7 @@ final class ConfigWatch {
     /** Dates and lengths would miss a file that is shipped with a fixed date. */
     private List<ByteBuffer> contents() {
         return Stream.of(
-                        Stream.of(file, current.signing().fingerprintsFile()),
+                        Stream.of(file, current.signing().fingerprints().file()),
                         current.secretsOf(role).stream().map(Secret::file),
                         current.regions().stream()
                                 .flatMap(region -> Stream.ofNullable(region.profileStore()))

@@ -1,6 +1,7 @@
 package org.tamberlane.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.Role;
+import org.tamberlane.node.setup.Credentials;
 
 class ConfigWatchTest {
     private static final String NEW_KEY = "0123456789abcdef0123456789abcdef";
@@ -37,6 +39,21 @@ class ConfigWatchTest {
             assertThat(watch.current().exchanges().getFirst().keys().getFirst().matches(key))
                     .isTrue();
         }
+    }
+
+    @Test
+    void anotherUserKeyIsRefusedAtAReloadAndAStart() throws IOException {
+        Credentials.createMissing(
+                FleetConfig.read(Files.writeString(file, Files.readString(file) + TestFleet.PROFILES)));
+        watch.poll();
+        assertThat(watch.isRefused()).isFalse();
+
+        Files.writeString(file.resolveSibling("secrets/user-key"), "another value".repeat(3));
+        watch.poll();
+
+        assertThat(watch.isRefused()).isTrue();
+        assertThatThrownBy(() -> new ConfigWatch(file, FleetConfig.read(file), Role.LEDGER))
+                .hasMessageContaining("holds another value");
     }
 
     @Test

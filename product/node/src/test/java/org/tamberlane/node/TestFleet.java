@@ -11,6 +11,10 @@ public final class TestFleet {
     public static final String ADMIN_HTTPS =
             "admin_https:\n  cert_file: secrets/ledger.pem\n  key_file: secrets/ledger.key\n";
 
+    /** To append to the file. */
+    public static final String PROFILES =
+            "\nuser_key_file: secrets/user-key\nprofiles: [{name: p, host: localhost, region: us-east}]\n";
+
     private TestFleet() {}
 
     public static Path create(Path dir) throws IOException {

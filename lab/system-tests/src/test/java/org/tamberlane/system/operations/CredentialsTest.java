@@ -98,7 +98,9 @@ class CredentialsTest {
             assertThat(Http.get(url).statusCode()).isEqualTo(204);
         }
 
-        editFleet(fleet -> fleet.withArray("/signing/keys").remove(0));
+        Consumer<ObjectNode> removal = fleet -> fleet.withArray("/signing/keys").remove(0);
+        assertThatThrownBy(() -> editFleet(removal)).hasMessageContaining("key 1 is missing");
+        editFleet(removal, "1");
         assertThat(Http.get(underNewKey).statusCode()).isEqualTo(204);
         assertThat(Http.get(underOldKey.getFirst()).statusCode()).isIn(403, 503);
         TestCluster.await(
@@ -215,7 +217,7 @@ class CredentialsTest {
     }
 
     /** Makes the secrets that the edit names, then saves it and waits until every node has reloaded. */
-    private static void editFleet(Consumer<ObjectNode> edit) throws Exception {
+    private static void editFleet(Consumer<ObjectNode> edit, String... revoked) throws Exception {
         Map<String, Long> reloadsBefore = new HashMap<>();
         for (ClusterFile.Node node : nodes.file().nodes()) {
             reloadsBefore.put(node.name(), reloads(node.name()));
@@ -224,7 +226,7 @@ class CredentialsTest {
         edit.accept(fleet);
         Path draft = nodes.dir().resolve("draft.yaml");
         Yaml.write(draft, fleet);
-        Credentials.createMissing(FleetConfig.read(draft));
+        Credentials.createMissing(FleetConfig.read(draft), Set.of(revoked));
         Yaml.write(nodes.fleetFile(), fleet);
         for (Map.Entry<String, Long> before : reloadsBefore.entrySet()) {
             TestCluster.await(

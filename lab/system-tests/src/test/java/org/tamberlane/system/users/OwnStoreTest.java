@@ -143,6 +143,9 @@ class OwnStoreTest {
             Thread.sleep(Shop.PROMISE);
             shop.assertTellsApart("once", 0, "cat", erased);
             Path key = nodes.dir().resolve("secrets/user-key");
+            // Nodes take up another key only in a fleet that has not pinned its own.
+            Path pins = nodes.dir().resolve("signing.fingerprints");
+            Files.writeString(pins, Files.readString(pins).replaceAll("(?m)^user_key=.*", ""));
             String rightKey = Files.readString(key);
             Files.writeString(key, "a-wrong-key-that-is-put-right-a-moment-later");
             TestCluster.await(

@@ -1,14 +1,15 @@
 package org.tamberlane.bidder.settings;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.command.UserError;
 import org.tamberlane.escrow.message.KeyPins;
 import org.tamberlane.escrow.message.LedgerTerms;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.node.config.Signing;
 import org.tamberlane.node.config.SigningKey;
 
@@ -20,12 +21,17 @@ public final class KeyCheck {
     private static final Logger LOG = LoggerFactory.getLogger(KeyCheck.class);
     private static final int NO_SHARD = Integer.MAX_VALUE;
 
+    /** Longer than a permit lasts. After it, every other bidder has heard of a new pin or knows that its pins are old. */
+    private static final Duration SPREAD = Duration.ofSeconds(3);
+
     private final KeyNotes notes;
     private final CurrentSettings inForce;
     private Settings written;
     private Signing signing;
     private KeyPins pins = KeyPins.NONE;
-    private int pinningShard = NO_SHARD;
+    private volatile int pinningShard = NO_SHARD;
+    private volatile IntPredicate hasPermit = _ -> false;
+    private @Nullable Long spreadingSinceNanos;
     private @Nullable SigningKey signer;
 
     /** @throws UserError if the bidder must not use one of the keys */
@@ -52,18 +58,27 @@ public final class KeyCheck {
         choose();
     }
 
-    /** Call it before a permit is used. A ledger at format 6 pins nothing, so the files then count. */
-    public synchronized void hearLedger(LedgerTerms terms, int shard) {
-        hearLedger(
-                shard,
-                terms.format() >= Format.STEADY_TIME ? terms.keyPins() : new KeyPins(signing.pinsOfListedKeys()));
+    /** Pins come with each permit, so those of a shard that gives none may lack a key that others sign with. */
+    public void followPermits(IntPredicate shardHasPermit) {
+        hasPermit = shardHasPermit;
+    }
+
+    /** Call it before a permit is used. */
+    public void hearLedger(LedgerTerms terms, int shard) {
+        hearLedger(shard, terms.keyPins(), System.nanoTime());
     }
 
     /** Shards follow the files at their own pace, so only the lowest that has pins counts. */
-    synchronized void hearLedger(int shard, KeyPins heard) {
+    synchronized void hearLedger(int shard, KeyPins heard, long nowNanos) {
         if (shard <= pinningShard && !heard.equals(KeyPins.NONE) && (shard < pinningShard || !heard.equals(pins))) {
-            hear(heard);
+            hear(heard, nowNanos);
             pinningShard = shard;
+        }
+        if (spreadingSinceNanos != null && nowNanos - spreadingSinceNanos >= SPREAD.toNanos()) {
+            spreadingSinceNanos = null;
+            if (signer != null && signer.id() != signing.signWith()) {
+                choose();
+            }
         }
     }
 
@@ -76,7 +91,7 @@ public final class KeyCheck {
     }
 
     /** Only the first news stops the process. Later, one wrong file at the ledger would stop every bidder. */
-    private void hear(KeyPins heard) {
+    private void hear(KeyPins heard, long nowNanos) {
         if (pins.equals(KeyPins.NONE) && signer == null) {
             requireUndisputed(signing, heard);
         }
@@ -84,25 +99,34 @@ public final class KeyCheck {
         pins = heard;
         notes.keep(signing.keys(), this::isAgreed);
         if (isNews) {
+            spreadingSinceNanos = nowNanos;
             choose();
         }
     }
 
-    /** While the key that should sign is not agreed, the last one goes on. */
+    /** While the key that should sign is not agreed, or has only just been, the last one goes on. */
     private void choose() {
         List<SigningKey> agreed = signing.keys().stream().filter(this::isAgreed).toList();
         int lastId = signer == null ? signing.signWith() : signer.id();
-        signer = find(agreed, signing.signWith()).or(() -> find(agreed, lastId)).orElse(null);
+        Optional<SigningKey> wanted = find(agreed, signing.signWith());
+        Optional<SigningKey> last = find(agreed, lastId);
+        signer = (spreadingSinceNanos == null ? wanted.or(() -> last) : last.or(() -> wanted)).orElse(null);
         boolean hasEveryKey = agreed.size() == signing.keys().size()
                 && agreed.size() >= pins.fingerprintsById().size();
         inForce.set(written.withKeys(
                 signer == null ? written.signingKeyId() : idOf(signer),
                 agreed.stream().map(KeyCheck::idOf).toList(),
                 hasEveryKey,
-                !pins.equals(KeyPins.NONE)));
-        if (!pins.equals(KeyPins.NONE) && (signer == null || signer.id() != signing.signWith())) {
+                this::pinsAreCurrent));
+        if (!pins.equals(KeyPins.NONE) && wanted.isEmpty()) {
             LOG.warn("Key {} does not sign until the ledger has pinned it to this bidder's value", signing.signWith());
         }
+    }
+
+    /** For any thread. */
+    private boolean pinsAreCurrent() {
+        int shard = pinningShard;
+        return shard != NO_SHARD && hasPermit.test(shard);
     }
 
     private boolean isAgreed(SigningKey key) {

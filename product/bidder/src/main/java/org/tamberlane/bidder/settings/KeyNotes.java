@@ -35,11 +35,12 @@ public final class KeyNotes {
         noted = onDisk();
     }
 
-    /** Throws a {@link UserError} if a key differs from its fingerprint or its note. */
+    /** Throws a {@link UserError} if a key differs from its fingerprint or its note, or has gone too early. */
     void requireUnchanged(Signing signing) {
+        signing.requireNeededKeys();
         for (SigningKey key : signing.keys()) {
             boolean isNoted = has(key);
-            if (!isNoted || !signing.fingerprintsById().isEmpty()) {
+            if (!isNoted || !signing.fingerprints().byId().isEmpty()) {
                 signing.requirePinned(key);
             }
             if (!isNoted && noted.stream().anyMatch(name -> name.startsWith(key.id() + "-"))) {

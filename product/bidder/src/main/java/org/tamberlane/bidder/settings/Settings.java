@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.tamberlane.command.UserError;
 import org.tamberlane.escrow.bidder.Source;
@@ -21,7 +22,7 @@ import org.tamberlane.node.config.SigningKey;
  *
  * @param agreedKeyIds the signing keys that the rest of the fleet is known to have the same value for
  * @param hasEveryKey whether a token that these keys don't verify is surely not the fleet's
- * @param hasHeardPins if not, a token that names another key may be the fleet's all the same
+ * @param pinsAreCurrent while it says no, a token that names another key may be the fleet's all the same
  */
 public record Settings(
         Map<String, Exchange> exchangesByName,
@@ -31,7 +32,7 @@ public record Settings(
         Set<String> readyPaths,
         List<String> agreedKeyIds,
         boolean hasEveryKey,
-        boolean hasHeardPins) {
+        BooleanSupplier pinsAreCurrent) {
 
     public Settings(
             Map<String, Exchange> exchangesByName,
@@ -46,16 +47,16 @@ public record Settings(
                 Set.of(),
                 List.copyOf(signingSecretsById.keySet()),
                 true,
-                true);
+                () -> true);
     }
 
     public boolean maySign() {
         return agreedKeyIds.contains(signingKeyId);
     }
 
-    Settings withKeys(String signing, List<String> agreed, boolean areAll, boolean arePinned) {
+    Settings withKeys(String signing, List<String> agreed, boolean areAll, BooleanSupplier areCurrent) {
         return new Settings(
-                exchangesByName, noticeUrl, signingSecretsById, signing, readyPaths, agreed, areAll, arePinned);
+                exchangesByName, noticeUrl, signingSecretsById, signing, readyPaths, agreed, areAll, areCurrent);
     }
 
     public static Settings of(FleetConfig fleet, String region) {
@@ -76,7 +77,7 @@ public record Settings(
                         .map(key -> String.valueOf(key.id()))
                         .toList(),
                 true,
-                true);
+                () -> true);
     }
 
     private static void requireDistinctSources(FleetConfig fleet) {

@@ -20,6 +20,7 @@ public final class SettingsCheck implements StartCheck {
     public void check(FleetConfig fleet) {
         fleet.regions().forEach(region -> Settings.of(fleet, region.name()).newTokens());
         fleet.signing().requirePinned();
+        fleet.signing().requireNeededKeys();
         if (!Files.isReadable(fleet.dataDir())) {
             return;
         }

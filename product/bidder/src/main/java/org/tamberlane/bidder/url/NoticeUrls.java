@@ -117,7 +117,8 @@ public final class NoticeUrls {
             return NoticeOutcome.UNSAVED;
         }
         if (token == null) {
-            boolean mayBeOurs = !settings.hasEveryKey() || (!settings.hasHeardPins() && tokens.lastNamedOtherKey());
+            boolean mayBeOurs = !settings.hasEveryKey()
+                    || (tokens.lastNamedOtherKey() && !settings.pinsAreCurrent().getAsBoolean());
             return mayBeOurs ? NoticeOutcome.UNSAVED : NoticeOutcome.NOT_OURS;
         }
         int from = target.valueFrom(purpose == Purpose.WIN ? "price" : "reason");

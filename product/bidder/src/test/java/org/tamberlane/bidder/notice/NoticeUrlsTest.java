@@ -355,7 +355,7 @@ class NoticeUrlsTest {
                 Set.of(),
                 List.of("1"),
                 true,
-                false));
+                () -> false));
         var out = new JsonOutput();
         new NoticeUrls(Samples.settings(Map.of("12", new byte[] {2}), "12"))
                 .writeWin(Token.of(bid, 0), PriceFormat.STANDARD, out);

@@ -128,6 +128,13 @@ public record FleetConfig(
         return secrets;
     }
 
+    /** Throws a {@link UserError} if a node in this role would hash users' ids under another key than the fleet's. */
+    public void requireUserKey(Role role) {
+        if (userKey != null && secretsOf(role).contains(userKey)) {
+            signing.fingerprints().requireUserKey(userKey);
+        }
+    }
+
     private static <T extends NodeConfig> T named(String kind, String name, List<T> nodes) {
         return nodes.stream()
                 .filter(node -> node.name().equals(name))

@@ -240,7 +240,10 @@ final class FleetReader {
                         keys.stream().anyMatch(key -> key.id() == signWith),
                         "no key in signing.keys has id " + signWith);
         Path beside = signing.folder().resolve("signing.fingerprints");
-        return Signing.read(signWith, keys, signing.get("fingerprints_file").or(beside, Setting::file));
+        return new Signing(
+                signWith,
+                keys,
+                Fingerprints.read(signing.get("fingerprints_file").or(beside, Setting::file)));
     }
 
     private AdminToken adminToken(Setting token) {

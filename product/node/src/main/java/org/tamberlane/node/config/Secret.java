@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.command.UserError;
@@ -40,7 +42,8 @@ public final class Secret {
         }
     }
 
-    Secret reread() {
+    /** With what its file holds now. */
+    public Secret reread() {
         return read(setting, file, leastLength);
     }
 
@@ -61,6 +64,23 @@ public final class Secret {
             throw new UserError(setting + ": " + file + " must hold at least " + leastLength + " characters");
         }
         return text;
+    }
+
+    /** Tells one value from another, and reveals neither. */
+    public String fingerprint() {
+        return HexFormat.of().formatHex(sha256(digest()), 0, 8);
+    }
+
+    byte[] digest() {
+        return sha256(text().getBytes(UTF_8));
+    }
+
+    private static byte[] sha256(byte[] bytes) {
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(bytes);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     /** Compares in a time that does not depend on where the two differ. */

@@ -2,43 +2,37 @@ package org.tamberlane.node.config;
 
 import static java.util.stream.Collectors.toMap;
 
-import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import org.tamberlane.command.UserError;
 
 /**
- * The keys for notice URLs. A bidder with another value of a key than the rest would refuse their wins, so each id is
- * pinned to one value by a fingerprint, which is no secret and goes wherever the fleet file does.
+ * The keys for notice URLs. A bidder that lacks a key, or has another value of it than the rest, would refuse their wins.
+ * So each id is pinned to one value, and stays listed while notices of its bids may come.
  *
  * @param signWith the id of the key that signs new bids. All the keys verify.
- * @param fingerprintsById what the file of fingerprints held, which is nothing if it could not be read
  */
-public record Signing(int signWith, List<SigningKey> keys, Path fingerprintsFile, Properties fingerprintsById) {
-    static Signing read(int signWith, List<SigningKey> keys, Path fingerprintsFile) {
-        var fingerprints = new Properties();
-        try (Reader reader = Files.newBufferedReader(fingerprintsFile)) {
-            fingerprints.load(reader);
-        } catch (IOException | IllegalArgumentException _) {
-            // Only bidders can't do without the file, so this is an error on use.
-            fingerprints.clear();
-        }
-        return new Signing(signWith, keys, fingerprintsFile, fingerprints);
-    }
-
+public record Signing(int signWith, List<SigningKey> keys, Fingerprints fingerprints) {
     public boolean isPinned(SigningKey key) {
-        return fingerprintsById.containsKey(String.valueOf(key.id()));
+        return fingerprints.byId().containsKey(key.id());
     }
 
-    public Map<String, String> pinsOfListedKeys() {
-        return keys.stream()
-                .filter(this::isPinned)
-                .map(key -> String.valueOf(key.id()))
-                .collect(toMap(id -> id, id -> fingerprintsById.getProperty(id).strip()));
+    public boolean lists(int id) {
+        return keys.stream().anyMatch(key -> key.id() == id);
+    }
+
+    /** Whether the key signed when the fingerprints were written. If they don't say, whether it may have. */
+    public boolean wasSigner(int id) {
+        Integer signer = fingerprints.signer();
+        return signer != null ? id == signer : lists(id) || !fingerprints.byId().containsKey(signWith);
+    }
+
+    /** A ledger node's vote. It keeps a key that left the fleet file too early, as the bidders refuse that file. */
+    public Map<String, String> pinsInUse() {
+        return fingerprints.byId().entrySet().stream()
+                .filter(pin -> lists(pin.getKey()) || isNeeded(pin.getKey()))
+                .collect(toMap(pin -> String.valueOf(pin.getKey()), Map.Entry::getValue));
     }
 
     /** Throws a {@link UserError} unless each key has the value that its id is pinned to. */
@@ -50,13 +44,35 @@ public record Signing(int signWith, List<SigningKey> keys, Path fingerprintsFile
         String fingerprint = key.fingerprint();
         if (!isPinned(key)) {
             throw new UserError(key.secret().setting() + ": key " + key.id() + " has no fingerprint in "
-                    + fingerprintsFile + ". That file is written where the authority's key is kept, by `config keygen`,"
+                    + fingerprints.file()
+                    + ". That file is written where the authority's key is kept, by `config keygen`,"
                     + " and goes to every bidder with the fleet file");
         }
-        if (!fingerprint.equals(pinsOfListedKeys().get(String.valueOf(key.id())))) {
+        if (!fingerprint.equals(fingerprints.byId().get(key.id()))) {
             throw new UserError(key.secret().setting() + ": " + key.secret().file() + " holds another value than "
-                    + fingerprintsFile + " gives for key " + key.id() + ", so it would refuse the fleet's wins."
+                    + fingerprints.file() + " gives for key " + key.id() + ", so it would refuse the fleet's wins."
                     + " Put the old value back, and add the new one under a new id");
         }
+    }
+
+    /** Throws a {@link UserError} if a key has left the fleet file while notices of its bids may still come. */
+    public void requireNeededKeys() {
+        fingerprints.byId().keySet().forEach(this::requireListedIfNeeded);
+    }
+
+    public void requireListedIfNeeded(int id) {
+        if (!lists(id) && isNeeded(id)) {
+            String wait = wasSigner(id)
+                    ? "Put it back and run `config keygen`, which says when it may go"
+                    : "Put it back until " + fingerprints.neededUntilById().get(id);
+            throw new UserError("signing.keys: key " + id + " is missing, so the wins of the bids that it signed would"
+                    + " be refused. " + wait + ". If it is lost or has leaked, run `config keygen --revoke " + id
+                    + "`");
+        }
+    }
+
+    private boolean isNeeded(int id) {
+        return wasSigner(id)
+                || fingerprints.neededUntilById().getOrDefault(id, Instant.MIN).isAfter(Instant.now());
     }
 }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.command.Subcommand;
 import org.tamberlane.command.UserError;
@@ -76,9 +77,18 @@ public final class ConfigCommand implements Subcommand {
             name = "keygen",
             description =
                     "Makes each certificate, key and token that a fleet file names and that does not exist yet,"
-                            + " pins the signing keys by their fingerprints, and replaces a node certificate that lacks its role or a host, or is about to expire.")
-    void keygen(@Parameters(paramLabel = "FILE", description = "The fleet file.") Path file) {
-        List<String> done = Credentials.createMissing(FleetConfig.read(file));
+                            + " pins the signing keys and the user key by their fingerprints, and replaces a node certificate that lacks its role or a host, or is about to expire.")
+    void keygen(
+            @Parameters(paramLabel = "FILE", description = "The fleet file.") Path file,
+            @Option(
+                            names = "--revoke",
+                            paramLabel = "KEY",
+                            description =
+                                    "Gives up a key that is lost or has leaked. For a signing key's id, the wins of its open bids are refused."
+                                            + " For user-key, every frequency cap starts from zero, and each list must be uploaded again.")
+                    @Nullable
+                    Set<String> revoked) {
+        List<String> done = Credentials.createMissing(FleetConfig.read(file), revoked == null ? Set.of() : revoked);
         (done.isEmpty() ? List.of("Nothing was missing.") : done)
                 .forEach(spec.commandLine().getOut()::println);
     }

@@ -18,8 +18,6 @@ import org.tamberlane.command.UserError;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.node.config.Secret;
-import org.tamberlane.node.config.Signing;
-import org.tamberlane.node.config.SigningKey;
 import org.tamberlane.node.config.TlsFiles;
 import org.tamberlane.node.tls.NodeCertificate;
 import org.tamberlane.node.tls.RaftHosts;
@@ -48,11 +46,16 @@ public final class Credentials {
 
     /** Returns a line for each thing that it did. Price keys are left out, since their exchange issues them. */
     public static List<String> createMissing(FleetConfig fleet) {
+        return createMissing(fleet, Set.of());
+    }
+
+    /** @param revoked the keys that the operator gives up, as {@code config keygen --revoke} names them */
+    public static List<String> createMissing(FleetConfig fleet, Set<String> revoked) {
         return run(fleet, credentials -> {
             credentials.requireAuthority();
-            credentials.requireFleetsSigningKeys();
-            credentials.createSecrets();
-            credentials.pinSigningKeys();
+            var pinning = new Pinning(fleet, revoked, credentials.done::add);
+            credentials.createSecrets(pinning.check());
+            pinning.write();
             for (Role role : fleet.roles()) {
                 credentials.mendCertificate(role);
             }
@@ -101,53 +104,10 @@ public final class Credentials {
         }
     }
 
-    /** A key that the fleet may already use is never made anew, and its fingerprint is never changed. */
-    private void requireFleetsSigningKeys() {
-        Signing signing = fleet.signing();
-        boolean fleetExists = Files.exists(tls.caFile());
-        for (SigningKey key : signing.keys()) {
-            boolean exists = Files.exists(key.secret().file());
-            String missing = key.secret().setting() + ": " + key.secret().file() + " is missing, and a new value would"
-                    + " refuse the fleet's wins. Copy it from a bidder, or if it is lost, give the key a new id and file.";
-            if (signing.isPinned(key) && exists) {
-                signing.requirePinned(key);
-            } else if (signing.isPinned(key)) {
-                done.add(missing);
-            } else if (!exists
-                    && fleetExists
-                    && signing.fingerprintsById().isEmpty()
-                    && key.id() == signing.signWith()) {
-                throw new UserError(missing + " Nothing was made.");
-            }
-        }
-    }
-
-    /** A key that has left the fleet file frees its id. */
-    private void pinSigningKeys() throws IOException {
-        var pins = new StringBuilder("# Written by tamberlane config keygen. Keep and copy it with the fleet file.\n");
-        for (SigningKey key : fleet.signing().keys()) {
-            String fingerprint = fleet.signing().isPinned(key)
-                    ? fleet.signing().fingerprintsById().getProperty(String.valueOf(key.id()))
-                    : key.reread().fingerprint();
-            pins.append(key.id()).append('=').append(fingerprint).append('\n');
-        }
-        Path file = fleet.signing().fingerprintsFile();
-        if (fleet.signing().fingerprintsById().size() != fleet.signing().keys().size()
-                || !fleet.signing().keys().stream().allMatch(fleet.signing()::isPinned)) {
-            Path next = Files.writeString(file.resolveSibling(file.getFileName() + ".new"), pins);
-            Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
-            done.add("Wrote " + file + ". Copy it to the nodes with the fleet file.");
-        }
-    }
-
-    private void createSecrets() throws IOException {
-        List<Secret> secrets = new ArrayList<>();
-        fleet.signing().keys().stream()
-                .filter(key -> !fleet.signing().isPinned(key))
-                .forEach(key -> secrets.add(key.secret()));
+    private void createSecrets(List<Secret> unpinnedKeys) throws IOException {
+        List<Secret> secrets = new ArrayList<>(unpinnedKeys);
         fleet.adminTokens().forEach(token -> secrets.add(token.secret()));
         fleet.exchanges().forEach(exchange -> secrets.addAll(exchange.keys()));
-        Optional.ofNullable(fleet.userKey()).ifPresent(secrets::add);
         SecureRandom random = new SecureRandom();
         for (Secret secret : secrets) {
             if (!Files.exists(secret.file())) {

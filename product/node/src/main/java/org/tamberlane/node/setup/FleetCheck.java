@@ -50,6 +50,7 @@ final class FleetCheck {
             fleet.secretsOf(role).forEach(secret -> attempt(secret::text));
         }
         credentialsAreSound = errors.isEmpty();
+        roles.forEach(role -> attempt(() -> fleet.requireUserKey(role)));
         if (roles.contains(Role.BIDDER) || roles.contains(Role.PROFILES)) {
             checkStores();
         }

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Date;
@@ -124,7 +125,7 @@ class ConfigCommandTest {
         assertThat(pins).hasContent(pinned);
         TestFleet.edit(file, "    - {id: 1,", "    - {id: 2, file: secrets/signing-2}\n    - {id: 1,");
         assertThat(run("keygen")).contains("signing-1 is missing", "Made " + secret("signing-2"));
-        assertThat(pins).content().contains(pinned.lines().toList().getLast(), "2=");
+        assertThat(pins).content().contains(pinned.lines().toList().get(1), "2=");
         Files.delete(pins);
         assertThat(run("keygen")).contains("signing-1 is missing", "Nothing was made");
 
@@ -144,13 +145,76 @@ class ConfigCommandTest {
     }
 
     @Test
-    void keygenPinsANewKeyAndFreesARetiredId() throws IOException {
+    void keygenPinsANewKeyAndFreesARevokedId() throws IOException {
+        assertThat(run("keygen", "--revoke=1")).contains("take key 1 out of signing.keys first");
+        assertThat(run("keygen", "--revoke=one")).contains("takes a signing key's id or user-key");
         TestFleet.edit(file, "{id: 1, file: secrets/signing-1}", "{id: 2, file: secrets/signing-2}");
         TestFleet.edit(file, "sign_with: 1", "sign_with: 2");
+        assertThat(run("keygen")).contains("key 1 is missing", "--revoke 1");
+        assertThat(secret("signing-2")).doesNotExist();
+
+        run("keygen", "--revoke=1");
+
+        assertThat(FleetConfig.read(file).signing().fingerprints().byId()).containsOnlyKeys(2);
+        FleetConfig.read(file).signing().requirePinned();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSigningKeyMayGoOnlyOnceItsLastNoticeIsDue(boolean hasOlderFingerprints) throws IOException {
+        Path pins = dir.resolve("signing.fingerprints");
+        if (hasOlderFingerprints) {
+            TestFleet.edit(pins, "signer=1", "");
+        }
+        TestFleet.edit(file, "    - {id: 1,", "    - {id: 2, file: secrets/signing-2}\n    - {id: 1,");
+        TestFleet.edit(file, "sign_with: 1", "sign_with: 2");
+        assertThat(run("keygen")).contains("Key 1 stops signing");
+        Instant due = FleetConfig.read(file)
+                .signing()
+                .fingerprints()
+                .neededUntilById()
+                .get(1);
+        assertThat(Duration.between(Instant.now(), due)).isBetween(Duration.ofMinutes(410), Duration.ofHours(7));
+
+        TestFleet.edit(file, "    - {id: 1, file: secrets/signing-1}", "");
+        assertThat(run("keygen")).contains("Put it back until " + due);
+        TestFleet.edit(pins, due.toString(), Instant.now().toString());
         run("keygen");
 
-        assertThat(FleetConfig.read(file).signing().fingerprintsById()).containsOnlyKeys("2");
-        FleetConfig.read(file).signing().requirePinned();
+        assertThat(FleetConfig.read(file).signing().fingerprints().byId()).containsOnlyKeys(2);
+    }
+
+    @Test
+    void keygenNeverMakesTheUserKeyAnew() throws IOException {
+        addProfiles();
+        Files.delete(secret("user-key"));
+
+        assertThat(run("keygen")).contains("user-key is missing");
+        Files.delete(dir.resolve("signing.fingerprints"));
+        assertThat(run("keygen")).contains("user-key is missing", "Nothing was made");
+
+        assertThat(secret("user-key")).doesNotExist();
+        assertThat(run("keygen", "--revoke=user-key")).contains("Made " + secret("user-key"));
+    }
+
+    @Test
+    void theUserKeyChangesOnlyIfItIsRevokedAndThenNeverComesBack() throws IOException {
+        addProfiles();
+        String first = Files.readString(secret("user-key"));
+        Files.writeString(secret("user-key"), "another value".repeat(3));
+        assertThat(List.of(run("check"), run("keygen"))).allMatch(said -> said.contains("holds another value"));
+
+        run("keygen", "--revoke=user-key");
+        assertThat(run("check")).contains("is valid");
+
+        Files.writeString(secret("user-key"), first);
+        assertThat(List.of(run("check"), run("keygen", "--revoke=user-key")))
+                .allMatch(said -> said.contains("holds a revoked key"));
+    }
+
+    private void addProfiles() throws IOException {
+        Files.writeString(file, Files.readString(file) + TestFleet.PROFILES);
+        assertThat(run("keygen")).contains("Made " + secret("user-key"));
     }
 
     @Test
