@@ -17,3 +17,5 @@
 **Tests.** `ApprovalsTest.aMarkOfTheLastReleaseKeepsOutOnlyTheRepeat` failed first.
 
 **Cost.** For an ad that was changed before `ledger upgrade`, an edited copy of the changing file still approves it ([the original bug](bug-changed-ad-stays-approved.md)).
+
+**Later.** Both guesses about a bare mark gave a wrong answer in silence: one dropped a verdict, and the other approved an unreviewed ad. So an approval over a bare mark now gets 409, unless it has the mark or the version, or is the changing write's repeat. A row of a file gets 400, like its other faults. `ApprovalsTest.aMarkFromBeforeFormat8TakesAnApprovalOnlyFromOneWhoHasReadIt` shows it, and the script now expects the refusal and then approves with the version.

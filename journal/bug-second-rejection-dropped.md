@@ -17,3 +17,18 @@
 **Tests.** `ApprovalsTest.theRejectionOfAMendedAdIsStored` and `aRejectionLastsAsLongAsItsCrid` failed first. So did `theCaseOfAMimeTypeMakesNoNewAd`: the tester saw that `image/PNG` to `image/png` reset approvals, and `Crid.delivery` now folds the case.
 
 **Cost.** A file that carried an old rejection along, and is sent again with other edits, rejects the new ad. That loses bids, and shows no wrong ad.
+
+## Later: the rejection that equals the changing write
+
+It still got 200, and was dropped. The same bytes can be a repeat, which the interface says leaves the ad `pending`, or a verdict, which must stop it.
+
+| Option | Verdict |
+|---|---|
+| Always store it | It only costs bids, but a retry would then reject the new ad, against the interface. With the old version in it, the retry would get 412 |
+| Always answer 409 | The digest leaves amounts and the status out, so a `PUT` that pauses would be refused |
+| Take a fresh key or fence for a sign of a new write | Each run of `campaigns import` has both, also when it is a repeat |
+| **Store it if the write changes anything else, and otherwise answer 409** | Chosen. A repeat under its key or with the old version is known for one, and succeeds |
+
+**Cost.** A file that mends a rejected ad, still says `rejected`, and is sent again with no key or version is now refused until that cell is mended. Its error names the row and both ways out.
+
+**Tests.** `ApprovalsTest.aRejectionThatMayBeTheChangingWritesRepeatIsRefusedAndNotDropped` and `oneThatComesWithAnotherChangeIsNoRepeat`.

@@ -22,4 +22,35 @@ Only the sender can say which it wants, and one that sends a fence is safe.
 **A relative.** That table showed that real renames keep out a new `end_time` or targeting, as [they do in 996f03a2](bug-equal-writes-keep-out-stop.md). The books don't parse those settings, so they merge a patch of them only onto the ones that it was worked out from, and no grace covers that refusal.
 Letting it override would undo confirmed edits of fields that it never named. The books would have to merge field by field, which was not attempted. `norDoesAStreamOfNewNames` is expected to fail.
 
-**State.** Open.
+
+## The fix, in format 9
+
+The argument above stands, so the promise went. It was only the manual's: no ruling says that a raise must get through a stream of cuts, and one does say that no late write may loosen. Every attempt now keeps its fence, and a write that is overtaken 100 times, or for 10 s, gets 409 with the field.
+
+The first attempt had failed because too much counted as loosening. So the rest is split. `name` and `labels` are parts that never loosen, and `end_time` is one that loosens only if it moves later. All three are in the outline, so the books merge them without parsing anything.
+
+| Choice | Why |
+|---|---|
+| `name` and `labels` as two parts | As one, a rename that was planned on a lagging replica would put the old labels back |
+| No marks for names | A mark only serves to refuse. A deletion still minds a rename, by the mark of the last change. So the cost is one mark a campaign, 8 bytes, and not two |
+| The end's mark is stored as its lead over the rest's | Up to format 8 that is zero, so old pages need no conversion and keep their bytes |
+| The number 4 on the wire still means all four parts | A write that was planned at format 8 can be logged at 9. Reading its `REST` narrowly would answer 200 and drop the rename. For the same reason its digest tells which rest it is of |
+| The books check that a merged end follows the start, and that a flight has one | Two valid patches could otherwise make a campaign that neither was checked for |
+
+We also made the books refuse an end whose time zone had changed since its plan, for fear of local times. The test showed that only a spreadsheet's cell can hold one, and files are planned after a catch-up, so that check went again.
+
+**Other ways to keep out a cut.** Once the grace was gone we looked for every retry that a write which loosens nothing could meet, and found four. None had needed the grace to fail.
+
+| The write | Was refused as stale by | Now |
+|---|---|---|
+| A pause that also names an unchanged other setting, as a form or a sheet does | Any change of the rest | After two such refusals it stops naming the rest. The rival has marked that already |
+| The same as a `PUT`, by a token for some advertisers, of a campaign with audiences | Any change at all | It is merged like a patch of everything |
+| A cut of a group with `if_daily_budget`, and a group's patch of the rest | Any change at all | It pins those parts, and not the version |
+| A pause with `If-Match: *` | Any change at all | That asks only that the object exists |
+
+**Cost.** A program that keeps writing a budget, even the same one, keeps out another's raise at a node whose round trip is longer than its gaps. So does one that keeps writing any other setting, for a change of targeting. A write that pauses and also loosens a contested part is refused whole.
+Until `ledger upgrade`, names and the end are still part of the rest and there is no grace, so a stream of renames can keep out an early end, with 409. A pause or cut by itself gets through. Nodes of the last release still give their graces until they are replaced.
+
+**Tests.** Both expected failures of `GivenUpEditsTest` are plain tests. `OvertakenWritesTest` has the table of streams, in which the rows that loosen now expect 409. The simulator's `LATE_EDITS` writes names and ends, and has three new mutants in place of the grace's.
+
+**State.** Fixed.

@@ -65,7 +65,7 @@ A proxy that passes a close on as a half-close acknowledges the byte itself. So 
 ### What no system could do
 
 - **A close that has not arrived.** A request that a proxy or the network held back, on a connection that looks alive, is the same bytes at the same moment as a new one. Only the sender can say otherwise, and that is what a fence is.
-- **A write that keeps being overtaken.** Between the last look at the sender and the commit lies at least the way to the leader. Cuts must not wait, and a steady stream puts one into every such gap. Either the write never commits, or it overrides a cut that may have come after its sender left. We tried to close the gap with a reservation in the books, on paper: cuts would wait for a node that may be frozen, and a campaign would take one write in two commits. So the gap stays, after two refusals only, and is at most twice what the write needs, or 0.25 s.
+- **A write that keeps being overtaken.** Between the last look at the sender and the commit lies at least the way to the leader. Cuts must not wait, and a steady stream puts one into every such gap. Either the write never commits, or it overrides a cut that may have come after its sender left. We tried to close the gap with a reservation in the books, on paper: cuts would wait for a node that may be frozen, and a campaign would take one write in two commits. So the gap stays, after two refusals only, and is at most twice what the write needs, or 0.25 s. We [later chose the other side](bug-twice-refused-write-undoes-cut.md#the-fix-in-format-9): such a write gets 409.
 - **Before the upgrade,** replicas of 3ed93135 must apply each entry alike, and they keep no trace of a pause that changed nothing. Expiry is all that they can judge.
 
 ## A fenced write got 412 though nothing was set since

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""docs/campaigns.md: only the status that came along with a change of an ad needs `reset_by` or a version.
+"""docs/campaigns.md: the approval of an ad that was changed before format 8 is refused or stored, and never dropped.
 
 At 996f03a2, a file changes an ad and says `pending`. The ledger then runs this build, and after the verdict the file
-says `approved`. With --control this build takes both files. OLD_RELEASE may name a built 996f03a2.
+says `approved`, first without the campaign's version and then with it. With --control this build takes all the files,
+and needs no version. OLD_RELEASE may name a built 996f03a2.
 """
 
 from lib.check import require, run
@@ -14,9 +15,11 @@ from ops_fleet import CONTROL, THIS_RELEASE, fleet_folder, old_release
 def check() -> str:
     with fleet_folder() as fleet:
 
-        def send(markup: str, status: str) -> int:
-            row = campaign("sale", creatives=[banner(markup=markup, exchanges={"default": {"status": status}})])
-            return fleet.api("PATCH", "/v1/campaigns", json_lines([row]), {"Content-Type": NDJSON}).status
+        def send(markup: str, status: str, **fields) -> int:
+            row = campaign(
+                "sale", creatives=[banner(markup=markup, exchanges={"default": {"status": status}})], **fields
+            )
+            return fleet.admin("PATCH", "/v1/campaigns", json_lines([row]), {"Content-Type": NDJSON}).status
 
         fleet.lay_out(ledgers=1, release=THIS_RELEASE if CONTROL else old_release(fleet.dir, "996f03a2"))
         (ledger,) = fleet.ledgers
@@ -28,6 +31,9 @@ def check() -> str:
         ledger.release = THIS_RELEASE
         fleet.start(ledger)
         answer = send("<b>Second</b>", "approved")
+        if not CONTROL:
+            require(answer == 400, f"an approval that may be the old ad's got {answer}")
+            answer = send("<b>Second</b>", "approved", version=fleet.api("GET", "/v1/campaigns/sale").json()["version"])
         status = fleet.api("GET", "/v1/campaigns/sale").json()["creatives"][0]["exchanges"]["default"]["status"]
         figure = f"the approval got {answer}, and the ad is {status}"
         require(status == "approved", figure)

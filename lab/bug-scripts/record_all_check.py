@@ -141,22 +141,23 @@ def applied(state, op):
     return {k: v for k, v in merged.items() if v is not None}
 
 
+OWN_PARTS = ("status", "daily_budget", "total_budget", "bid_cpm", "end_time", "name", "labels")
+
+
 def part(field):
-    return field if field in ("status", "daily_budget", "total_budget", "bid_cpm") else "rest"
+    return field if field in OWN_PARTS else "rest"
 
 
 def named_parts(op):
-    return (
-        {"status", "daily_budget", "total_budget", "bid_cpm", "rest"}
-        if op["method"] == "PUT"
-        else set(map(part, op["body"]))
-    )
+    return {*OWN_PARTS, "rest"} if op["method"] == "PUT" else set(map(part, op["body"]))
 
 
 def loosened(before, after):
     rank = {"archived": 0, "paused": 1, "active": 2}
     parts = {f for f in MONEY[:3] if after.get(f, INF) > before.get(f, INF)}
     parts |= {"status"} if rank[after["status"]] > rank[before["status"]] else set()
+    # Times in UTC sort as text, and no end is the latest.
+    parts |= {"end_time"} if after.get("end_time", "never") > before.get("end_time", "never") else set()
     return parts | {"rest" for f in {*before, *after} if part(f) == "rest" and before.get(f) != after.get(f)}
 
 
@@ -188,7 +189,7 @@ def gather_ops(log, faults):
             figures[f"edit answers {call['status']}"] += 1
             rule(
                 "A4 an edit gets only the documented statuses",
-                call["status"] in (0, 200, 201, 412, 503),
+                call["status"] in (0, 200, 201, 409, 412, 503),
                 lambda: (call["reply"], op["what"]()),
             )
             if (
@@ -335,6 +336,12 @@ class Objects:
                         not any(m["t"] > left and parts & named_parts(m) for m in makers[1:made]),
                         op["what"],
                     )
+            if any(c["status"] == 409 for c in op["tries"]):
+                rule(
+                    "409 only for a write that would loosen",
+                    any(loosened(s, applied(s, op)) for s in states[max(1, known_by.before(op["t"])) :]),
+                    op["what"],
+                )
             for call in stale:
                 since = op["read"]["version"] if op["read"] else op["if_match"]
                 others = [v for v in range((since or 0) + 1, len(states)) if makers[v]["t"] < call["t1"]]

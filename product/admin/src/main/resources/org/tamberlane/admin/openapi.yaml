@@ -575,16 +575,19 @@ paths:
     get:
       summary: Each shard's members and leader, as this ledger node sees them; answers without a leader
       x-role: read
+      parameters:
+        - {name: node, in: query, description: Any other ledger node answers 503, schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Members"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/ledger/vouch:
     post:
       summary: Let a restarted node rejoin although too few peers are up to check its log
-      description: Vouching for an old copy of a disk can lose acknowledged wins. Any other node answers 503, and an empty disk 412.
+      description: Vouching for an old copy of a disk can lose acknowledged wins. Any other node answers 503, an empty disk 412, and a node that has restarted since `start` 409.
       x-role: operate
       parameters:
         - {name: node, in: query, required: true, description: The ledger node that is called, schema: {type: string}}
+        - {name: start, in: query, description: "As in the node's answer to GET /v1/ledger/members. It is required with an Idempotency-Key", schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Members"}
         default: {$ref: "#/components/responses/Problem"}
@@ -808,6 +811,7 @@ components:
             required: [node, newest_format, reachable, shards]
             properties:
               node: {type: string}
+              start: {type: string, description: "A random name of this run of the node, which a call to vouch for it sends back"}
               newest_format: {type: integer, description: The newest format that this node knows}
               reachable: {type: array, description: The other ledger nodes that answer this one, items: {type: string}}
               shards:

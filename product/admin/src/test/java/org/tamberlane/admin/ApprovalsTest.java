@@ -8,9 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.admin.http.Admission;
 import org.tamberlane.campaign.json.Json;
-import org.tamberlane.escrow.wire.Format;
 
 class ApprovalsTest extends ApiTest {
     private static final String STATUS = "creatives/0/exchanges/one/status";
@@ -142,9 +140,44 @@ class ApprovalsTest extends ApiTest {
     void aFileThatCarriedNoApprovalAlongCanStateOne(String carried) {
         api.put(approved("old"));
         for (int i = 0; i < 2; i++) {
-            assertThat(api.put(judged("new", carried)).text(STATUS)).isEqualTo("pending");
+            assertThat(api.put(judged("new", carried), "Idempotency-Key", "k")
+                            .expect(200)
+                            .text(STATUS))
+                    .isEqualTo("pending");
         }
         assertThat(api.put(approved("new")).text(STATUS)).isEqualTo("approved");
+    }
+
+    @Test
+    void aRejectionThatMayBeTheChangingWritesRepeatIsRefusedAndNotDropped() {
+        api.put(judged("old", "rejected"));
+        assertThat(api.put(judged("new", "rejected")).text(STATUS)).isEqualTo("pending");
+
+        assertThat(api.put(judged("new", "rejected")).expect(409).text("detail"))
+                .contains("'c'", "one", "reset_by");
+        assertThat(api.bulk("POST", "", judged("new", "rejected").toString())
+                        .expect(400)
+                        .body())
+                .contains("reset_by");
+        assertThat(api.put(judged("new", "rejected"), "If-Match", "1")
+                        .expect(200)
+                        .text(STATUS))
+                .isEqualTo("pending");
+        assertThat(api.put(judged("new", "rejected"), "If-Match", "2")
+                        .expect(200)
+                        .text(STATUS))
+                .isEqualTo("rejected");
+    }
+
+    @Test
+    void oneThatComesWithAnotherChangeIsNoRepeat() {
+        api.put(judged("old", "rejected").put("status", "active"));
+        api.put(judged("new", "rejected").put("status", "active"));
+
+        assertThat(api.put(judged("new", "rejected").put("status", "paused"))
+                        .expect(200)
+                        .text(STATUS))
+                .isEqualTo("rejected");
     }
 
     @ParameterizedTest
@@ -165,13 +198,6 @@ class ApprovalsTest extends ApiTest {
         api = new TestApi(dir);
         api.put(exported).expect(201);
         assertThat(crid()).isEqualTo(second);
-
-        api.close();
-        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.ADDED_CAMPAIGN_FIELDS);
-        assertThat(api.put(exported).body()).contains("ledger upgrade");
-        api.put(video("\"weight\": 1")).expect(201);
-        assertThat(api.put(video(field)).expect(200).text(STATUS)).isEqualTo("pending");
-        assertThat(crid()).isEqualTo(first);
     }
 
     @Test
@@ -182,29 +208,25 @@ class ApprovalsTest extends ApiTest {
         assertThat(api.put(judged("new", "rejected")).text(STATUS)).isEqualTo("rejected");
     }
 
+    /** Such a mark doesn't say whether the write that changed the ad carried the old approval along. */
     @Test
-    void aRejectionLastsAsLongAsItsCrid() throws Exception {
-        api.close();
-        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.ADDED_CAMPAIGN_FIELDS);
-        ObjectNode campaign = judged("ad", "rejected");
-        api.put(campaign).expect(201);
-        campaign.withObject("/creatives/0").put("secure", false);
-        assertThat(api.put(campaign).expect(200).text(STATUS)).isEqualTo("rejected");
-    }
-
-    @Test
-    void aMarkOfTheLastReleaseKeepsOutOnlyTheRepeat() throws Exception {
+    void aMarkFromBeforeFormat8TakesAnApprovalOnlyFromOneWhoHasReadIt() {
         ObjectNode marked = judged("new", "pending");
         marked.withObject("/creatives/0/exchanges/one").put("reset_by", "0123456789abcdef");
         assertThat(api.put(marked).expect(201).body()).contains("0123456789abcdef");
-        assertThat(api.put(approved("new")).text(STATUS)).isEqualTo("approved");
 
-        api.close();
-        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.ADDED_CAMPAIGN_FIELDS);
-        api.put(approved("old")).expect(201);
-        JsonNode changed = api.put(approved("new")).json();
-        assertThat(changed.findValue("reset_by").asText()).matches("[0-9a-f]{16}");
-        assertThat(api.put(approved("new")).json()).isEqualTo(changed);
+        assertThat(api.put(approved("new").put("daily_budget", "80"))
+                        .expect(409)
+                        .text("field"))
+                .isEqualTo("creatives");
+        assertThat(api.get("/v1/campaigns/a").text(STATUS)).isEqualTo("pending");
+
+        marked.withObject("/creatives/0/exchanges/one").put("status", "approved");
+        assertThat(api.put(marked).expect(200).text(STATUS)).isEqualTo("approved");
+        assertThat(api.put(approved("new").put("daily_budget", "80"))
+                        .expect(200)
+                        .text(STATUS))
+                .isEqualTo("approved");
     }
 
     @ParameterizedTest

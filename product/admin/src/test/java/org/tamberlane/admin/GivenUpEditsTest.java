@@ -3,7 +3,6 @@ package org.tamberlane.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.admin.TestApi.campaign;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,7 +22,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.admin.http.Admission;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.EditCommand;
@@ -32,7 +29,6 @@ import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.Json;
-import org.tamberlane.escrow.wire.Format;
 
 /** A request that nobody waits for any more, and what was confirmed since it was sent. */
 @Timeout(60)
@@ -171,15 +167,6 @@ class GivenUpEditsTest extends ApiTest {
 
     @ParameterizedTest
     @MethodSource("edits")
-    void beforeFencesAWokenNodeLoosensNothingForASenderWhoLeft(Request request) throws IOException {
-        goBackBeforeFences();
-
-        assertThat(giveUpAtAFrozenNode(request, 200, () -> elsewhere(CUT))).isEqualTo(503);
-        assertThat(stored()).isEqualTo("5.00 paused");
-    }
-
-    @ParameterizedTest
-    @MethodSource("edits")
     void oneThatFollowsACutIsMadeThoughItsSenderHasShutItsHalf(Request request) throws IOException {
         api.patch("a", CUT).expect(200);
 
@@ -261,13 +248,6 @@ class GivenUpEditsTest extends ApiTest {
         assertThat(stored()).isEqualTo("5.00 paused");
     }
 
-    @ParameterizedTest
-    @MethodSource("edits")
-    void norDoesItBeforeFences(Request request) throws Exception {
-        goBackBeforeFences();
-        oneWhoseSenderClosedAtOnceAtABusyNodeUndoesNoCut(request);
-    }
-
     @Test
     void oneWhoseProxyShutItsHalfWhileItLayUnreadUndoesNoCut() throws Exception {
         var busy = new CompletableFuture<Boolean>();
@@ -292,11 +272,10 @@ class GivenUpEditsTest extends ApiTest {
         assertThat(stored()).isEqualTo("5.00 paused");
     }
 
-    /** Expected to fail. */
     @Test
-    void norDoesOneThatCommitsWithinItsGrace() {
-        assertThat(leaveAtTheThirdTry(0)).isIn(200, 503);
-        expectToFail(() -> assertThat(stored()).isEqualTo("5.00 paused"));
+    void norDoesOneThatCommitsAtOnce() {
+        assertThat(leaveAtTheThirdTry(0)).isEqualTo(503);
+        assertThat(stored()).isEqualTo("5.00 paused");
     }
 
     private int leaveAtTheThirdTry(int heldUpSeconds) {
@@ -317,110 +296,24 @@ class GivenUpEditsTest extends ApiTest {
         }
     }
 
-    @Test
-    void noStreamOfCutsKeepsOutOneWhoseSenderWaits() {
-        shard.beforeSubmit = _ -> {
-            passLedgerSeconds(1);
-            elsewhere(CUT);
-            shard.catchUp();
-        };
-
-        api.patch("a", "{\"daily_budget\": 900}").expect(200);
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            campaigns | {"name": "Spring"}                     | {"end_time": "2020-01-01T00:00:00Z"}
-            campaigns | {"end_time": "2090-01-01T00:00:00Z"}   | {"end_time": "2020-01-01T00:00:00Z"}
-            campaigns | {"name": "Spring", "status": "active"} | {"name": "Over", "status": "paused"}
-            campaigns | {"labels": ["red"]}                    | {"targeting": {"countries": ["FRA"]}}
-            campaigns | {"targeting": {"segments": ["cars"]}}  | {"targeting": {"countries": ["FRA"]}}
-            campaigns | {"targeting": {"countries": []}}       | {"targeting": {"countries": ["FRA"]}}
-            campaigns | {"pacing": "asap", "bid_cpm": 3}       | {"time_zone": "Europe/Paris", "bid_cpm": 1}
-            campaigns | {"bid_cpm": 1}                         | {"bid_cpm": 2, "status": "paused"}
-            campaigns | {"status": "paused"}                   | {"status": "active"}
-            orders    | {"total_budget": 5}                    | {"total_budget": 9, "status": "paused"}
-            orders    | {"total_budget": 5}                    | {"total_budget": 9}
-            orders    | {"name": "Spring"}                     | {"name": "Over", "status": "paused"}
-            orders    | {"end_time": "2090-01-01T00:00:00Z"}   | {"end_time": "2020-01-01T00:00:00Z"}
-            orders    | {"end_time": "2090-01-01T00:00:00Z"}   | {"time_zone": "Europe/Paris"}
-            """)
-    void norDoesAStreamOfOtherEdits(String kind, String stream, String write) {
-        String path = pathOf(kind);
-        beforeEachTry(_ -> patchAt(path, stream));
-
-        patchAt(path, write);
-    }
-
-    /** Expected to fail. The books merge a patch of the rest only onto the rest that it was worked out from. */
     @ParameterizedTest
     @ValueSource(strings = {"campaigns", "orders"})
-    void norDoesAStreamOfNewNames(String kind) {
-        String path = pathOf(kind);
+    void noStreamOfNewNamesKeepsOutAnEarlyEnd(String kind) {
+        api.call("PUT", "/v1/orders/a", "{\"advertiser\": \"acme\"}").expect(201);
+        String path = "/v1/" + kind + "/a";
         var renames = new AtomicInteger();
-        beforeEachTry(number -> {
-            if (number <= 40) {
-                patchAt(path, "{\"name\": \"Spring %d\"}".formatted(renames.incrementAndGet()));
-            }
-        });
-
-        patchAt(path, "{\"end_time\": \"2020-01-01T00:00:00Z\"}");
-
-        expectToFail(() -> assertThat(renames).hasValueLessThan(40));
-    }
-
-    private String pathOf(String kind) {
-        assertThat(statusOf(new Request("PUT /v1/orders/a", "application/json", "{\"advertiser\": \"acme\"}")))
-                .isEqualTo(201);
-        shard = kind.equals("orders") ? api.shards.getFirst() : shard;
-        return "/v1/" + kind + "/a";
-    }
-
-    private void beforeEachTry(IntConsumer write) {
-        var tries = new AtomicInteger();
-        var isWriting = new AtomicBoolean();
-        shard.beforeSubmit = _ -> {
-            if (isWriting.compareAndSet(false, true)) {
-                write.accept(tries.incrementAndGet());
-                isWriting.set(false);
+        var isRenaming = new AtomicBoolean();
+        (kind.equals("orders") ? api.shards.getFirst() : shard).beforeSubmit = _ -> {
+            if (isRenaming.compareAndSet(false, true)) {
+                api.call("PATCH", path, "{\"name\": \"Spring %d\"}".formatted(renames.incrementAndGet()))
+                        .expect(200);
+                isRenaming.set(false);
             }
         };
-    }
 
-    private void patchAt(String path, String body) {
-        assertThat(statusOf(new Request("PATCH " + path, "application/json", body)))
-                .isEqualTo(200);
-    }
+        api.call("PATCH", path, "{\"end_time\": \"2020-01-01T00:00:00Z\"}").expect(200);
 
-    private int statusOf(Request request) {
-        try (Socket socket = send(request)) {
-            return status(socket);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void beforeFencesAResumeThatIsHeldUpUndoesNoPauseThatChangedNothing(boolean byAnElection) throws IOException {
-        goBackBeforeFences();
-        api.patch("a", CUT).expect(200);
-        shard.catchUp();
-        shard.sendsLate = byAnElection;
-
-        int status = giveUpAtTheFirstWrite(patch("{\"status\": \"active\"}"), () -> {
-            passLedgerSeconds(byAnElection ? 0 : 2);
-            api.patch("a", CUT).expect(200);
-        });
-
-        assertThat(status).isEqualTo(503);
-        assertThat(stored()).isEqualTo("5.00 paused");
-    }
-
-    private void goBackBeforeFences() throws IOException {
-        api.close();
-        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.FENCED_EDITS - 1);
-        create();
+        assertThat(renames).hasValueLessThan(3);
     }
 
     private void passLedgerSeconds(int seconds) {

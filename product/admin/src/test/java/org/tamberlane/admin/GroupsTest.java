@@ -18,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.admin.http.Admission;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.GroupCommand;
@@ -28,7 +27,6 @@ import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.escrow.Terms;
-import org.tamberlane.escrow.wire.Format;
 
 /** Advertisers and orders through the admin API, on two shards whose replicas lag. */
 class GroupsTest {
@@ -346,13 +344,12 @@ class GroupsTest {
     }
 
     @Test
-    void noStreamOfCutsKeepsAWaitingCallersRaiseOut() {
+    void aStreamOfWritesOfTheSameBudgetKeepsARaiseOut() {
         MemoryShard first = api.shards.getFirst();
         var same = new GroupCommand.Write(stored(first), Merge.Part.ALL, CampaignWrite.ANY_VERSION, true);
         first.beforeSubmit = _ -> first.commit(same);
 
-        assertThat(patch("{'daily_budget': 60}").expect(200).text("daily_budget"))
-                .isEqualTo("60.00");
+        assertThat(patch("{'daily_budget': 60}").expect(409).text("field")).isEqualTo("daily_budget");
     }
 
     @Test
@@ -444,21 +441,9 @@ class GroupsTest {
                 .isEqualTo("acme+%2F");
     }
 
-    /** That release checks a stored name again at each patch. */
     @Test
-    void untilTheUpgradeNoNewNameIsTooLongForTheLastRelease(@TempDir Path dir) throws Exception {
-        String name = "किं".repeat(100);
-        String order = "{\"advertiser\": \"acme\", \"name\": \"" + name + "\"}";
-        api.call("PUT", ORDER, order).expect(200);
-        api.close();
-        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.GROUPS);
-
-        assertThat(api.call("PUT", ORDER, order).expect(400).text("detail")).contains("ledger upgrade");
-        api.call("PUT", ORDER, "{\"advertiser\": \"" + name + "\"}").expect(400);
-        api.call("PUT", ACME, "{\"labels\": [\"" + name + "\"]}").expect(400);
-        api.put(TestApi.campaign("a").put("advertiser", name)).expect(400);
-        api.bulk("POST", "", TestApi.campaign("a").put("name", name).toString());
-        api.get("/v1/campaigns/a").expect(404);
-        api.call("PUT", ORDER, order.replace(name, name.substring(0, 255))).expect(201);
+    void combiningMarksDoNotCountTowardsTheLengthOfAName() {
+        api.call("PUT", ORDER, "{\"advertiser\": \"acme\", \"name\": \"" + "किं".repeat(100) + "\"}")
+                .expect(200);
     }
 }

@@ -6,14 +6,19 @@ import static org.tamberlane.admin.TestApi.campaign;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.admin.http.Admission;
+import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.shard.Position;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.escrow.wire.Format;
 
 /** A repeat under an edit's key is told whether the edit was made, whatever has happened since. */
 class KeyedRepeatsTest extends ApiTest {
@@ -133,21 +138,116 @@ class KeyedRepeatsTest extends ApiTest {
                 .findFirst()
                 .orElseThrow();
         api.put(campaign(other)).expect(201);
-        String file = "id,name\na,ours\n" + other + ",ours\n";
+        String file = "id,time_zone\na,Europe/Paris\n" + other + ",Europe/Paris\n";
         api.shardOf("a").beforeSubmit = _ -> {
             api.shardOf("a").beforeSubmit = _ -> {};
-            api.patch("a", "{\"name\": \"between\"}").expect(200);
+            api.patch("a", "{\"time_zone\": \"Asia/Tokyo\"}").expect(200);
         };
         api.call("PATCH", "/v1/campaigns", file, "Content-Type", "text/csv", KEY, "k")
                 .expect(200);
-        assertThat(api.get("/v1/campaigns/a").text("name")).isEqualTo("ours");
-        api.patch("a", "{\"name\": \"later\"}").expect(200);
+        assertThat(api.get("/v1/campaigns/a").text("time_zone")).isEqualTo("Europe/Paris");
+        api.patch("a", "{\"time_zone\": \"UTC\"}").expect(200);
 
         assertThat(api.call("PATCH", "/v1/campaigns", file, "Content-Type", "text/csv", KEY, "k")
                         .expect(200)
                         .text("updated"))
                 .isEqualTo("2");
-        assertThat(api.get("/v1/campaigns/a").text("name")).isEqualTo("later");
+        assertThat(api.get("/v1/campaigns/a").text("time_zone")).isEqualTo("UTC");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLargeFileCountsOnceWhetherOrNotItsRowsChangedAnything(boolean wereThere) {
+        String file = largeFile();
+        if (wereThere) {
+            api.bulk("POST", "", file).expect(200);
+        }
+        String first = post(file, KEY, "k").expect(200).body();
+        api.patch("c0", "{\"status\": \"paused\"}").expect(200);
+        api.patch("c1", "{\"daily_budget\": 900}").expect(200);
+        api.shards.forEach(MemoryShard::restart);
+
+        assertThat(post(file, KEY, "k").expect(200).body()).isEqualTo(first);
+        assertThat(api.get("/v1/campaigns/c0").text("status")).isEqualTo("paused");
+        assertThat(api.get("/v1/campaigns/c1").text("daily_budget")).isEqualTo("900.00");
+        assertThat(post(file, KEY, "another").expect(200).text("updated")).isEqualTo("2");
+    }
+
+    @Test
+    void theRepeatOfALargeFileThatBrokeOffMakesOnlyTheRest() {
+        MemoryShard broken = api.shards.stream()
+                .filter(shard -> !shard.equals(api.shardOf("c0")))
+                .findFirst()
+                .orElseThrow();
+        broken.beforeSubmit = _ -> {
+            throw new UnavailableException("there is no leader");
+        };
+        post(largeFile(), KEY, "k").expect(503);
+        broken.beforeSubmit = _ -> {};
+        api.patch("c0", "{\"status\": \"paused\"}").expect(200);
+
+        assertThat(post(largeFile(), KEY, "k").expect(200).text("created")).isEqualTo("400");
+        assertThat(api.get("/v1/campaigns/c0").text("status")).isEqualTo("paused");
+        assertThat(api.get("/v1/campaigns?limit=1000").json().get("campaigns")).hasSize(401);
+    }
+
+    @Test
+    void aCopyOfALargeFileThatIsOvertakenByAnotherUndoesNothing() {
+        api.bulk("POST", "", largeFile().replace("\"100", "\"200")).expect(200);
+        MemoryShard shard = api.shardOf("c0");
+        shard.beforeSubmit = _ -> {
+            shard.beforeSubmit = _ -> {};
+            post(largeFile(), KEY, "k").expect(200);
+            api.patch("c0", "{\"daily_budget\": 900}").expect(200);
+        };
+
+        assertThat(post(largeFile(), KEY, "k").expect(200).text("updated")).isEqualTo("400");
+        assertThat(api.get("/v1/campaigns/c0").text("daily_budget")).isEqualTo("900.00");
+    }
+
+    @Test
+    void aLargeFilesKeyEndsAfterTenMinutes() {
+        post(largeFile(), KEY, "k").expect(200);
+        for (int second = 0; second < 630; second++) {
+            api.commit(new TimeCommand.Step(second * 1000L, 1000));
+        }
+
+        assertThat(post(largeFile(), KEY, "k").expect(200).text("unchanged")).isEqualTo("400");
+    }
+
+    @Test
+    void beforeTheUpgradeALargeFileTakesAKeyOnlyWithAFence() throws IOException {
+        api.close();
+        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.KEYED_ROWS - 1);
+
+        assertThat(post(largeFile(), KEY, "k").expect(400).text("field")).isEqualTo(KEY);
+        assertThat(post(largeFile(), KEY, "k", Position.FENCE_HEADER, position())
+                        .expect(200)
+                        .text("created"))
+                .isEqualTo("400");
+        String small = "id,daily_budget\nc0,200\n";
+        send(small, position(), "k").expect(200);
+        api.patch("c0", "{\"daily_budget\": 5}").expect(200);
+        send(small, position(), "k").expect(200);
+        assertThat(api.get("/v1/campaigns/c0").text("daily_budget")).isEqualTo("5.00");
+    }
+
+    private static String largeFile() {
+        String file = IntStream.range(0, 400)
+                .mapToObj(number ->
+                        campaign("c" + number).put("daily_budget", "100").put("status", "active") + "\n")
+                .collect(Collectors.joining());
+        assertThat(file.length()).isGreaterThan(Lane.SMALL_BYTES);
+        return file;
+    }
+
+    private TestApi.Answer post(String file, String... headers) {
+        return api.call(
+                "POST",
+                "/v1/campaigns",
+                file,
+                Stream.concat(Stream.of("Content-Type", "application/x-ndjson"), Stream.of(headers))
+                        .toArray(String[]::new));
     }
 
     private String position() {

@@ -40,7 +40,7 @@ final class MemoryShard implements Shard {
     volatile Runnable beforeCatchUp = () -> {};
     volatile boolean hasMajority = true;
     volatile boolean hearsLeader = true;
-    volatile boolean sendsLate;
+
     volatile int bulkCredit = 2 << 20;
     volatile boolean measuring;
     final AtomicLong mostBytesAllocatedInARead = new AtomicLong();
@@ -60,11 +60,9 @@ final class MemoryShard implements Shard {
     }
 
     @Override
-    public Result submit(Command command, Runnable beforeLateSend) {
+    public Result submit(Command command) {
         beforeSubmit.accept(command);
-        if (sendsLate) {
-            beforeLateSend.run();
-        }
+
         submitted.add(command);
         return commit(command);
     }
@@ -91,8 +89,8 @@ final class MemoryShard implements Shard {
             }
 
             @Override
-            public Result submit(Command command, Runnable beforeLateSend) {
-                return MemoryShard.this.submit(command, beforeLateSend);
+            public Result submit(Command command) {
+                return MemoryShard.this.submit(command);
             }
 
             @Override

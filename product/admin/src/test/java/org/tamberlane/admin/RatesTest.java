@@ -8,9 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.admin.http.Admission;
 import org.tamberlane.books.command.EpochCommand;
-import org.tamberlane.escrow.wire.Format;
 
 class RatesTest extends ApiTest {
     private TestApi.Answer put(String query, String rates, String... headers) {
@@ -106,12 +104,5 @@ class RatesTest extends ApiTest {
         assertThat(put("", "'EUR':'1'", "Idempotency-Key", "k").expect(200).text("rates/EUR"))
                 .isEqualTo("1.01");
         put("", "'EUR':'1'", "Tamberlane-Fence", position).expect(412);
-    }
-
-    @Test
-    void ratesWaitForTheUpgrade() throws IOException {
-        api.close();
-        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.OLDEST_LIVE);
-        assertThat(put("", "'EUR':'1'").text("detail")).contains("ledger upgrade");
     }
 }

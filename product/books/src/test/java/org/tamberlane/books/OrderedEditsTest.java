@@ -6,6 +6,8 @@ import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +16,7 @@ import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EditCommand.Switch;
+import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Guard;
 import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.Merge;
@@ -22,6 +25,7 @@ import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.Turn;
 import org.tamberlane.books.command.Upload;
 import org.tamberlane.books.leader.EmbargoPlan;
+import org.tamberlane.campaign.Naming;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.wire.Format;
@@ -47,6 +51,47 @@ class OrderedEditsTest {
         story.apply(raiseUntil(1_000));
         assertThat(dailyDollars(story)).isEqualTo(900);
         assertThat(story.apply(raiseUntil(999))).isInstanceOf(Result.Edited.class);
+    }
+
+    @Test
+    void aGraceInALogOfFormat8StillOverridesTheFenceUntilItEnds() {
+        var story = new Story(10, Format.SPLIT_REST - 1);
+        story.apply(new TimeCommand.Step(0, 1_000));
+
+        story.apply(raiseUntil(999).withFence(EditPosition.UNKNOWN));
+        assertThat(dailyDollars(story)).isEqualTo(10);
+
+        story.apply(raiseUntil(1_000).withFence(EditPosition.UNKNOWN));
+        assertThat(dailyDollars(story)).isEqualTo(900);
+    }
+
+    @Test
+    void aRenameThatWasPlannedBeforeTheUpgradeStillMindsTheNameThatItSaw() {
+        var story = new Story(10);
+        PackedCampaign read = story.book().packed();
+        List<String> stored = new ArrayList<>();
+        for (String name : List.of("first", "second")) {
+            PackedCampaign renamed = read.withOutline(read.outline().withNaming(new Naming(name, List.of())));
+            story.apply(new EditCommand.Edit(
+                    "dana", List.of(Merge.write(Merge.Part.WHOLE_REST, read, renamed, Format.SPLIT_REST - 1))));
+            stored.add(story.book().packed().outline().naming().name());
+        }
+
+        assertThat(stored).containsExactly("first", "first");
+    }
+
+    /** An end that is later than the one in these books may still be earlier than the leader's. */
+    @Test
+    void anyNewEndMayBeACut() {
+        var story = new Story(10);
+        PackedCampaign read = story.book().packed();
+        PackedCampaign ending = read.withOutline(
+                read.outline().withOffer(read.outline().offer().withEndTime(Instant.parse("2090-01-01T00:00:00Z"))));
+        var guard = new Guard(Limits.of(read), Set.of(Merge.Part.END_TIME), Set.of(), false, false);
+        var edit = new EditCommand.Edit(
+                "dana", List.of(Merge.write(guard.named(), read, ending).with(guard)));
+
+        assertThat(EmbargoPlan.mayCut(edit, story.books.state())).isTrue();
     }
 
     @Test
@@ -133,23 +178,9 @@ class OrderedEditsTest {
                 .allMatch(shard -> shard.books.reports().stops().everything());
     }
 
-    /** An edit that seems to cut nothing may have its embargo noted too late for the 2 s of a cut. */
+    /** The ledger's {@code BlockingEditTest} shows when a node sends such a command. */
     @Test
-    void aReplicaThatHasMissedARaiseTakesNoCutForARaise() {
-        var leader = new Story(10);
-        var lagging = new Story(10);
-        leader.apply(RAISE);
-        var cut = new EditCommand.Edit("dana", List.of(budgetPatch(lagging, 200)));
-        assertThat(EmbargoPlan.mayCut(cut, leader.books.state())).isTrue();
-
-        boolean isPrompt = EmbargoPlan.mayCut(cut, lagging.books.state());
-        leader.apply(isPrompt ? cut : EmbargoPlan.unlessChanged(cut, lagging.books.state()));
-
-        assertThat(dailyDollars(leader)).isEqualTo(isPrompt ? 200 : 900);
-    }
-
-    @Test
-    void norAWholeCampaign() {
+    void underALateEmbargoAWholeCampaignIsMadeOnlyWhereItIsNoCut() {
         var leader = new Story(10);
         var lagging = new Story(10);
         leader.apply(RAISE);
@@ -206,8 +237,7 @@ class OrderedEditsTest {
     }
 
     private static EditCommand.Edit raiseUntil(long ledgerMillis) {
-        return new EditCommand.Edit(
-                RAISE.actor(), RAISE.writes(), RAISE.zones(), RAISE.key(), null, ledgerMillis, Command.NO_KEY);
+        return RAISE.lateAfter(ledgerMillis);
     }
 
     private static long dailyDollars(Story story) {

@@ -81,6 +81,10 @@ public record Offer(
         return new Offer(id, bidCpm, zoneName, later, earlier, targeting, creatives, pricing, seats);
     }
 
+    public Offer withEndTime(@Nullable Instant newEnd) {
+        return new Offer(id, bidCpm, zoneName, startTime, newEnd, targeting, creatives, pricing, seats);
+    }
+
     public Offer withZone(String newZoneName) {
         return new Offer(id, bidCpm, newZoneName, startTime, endTime, targeting, creatives, pricing, seats);
     }

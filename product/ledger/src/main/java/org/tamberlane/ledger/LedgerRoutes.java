@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -27,8 +28,13 @@ import org.tamberlane.ledger.backup.Backup;
 import org.tamberlane.ledger.shard.HostedShard;
 import org.tamberlane.node.config.AdminToken.Role;
 
-/** The calls behind the {@code ledger} commands. */
-record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>> reachablePeers, Runnable upgrade) {
+/**
+ * The calls behind the {@code ledger} commands.
+ *
+ * @param start a random name of this run of the node
+ */
+record LedgerRoutes(
+        String self, List<HostedShard> shards, Supplier<List<String>> reachablePeers, Runnable upgrade, String start) {
     static final String PATH = "/v1/ledger/";
 
     private static final Logger LOG = LoggerFactory.getLogger(LedgerRoutes.class);
@@ -37,13 +43,17 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
         void make(Call call, Membership membership) throws IOException;
     }
 
+    LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>> reachablePeers, Runnable upgrade) {
+        this(self, shards, reachablePeers, upgrade, UUID.randomUUID().toString());
+    }
+
     List<Route> routes() {
         return List.of(
-                Route.get(PATH + "members", this::members).in(Lane.STATUS),
+                Route.get(PATH + "members", this::ownView, "node").in(Lane.STATUS),
                 new Route("POST", PATH + "add", Role.OPERATE, List.of("node"), once(this::add)),
                 new Route("POST", PATH + "remove", Role.OPERATE, List.of("node"), once(this::remove)),
                 new Route("POST", PATH + "replace", Role.OPERATE, List.of("old", "new"), once(this::replace)),
-                new Route("POST", PATH + "vouch", Role.OPERATE, List.of("node"), this::vouch),
+                new Route("POST", PATH + "vouch", Role.OPERATE, List.of("node", "start"), this::vouch),
                 new Route(
                         "POST",
                         PATH + "confirm-time",
@@ -60,10 +70,25 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
                 new Route("GET", PATH + "backup", Role.OPERATE, List.of(), this::backup).in(Lane.BACKUP));
     }
 
+    private void ownView(Call call) throws IOException {
+        call.query().text("node").ifPresent(this::requireSelf);
+        members(call);
+    }
+
+    private void requireSelf(String node) {
+        if (!node.equals(self)) {
+            // So that a client with several URLs goes on to the right one.
+            throw new UnavailableException("this node is " + self);
+        }
+    }
+
     /** This node's own view, which needs no leader. */
     private void members(Call call) throws IOException {
-        ObjectNode view =
-                JsonNodeFactory.instance.objectNode().put("node", self).put("newest_format", Format.NEWEST);
+        ObjectNode view = JsonNodeFactory.instance
+                .objectNode()
+                .put("node", self)
+                .put("start", start)
+                .put("newest_format", Format.NEWEST);
         reachablePeers.get().forEach(view.putArray("reachable")::add);
         ArrayNode rows = view.putArray("shards");
         for (HostedShard shard : shards) {
@@ -98,13 +123,13 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
      */
     private Route.Handler once(Change change) {
         return call -> {
-            if (EditKeys.given(call).isEmpty()) {
+            if (!call.write().isKeyed()) {
                 change.make(call, new Membership(self, shards, () -> {}));
             } else {
                 long made =
-                        EditKeys.of(call, TextNode.valueOf(call.request().uri().toString()));
-                long begun = EditKeys.of(
-                        call, TextNode.valueOf("begun " + call.request().uri()));
+                        call.write().key(TextNode.valueOf(call.request().uri().toString()));
+                long begun = call.write()
+                        .key(TextNode.valueOf("begun " + call.request().uri()));
                 shards.getFirst().catchUp();
                 if (!knows(made)) {
                     if (knows(begun)) {
@@ -163,10 +188,22 @@ record LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>
         LOG.info("{} replaced the member {} with {}", call.actor(), leaving, joining);
     }
 
+    /** A waiting node has no majority that could remember a key, so a call that may be repeated names the start that it means. */
     private void vouch(Call call) throws IOException {
-        if (!required(call, "node").equals(self)) {
-            // So that a client with several URLs goes on to the right one.
-            throw new UnavailableException("this node is " + self);
+        requireSelf(required(call, "node"));
+        String meant = call.query().text("start").orElse(null);
+        if (meant == null && call.write().isKeyed()) {
+            throw Problem.invalid(
+                    "start",
+                    "is required with an " + EditKeys.HEADER
+                            + ", which a waiting node can't remember; take it from GET " + PATH + "members");
+        }
+        if (meant != null && !meant.equals(start)) {
+            throw new Problem(
+                            Problem.Status.CONFLICT,
+                            "start is not the present one: " + self
+                                    + " has restarted since, so check its disk and vouch again")
+                    .about("start");
         }
         for (HostedShard shard : shards) {
             try {

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.http.Call;
-import org.tamberlane.admin.http.EditKeys;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
@@ -66,14 +65,13 @@ record SettleRoute(Shards shards) {
         call.reply()
                 .json(
                         200,
-                        EditKeys.given(call).isEmpty()
+                        !call.write().isKeyed()
                                 ? settle(call.actor(), body)
                                 : settleOnce(
                                         call.actor(),
                                         body,
-                                        EditKeys.of(
-                                                call,
-                                                JsonNodeFactory.instance
+                                        call.write()
+                                                .key(JsonNodeFactory.instance
                                                         .objectNode()
                                                         .set("settle", body))));
     }

@@ -21,7 +21,7 @@ final class BooksShard implements Shard {
     Consumer<Command> beforeSubmit = _ -> {};
 
     @Override
-    public Result submit(Command command, Runnable beforeLateSend) {
+    public Result submit(Command command) {
         beforeSubmit.accept(command);
         return read(_ -> books.apply(List.of(command), wins::add).getFirst());
     }

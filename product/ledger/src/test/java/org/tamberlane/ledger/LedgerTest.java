@@ -92,6 +92,22 @@ class LedgerTest {
     }
 
     @Test
+    void aLateVouchIsNotTakenForALaterStart() throws Exception {
+        fleet.stop(ALL);
+        fleet.start("a");
+        String vouch = "/v1/ledger/vouch?node=a&start="
+                + get("a", "/v1/ledger/members").getFirst().path("start").asText();
+        fleet.json("a", "POST", vouch, "");
+        fleet.stop("a");
+        fleet.start("a");
+
+        assertThatThrownBy(() -> fleet.json("a", "POST", vouch, "")).hasMessageContainingAll("409", "has restarted");
+        assertThatThrownBy(() -> fleet.json("a", "POST", "/v1/ledger/vouch?node=a", "", "Idempotency-Key", "k"))
+                .hasMessageContainingAll("400", "start is required");
+        assertThat(get("a", "/v1/ledger/members").getFirst().toString()).contains("waiting for its peers");
+    }
+
+    @Test
     void editsThatShareTheLeadersEntriesEachGetTheirOwnAnswer() throws Exception {
         List<Future<List<JsonNode>>> answers = new ArrayList<>();
         try (var callers = Executors.newVirtualThreadPerTaskExecutor()) {

@@ -142,10 +142,10 @@ final class TestFleet implements AutoCloseable {
     }
 
     /** The JSON values in a successful answer. */
-    List<JsonNode> json(String name, String method, String path, String body) throws Exception {
+    List<JsonNode> json(String name, String method, String path, String body, String... headers) throws Exception {
         return new ObjectMapper()
                 .readerFor(JsonNode.class)
-                .<JsonNode>readValues(call(name, method, path, body))
+                .<JsonNode>readValues(call(name, method, path, body, headers))
                 .readAll();
     }
 
@@ -156,11 +156,12 @@ final class TestFleet implements AutoCloseable {
         assertThat(failures).isEmpty();
     }
 
-    private String call(String name, String method, String path, String body) throws Exception {
+    private String call(String name, String method, String path, String body, String... headers) throws Exception {
         HttpResponse<String> response = http.send(
                 HttpRequest.newBuilder(URI.create(url(name) + path))
                         .version(HttpClient.Version.HTTP_1_1)
-                        .header("Authorization", "Bearer " + token())
+                        .headers(Stream.concat(Stream.of("Authorization", "Bearer " + token()), Stream.of(headers))
+                                .toArray(String[]::new))
                         .method(method, HttpRequest.BodyPublishers.ofString(body))
                         .build(),
                 HttpResponse.BodyHandlers.ofString());

@@ -46,6 +46,11 @@ final class EditChecks {
         }
         Set<Merge.Part> parts = merge.parts();
         Campaign result = campaign(sent.id());
+        if (parts.contains(Merge.Part.TOTAL_BUDGET) && sent.totalBudget() == null && result.totalBudget() != null) {
+            // Its sender saw no total budget, or it would have named a version. It may not take away one that it never
+            // saw.
+            return result;
+        }
         result = parts.contains(Merge.Part.STATUS) ? result.withStatus(sent.status()) : result;
         result = parts.contains(Merge.Part.DAILY_BUDGET) ? result.withDailyBudget(sent.dailyBudget()) : result;
         result = parts.contains(Merge.Part.TOTAL_BUDGET) ? result.withTotalBudget(sent.totalBudget()) : result;

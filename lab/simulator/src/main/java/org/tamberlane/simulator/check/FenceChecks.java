@@ -1,5 +1,6 @@
 package org.tamberlane.simulator.check;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import org.tamberlane.books.command.Result;
 import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.Naming;
 import org.tamberlane.simulator.check.Tally.Figure;
 import org.tamberlane.simulator.world.Observer;
 
@@ -67,7 +69,7 @@ public final class FenceChecks implements Observer {
         for (int i = 0; i < entry.size(); i++) {
             switch (entry.get(i)) {
                 case EditCommand.Edit edit
-                when !appliedKeys.contains(edit.key()) -> check(edit, (Result.Edited) results.get(i), books);
+                when !appliedKeys.contains(edit.key()) -> check(edit, (Result.Edited) results.get(i));
                 case EditCommand.Switch turn when !appliedKeys.contains(turn.key()) -> check(turn, results.get(i));
                 case EditCommand.Reaffirm rows -> check(rows, (Result.Edited) results.get(i), books);
                 default -> {}
@@ -86,7 +88,7 @@ public final class FenceChecks implements Observer {
         }
     }
 
-    private void check(EditCommand.Edit edit, Result.Edited result, Books books) {
+    private void check(EditCommand.Edit edit, Result.Edited result) {
         CampaignWrite write = edit.writes().getFirst();
         Campaign sent = write.campaign().unpack();
         Campaign before = campaigns.get(sent.id());
@@ -94,10 +96,7 @@ public final class FenceChecks implements Observer {
                 ? EnumSet.allOf(Part.class)
                 : write.merge().parts();
         Campaign after = before == null || write.merge() == null ? sent : patched(before, sent, named);
-        boolean hasGrace = edit.lateAfterMillis() != EditCommand.Edit.NEVER
-                && books.state().timeline().ledgerMillis() <= edit.lateAfterMillis();
         boolean isLate = before != null
-                && !hasGrace
                 && named.stream()
                         .anyMatch(part -> loosens(part, before, after)
                                 && isSetSince(
@@ -161,7 +160,13 @@ public final class FenceChecks implements Observer {
                 .withOffer(stored.offer()
                         .withBidCpm((parts.contains(Part.BID_CPM) ? sent : stored)
                                 .offer()
-                                .bidCpm()));
+                                .bidCpm())
+                        .withEndTime((parts.contains(Part.END_TIME) ? sent : stored)
+                                .offer()
+                                .endTime()))
+                .withNaming(new Naming(
+                        (parts.contains(Part.NAME) ? sent : stored).naming().name(),
+                        (parts.contains(Part.LABELS) ? sent : stored).naming().labels()));
     }
 
     private static boolean loosens(Part part, Campaign before, Campaign after) {
@@ -173,7 +178,13 @@ public final class FenceChecks implements Observer {
             case TOTAL_BUDGET -> rises(before.totalBudget(), after.totalBudget());
             case BID_CPM -> rises(before.offer().bidCpm(), after.offer().bidCpm());
             case REST -> before.pacing() != after.pacing();
+            case END_TIME -> endOf(after).isAfter(endOf(before));
+            case NAME, LABELS -> false;
         };
+    }
+
+    private static Instant endOf(Campaign campaign) {
+        return Objects.requireNonNullElse(campaign.offer().endTime(), Instant.MAX);
     }
 
     private static boolean rises(@Nullable Money from, @Nullable Money to) {

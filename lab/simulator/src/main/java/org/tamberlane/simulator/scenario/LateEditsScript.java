@@ -1,18 +1,22 @@
 package org.tamberlane.simulator.scenario;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EditPosition;
+import org.tamberlane.books.command.FileRows;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Merge.Part;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.Naming;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.simulator.check.FenceChecks;
 import org.tamberlane.simulator.check.Stall;
@@ -30,6 +34,7 @@ import org.tamberlane.simulator.world.ShardStore;
  */
 final class LateEditsScript extends Script {
     private static final List<String> IDS = List.of("a", "b");
+    private static final Instant FAR_END = Instant.parse("2090-01-01T00:00:00Z");
 
     private final FenceChecks checks = new FenceChecks(tally);
     private final ShardLog shard = world.shards().getFirst();
@@ -94,33 +99,34 @@ final class LateEditsScript extends Script {
             return new EditCommand.Switch(EditCommand.Switch.Scope.EVERYTHING, "", dice.chance(0.4), ++lastKey)
                     .withFence(read);
         }
-        Set<Part> parts = EnumSet.of(anyLimit(), anyLimit());
+        Set<Part> parts = EnumSet.of(anyPart(), anyPart());
         if (dice.chance(0.15)) {
-            return new EditCommand.Reaffirm(read, parts, List.of(0, 1));
+            return new EditCommand.Reaffirm(read, parts, List.of(0, 1), FileRows.NONE);
         }
         Campaign seen = shard.books().reports().campaign(dice.pick(IDS)).orElseThrow();
         var wanted = new Campaign(
-                seen.offer().withBidCpm(dollars(dice.count(1, 3))),
-                seen.advertiser(),
-                dice.pick(List.of(Campaign.Status.values())),
-                dollars(100 * dice.count(1, 3)),
-                dollars(1_000 * dice.count(1, 3)),
-                dice.pick(List.of(Campaign.Pacing.ASAP, Campaign.Pacing.EVEN)),
-                Campaign.UNVERSIONED);
+                        seen.offer()
+                                .withBidCpm(dollars(dice.count(1, 3)))
+                                .withEndTime(dice.chance(0.3) ? null : FAR_END.plusSeconds(dice.count(1, 3))),
+                        seen.advertiser(),
+                        dice.pick(List.of(Campaign.Status.values())),
+                        dollars(100 * dice.count(1, 3)),
+                        dollars(1_000 * dice.count(1, 3)),
+                        dice.pick(List.of(Campaign.Pacing.ASAP, Campaign.Pacing.EVEN)),
+                        Campaign.UNVERSIONED)
+                .withNaming(new Naming("name " + dice.count(1, 3), List.of("label " + dice.count(1, 3))));
         CampaignWrite write = dice.chance(0.2)
                 ? new CampaignWrite(wanted, CampaignWrite.ANY_VERSION)
                 : Merge.write(parts, PackedCampaign.of(seen), PackedCampaign.of(wanted));
         return new EditCommand.Edit("simulator", List.of(write))
                 .withKey(++lastKey)
-                .withFence(read)
-                .lateAfter(
-                        dice.chance(0.2)
-                                ? shard.books().state().timeline().ledgerMillis() + dice.spread(250, 8_000)
-                                : EditCommand.Edit.NEVER);
+                .withFence(read);
     }
 
-    private Part anyLimit() {
-        return dice.pick(List.of(Part.STATUS, Part.DAILY_BUDGET, Part.TOTAL_BUDGET, Part.BID_CPM));
+    /** A patch of the rest would be stale as often as fenced, so only whole campaigns set that. */
+    private Part anyPart() {
+        return dice.pick(
+                Stream.of(Part.values()).filter(part -> part != Part.REST).toList());
     }
 
     private static Money dollars(int amount) {

@@ -50,6 +50,11 @@ final class Operator implements Observer {
         // While a call is under way, there is no telling what a patch would have to change.
         Optional<EditCommand.Edit> patch =
                 patches == null || calls.containsKey(subject) ? Optional.empty() : patches.toMake(campaign);
+        if (patch.isPresent() && patch.get().writes().getFirst().guard() != null) {
+            // It pins what it read, so the books must refuse it and all its copies. The whole campaign follows.
+            send(subject, patch.get().withKey(++lastKey).withAttempt(lastKey));
+            patch = Optional.empty();
+        }
         send(subject, patch.orElseGet(() -> World.put(campaign)).withKey(++lastKey));
     }
 

@@ -57,8 +57,8 @@ final class Patches {
             return Optional.empty();
         }
         CampaignWrite write = Merge.write(parts, PackedCampaign.of(read), PackedCampaign.of(patched));
-        // One that can't be merged, or that pins what it read, would be refused for its old reading.
-        return write.merge() == null || write.guard() != null
+        // One that can't be merged would be refused for its old version.
+        return write.merge() == null
                 ? Optional.empty()
                 : Optional.of(new EditCommand.Edit("simulator", List.of(write)));
     }

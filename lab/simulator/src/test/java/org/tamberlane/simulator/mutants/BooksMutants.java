@@ -98,7 +98,13 @@ final class BooksMutants {
                         new Edit("books/state/Switches", "recentEdits.once(flip.key(),", "recentEdits.once(0,")),
                 new Mutant(
                         "a patch sets only what it names",
-                        new Edit("books/command/Merge", "parts.contains(Part.DAILY_BUDGET) ? ours : theirs", "ours")),
+                        new Edit(
+                                "books/command/Merge",
+                                ".withDailyBudget(source.apply(Part.DAILY_BUDGET)",
+                                ".withDailyBudget(ours")),
+                new Mutant(
+                        "a patch takes away no total budget that its sender never saw",
+                        new Edit("books/command/Guard", "disjoint(pinned, before.otherThan(seen))", "true")),
                 new Mutant(
                                 "a logged amount must be in range",
                                 new Edit(COMMAND_CHECK, "money.nanoUsd() <= MOST_NANO_USD", "true"))

@@ -17,8 +17,17 @@ final class FenceMutants {
         return Stream.of(
                         new Mutant("a write minds its fence", new Edit(EDITS, "&& fence != null", "&& false")),
                         new Mutant(
-                                "a write's grace ends",
-                                new Edit("books/command/EditCommand", "|| ledgerMillis > lateAfterMillis", "")),
+                                "a fence guards the end of a flight",
+                                new Edit(
+                                        "books/command/Merge",
+                                        "other != null && (end == null || end.isAfter(other))",
+                                        "false")),
+                        new Mutant(
+                                "a fence lets an earlier end through",
+                                new Edit("books/command/Merge", "end.isAfter(other)", "!end.equals(other)")),
+                        new Mutant(
+                                "a snapshot keeps the marks of the ends",
+                                new Edit("books/state/Marks", " + leads.get(row)", "")),
                         new Mutant(
                                 "a write that changes nothing is marked",
                                 new Edit(

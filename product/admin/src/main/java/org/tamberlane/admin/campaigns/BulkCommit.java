@@ -12,14 +12,17 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import org.tamberlane.admin.http.Attempt;
+import org.tamberlane.admin.http.ConditionalWrite;
 import org.tamberlane.admin.http.EditKeys;
-import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.shard.Position;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
@@ -32,9 +35,9 @@ import org.tamberlane.campaign.file.Row;
 
 /**
  * Commits a checked bulk edit, recalls first. Its batches keep within the leaders' credit, because the renewals that keep
- * bidders bidding go through the same log.
+ * bidders bidding go through the same log. Each attempt after the first has the rows that other writes overtook.
  */
-final class BulkCommit {
+final class BulkCommit implements Supplier<Attempt<Tally>> {
     private static final int BATCH_ROWS = 1_000;
 
     /** An unchanged row takes about a byte in the log. */
@@ -43,40 +46,76 @@ final class BulkCommit {
     /** A new price or an emptied list is small in the log, but costs as much as its whole campaign. */
     private static final int BATCH_TOUCHED_BYTES = 2 << 20;
 
-    private static final int IN_FLIGHT_TOUCHED_BYTES = 24 << 20;
+    static final int IN_FLIGHT_TOUCHED_BYTES = 24 << 20;
     private static final int MOST_IN_FLIGHT = 12;
 
     private final Shards shards;
-
     private final Writer writer;
-    private final IntConsumer onProgress;
+    private final ConditionalWrite write;
+    private final KeyedFile file;
     private final Tally tally;
-    private final boolean isKeyedFile;
-    private volatile boolean isFirstRound = true;
+    private final List<Planned> firstPlan;
+    private final Function<List<Row>, List<Planned>> checkAgain;
+    private final IntConsumer onProgress;
+    private final Map<Integer, Integer> staleTimesByRow = new ConcurrentHashMap<>();
+
+    /** The rows that the last attempt did not store. Empty in the first. */
+    private List<Row> left = List.of();
+
     private volatile boolean wasFenced;
 
-    /** {@code onProgress} hears the number of rows done, on the calling thread. */
-    BulkCommit(KeyedFile file, IntConsumer onProgress) {
-        tally = file.tally();
-        isKeyedFile = file.isOne();
-        shards = file.shards();
-
-        writer = file.writer();
+    /**
+     * @param plan has just been checked
+     * @param onProgress hears the number of rows done, on the calling thread
+     */
+    BulkCommit(
+            Writer writer,
+            KeyedFile file,
+            List<Planned> plan,
+            Function<List<Row>, List<Planned>> checkAgain,
+            IntConsumer onProgress) {
+        this.writer = writer;
+        this.file = file;
+        this.checkAgain = checkAgain;
         this.onProgress = onProgress;
+        firstPlan = plan;
+        shards = writer.shards();
+        write = writer.call().write();
+        tally = file.tally();
     }
 
-    Tally tally() {
-        return tally;
+    @Override
+    public Attempt<Tally> get() {
+        wasFenced = false;
+        left = commit(left.isEmpty() ? firstPlan : checkAgain.apply(left));
+        if (left.isEmpty()) {
+            return Attempt.made(tally);
+        }
+        Row first = left.getFirst();
+        Map<Shard, EditPosition> fences =
+                shards.all().stream().collect(Collectors.toMap(shard -> shard, write::fenceAt));
+        // A named fence is judged again with the rows, which names those at fault.
+        return new Attempt.Refused<>(
+                wasFenced && !write.hasNamedFence(),
+                () -> checkAgain.apply(List.of(first)).stream()
+                        .map(row -> writer.contestedField(
+                                row.change(),
+                                Objects.requireNonNull(
+                                        fences.get(shards.of(row.after().id())))))
+                        .findAny()
+                        .orElse("version"),
+                problem -> problem.with("row", first.number()));
     }
 
-    /** Returns the rows that were not stored because another write came between. Call it just after they were checked. */
-    List<Row> commit(List<Planned> plan) {
+    /** Returns the rows that were not stored because another write came between. */
+    private List<Row> commit(List<Planned> plan) {
         List<Row> overtaken = new ArrayList<>();
         try (var flight = new Flight(overtaken)) {
-            if (isRepeatable(plan)) {
+            if (file.goesWhole(plan)) {
                 byShard(plan)
                         .forEach((shard, rows) -> flight.add(
-                                MOST_IN_FLIGHT, () -> commitBatch(shard, List.copyOf(rows), keyOf(rows), false)));
+                                MOST_IN_FLIGHT,
+                                () -> commitBatch(shard, List.copyOf(rows), file.keyOf(rowsOf(rows)), false)));
             } else {
                 commitByKind(plan, flight);
             }
@@ -85,27 +124,11 @@ final class BulkCommit {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
         Joinings.await(shards, plan);
-        isFirstRound = false;
-        // A named fence is judged again with the rows, which names those at fault.
-        if (wasFenced && !writer.fence().isNamed()) {
-            writer.fence().moveOn();
-        }
-        wasFenced = false;
         return overtaken;
     }
 
-    /**
-     * A small file under a key is one command for each shard, whatever the books hold, so that it counts once at whichever
-     * nodes it reaches. It is as urgent as a single edit, and waits for no credit.
-     */
-    private boolean isRepeatable(List<Planned> plan) {
-        return isKeyedFile
-                && plan.stream().mapToLong(Planned::rewrittenBytes).sum() <= 4 * Lane.SMALL_BYTES
-                && plan.stream().mapToLong(Planned::touchedBytes).sum() <= IN_FLIGHT_TOUCHED_BYTES;
-    }
-
-    private long keyOf(Collection<Planned> rows) {
-        return KeyedFile.keyOf(writer.call(), rows.stream().map(Planned::row).toList());
+    private static List<Row> rowsOf(Collection<Planned> plan) {
+        return plan.stream().map(Planned::row).toList();
     }
 
     private void commitByKind(List<Planned> plan, Flight flight) {
@@ -116,7 +139,7 @@ final class BulkCommit {
             (switch (planned.kind()) {
                         case RECALL -> recalls;
                         case UPDATE, CREATE -> others;
-                        case NONE -> isFirstRound || !writer.fence().isEnforced() ? unchanged : others;
+                        case NONE -> left.isEmpty() ? unchanged : others;
                     })
                     .add(planned);
         }
@@ -130,14 +153,11 @@ final class BulkCommit {
 
     /** An unchanged row sets its parts too, so a late write must not loosen them. */
     private void reaffirm(List<Planned> unchanged, Flight flight) {
-        if (!writer.fence().isEnforced()) {
-            unchanged.forEach(_ -> tally.add(Change.Kind.NONE));
-            return;
-        }
+
         // No edit of this call's has been noted yet, so the rows were read at this position or later.
-        Position read = writer.call().seen().position();
+        Position read = Objects.requireNonNull(writer.call().seen().position());
         byShard(unchanged).forEach((shard, rows) -> {
-            EditPosition seen = Objects.requireNonNull(writer.call().seen().partOf(read, shard));
+            EditPosition seen = writer.call().seen().partOf(read, shard);
             rows.stream()
                     .collect(Collectors.groupingBy(Planned::named))
                     .forEach((parts, alike) -> alike.stream()
@@ -154,7 +174,8 @@ final class BulkCommit {
                 (books, row) -> numbers.add(Objects.requireNonNull(
                                 books.state().campaignsById().get(row.after().id()))
                         .number()));
-        return count(rows, writer.outcomes(shard, shard.submit(new EditCommand.Reaffirm(seen, parts, numbers))));
+        var command = new EditCommand.Reaffirm(seen, parts, numbers, file.placesOf(rowsOf(rows)));
+        return count(rows, writer.outcomes(shard, shard.submit(command)));
     }
 
     /** The shards take turns. */
@@ -175,7 +196,7 @@ final class BulkCommit {
             gate.enter(bytes);
             flight.add(batch.mostInFlight(), () -> {
                 try {
-                    if (writer.fence().hasCallerLeft()) {
+                    if (write.hasCallerLeft()) {
                         throw new UnavailableException(
                                 "the caller has closed its connection, so the edit was given up");
                     }
@@ -196,8 +217,11 @@ final class BulkCommit {
     }
 
     private List<Row> commitBatch(Shard shard, List<Planned> rows, long key, boolean inPieces) {
-        List<Change> changes = rows.stream().map(Planned::takeChange).toList();
-        return count(rows, writer.commit(shard, shard::submit, changes, key, !isFirstRound, inPieces));
+        List<Change> changes = rows.stream()
+                .map(row -> row.takeChange()
+                        .afterStale(staleTimesByRow.getOrDefault(row.row().number(), 0)))
+                .toList();
+        return count(rows, writer.commit(shard, shard::submit, changes, key, file.placesOf(rowsOf(rows)), inPieces));
     }
 
     /** Returns those that were not stored. */
@@ -205,12 +229,14 @@ final class BulkCommit {
         List<Row> overtaken = new ArrayList<>();
         for (int i = 0; i < outcomes.size(); i++) {
             if (outcomes.get(i).stored()) {
-                tally.add(outcomes.get(i));
+                tally.add(outcomes.get(i).kind());
             } else {
                 overtaken.add(rows.get(i).row());
             }
             if (outcomes.get(i).kind() == WriteOutcome.Kind.FENCED) {
                 wasFenced = true;
+            } else if (outcomes.get(i).kind() == WriteOutcome.Kind.STALE) {
+                staleTimesByRow.merge(rows.get(i).row().number(), 1, Integer::sum);
             }
         }
         return overtaken;

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -35,15 +34,10 @@ import org.tamberlane.campaign.json.Json;
 /**
  * Checks every row of a bulk edit against the stored campaigns, and changes nothing.
  *
- * @param allowsVersion as for {@link Edit}, for every row
  * @param takeHeap is told of the plan's size as it grows, and may wait or refuse
  */
-record BulkPlan(
-        Shards shards,
-        Writer writer,
-        Edit.Mode mode,
-        @Nullable LongPredicate allowsVersion,
-        LongConsumer takeHeap) {
+record BulkPlan(Shards shards, Writer writer, Edit.Mode mode, LongConsumer takeHeap) {
+
     private static final int MAX_LISTED_FAULTS = 1_000;
 
     /** How much text one thread keeps parsed, to look its campaigns up together. */
@@ -69,6 +63,9 @@ record BulkPlan(
         }
     }
 
+    /** What the rows of one check share. */
+    private record Round(int format, AtomicLong keptBytes) {}
+
     private record Parsed(Row row, String id, Edit edit) {}
 
     /** For one thread. A file's titles can hold thousands of words, so each shard catches up only once. */
@@ -89,10 +86,10 @@ record BulkPlan(
         List<Planned> planned = new ArrayList<>();
         var faults = new Faults();
         Map<String, Integer> rowById = new HashMap<>();
-        var keptBytes = new AtomicLong();
+        var round = new Round(shards.format(), new AtomicLong());
         rows.stream()
                 .gather(Gatherers.windowFixed(Shards.QUERY_SIZE))
-                .gather(Gatherers.mapConcurrent(HeavyWork.BULK_EDITS.threads(), some -> checkSome(some, keptBytes)))
+                .gather(Gatherers.mapConcurrent(HeavyWork.BULK_EDITS.threads(), some -> checkSome(some, round)))
                 .peek(some -> takeHeap.accept(heapBytes(some)))
                 .flatMap(List::stream)
                 .map(checked -> refuseRepeat(checked, rowById))
@@ -117,13 +114,13 @@ record BulkPlan(
                 .sum();
     }
 
-    private List<Checked> checkSome(List<Row> rows, AtomicLong keptBytes) {
+    private List<Checked> checkSome(List<Row> rows, Round round) {
         List<Checked> checked = new ArrayList<>();
         for (Iterator<Row> each = rows.stream().filter(row -> !isHuge(row)).iterator(); each.hasNext(); ) {
-            HeavyWork.BULK_EDITS.run(() -> checkParsed(parseSome(each, checked), checked, keptBytes));
+            HeavyWork.BULK_EDITS.run(() -> checkParsed(parseSome(each, checked), checked, round));
         }
         for (Iterator<Row> each = rows.stream().filter(BulkPlan::isHuge).iterator(); each.hasNext(); ) {
-            HeavyWork.HUGE_ROWS.run(() -> checkParsed(parseSome(each, checked), checked, keptBytes));
+            HeavyWork.HUGE_ROWS.run(() -> checkParsed(parseSome(each, checked), checked, round));
         }
         checked.sort(Comparator.comparingInt(each -> each.row().number()));
         return checked;
@@ -152,7 +149,7 @@ record BulkPlan(
         return parsed;
     }
 
-    private void checkParsed(List<Parsed> parsed, List<Checked> checked, AtomicLong keptBytes) {
+    private void checkParsed(List<Parsed> parsed, List<Checked> checked, Round round) {
         Map<String, Optional<PackedCampaign>> stored =
                 shards.lookUp(parsed.stream().map(Parsed::id).toList(), Reports::packedCampaign);
         Map<String, Boolean> isDeleted = shards.lookUp(
@@ -167,31 +164,32 @@ record BulkPlan(
                 }
                 PackedCampaign before =
                         Objects.requireNonNull(stored.get(each.id())).orElse(null);
-                checked.add(plan(each.row(), each.edit(), before, keptBytes));
+                checked.add(plan(each.row(), each.edit(), before, round));
             } catch (Problem | InvalidFieldException e) {
                 checked.add(new Fault(each.row(), each.id(), Problem.of(e)));
             }
         }
     }
 
-    private Planned plan(Row row, Edit edit, @Nullable PackedCampaign before, AtomicLong keptBytes) {
+    private Planned plan(Row row, Edit edit, @Nullable PackedCampaign before, Round round) {
         // A huge row has that turn already.
         Change change = isHuge(before) && !isHuge(row)
-                ? HeavyWork.HUGE_ROWS.get(() -> edit.against(before, shards))
-                : edit.against(before, shards);
+                ? HeavyWork.HUGE_ROWS.get(() -> edit.against(before, shards, round.format))
+                : edit.against(before, shards, round.format);
         ModelRoutes.requireModel(shards, change, true);
         Shard shard = shards.of(change.after().id());
         writer.requireUnfenced(shard, Joinings.requireAllowed(shard, change));
         long extraBytes = change.copiedBytes() - row.bytes();
-        if (extraBytes <= 0 || keptBytes.addAndGet(extraBytes) <= MAX_KEPT_BYTES) {
+        if (extraBytes <= 0 || round.keptBytes.addAndGet(extraBytes) <= MAX_KEPT_BYTES) {
             return new Planned(row, change, null);
         }
         HeavyWork turns = isHuge(row) || isHuge(before) ? HeavyWork.HUGE_ROWS : HeavyWork.BULK_EDITS;
-        return new Planned(row, change, () -> turns.get(() -> editOf(row).against(before, shards)));
+        return new Planned(row, change, () -> turns.get(() -> editOf(row).against(before, shards, round.format)));
     }
 
     private Edit editOf(Row row) {
-        return new Edit(mode, row.json(), allowsVersion, writer.call().advertisers());
+        return new Edit(
+                mode, row.json(), writer.call().write().version(), writer.call().advertisers());
     }
 
     private static Checked refuseRepeat(Checked checked, Map<String, Integer> rowById) {

@@ -7,26 +7,25 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
-import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.http.Call;
-import org.tamberlane.admin.http.EditKeys;
-import org.tamberlane.admin.http.Fence;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Reply;
 import org.tamberlane.admin.http.Route;
-import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.admin.http.Table;
+import org.tamberlane.admin.http.VersionCondition;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.admin.shard.UnavailableException;
-import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.campaign.Crid;
 import org.tamberlane.campaign.file.CampaignFile;
 import org.tamberlane.campaign.file.Row;
 import org.tamberlane.campaign.json.Json;
@@ -42,11 +41,11 @@ public final class BulkRoutes {
     private static final String INCOMPLETE = "the edit is incomplete: other writes came while it ran";
 
     private final Shards shards;
-    private final Stalls stalls;
+
     private final Map<Shard, BulkGate> gates;
 
-    public BulkRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> gates) {
-        this.stalls = stalls;
+    public BulkRoutes(Shards shards, Map<Shard, BulkGate> gates) {
+
         this.shards = shards;
         this.gates = gates;
     }
@@ -73,11 +72,10 @@ public final class BulkRoutes {
 
     /** A file stays in memory until it is committed: as text, and as a plan. */
     private void admit(Call call, Edit.Mode mode) throws IOException {
-        var fence = new Fence(call, stalls);
-        LongPredicate allowsVersion = conditions(call);
+        requireOnlyCreation(call.write().version());
         InputStream body = call.body(CampaignFile.MAX_MIB);
         long fileBytes = call.declaredBytes().orElse((long) CampaignFile.MAX_MIB << 20);
-        boolean isKeyed = EditKeys.given(call).isPresent();
+        boolean isKeyed = call.write().isKeyed();
         if (isKeyed && call.declaredBytes().isEmpty()) {
             byte[] start = body.readNBytes(Lane.SMALL_BYTES + 1);
             boolean isWhole = start.length <= Lane.SMALL_BYTES;
@@ -85,8 +83,8 @@ public final class BulkRoutes {
             body = new SequenceInputStream(
                     new ByteArrayInputStream(start), isWhole ? InputStream.nullInputStream() : body);
         }
-        var writer = new Writer(shards, call, fence, gates, call.query().flag("refuse_steep_raises"));
-        var keyed = new KeyedFile(shards, writer, new Tally(), isKeyed && fileBytes <= Lane.SMALL_BYTES);
+        var writer = new Writer(shards, call, gates, call.query().flag("refuse_steep_raises"));
+
         try (var urgent = new UrgentRows()) {
             if (fileBytes <= UrgentRows.MOST_BYTES && isKeyed && !call.query().flag("dry_run")) {
                 byte[] file = body.readAllBytes();
@@ -96,20 +94,18 @@ public final class BulkRoutes {
             // Before a larger file is read, so that a refusal is quick.
             shards.catchUpOrRefuse(call.seen());
             call.ticket().moveTo(Lane.BULK, 2 * fileBytes + Math.min(fileBytes / 2, CampaignFile.MAX_ROWS) * ROW_BYTES);
-            write(call, body, new BulkPlan(shards, writer, mode, allowsVersion, call.ticket()::take), keyed);
+            write(call, body, new BulkPlan(shards, writer, mode, call.ticket()::take), fileBytes);
         }
     }
 
     /** A file has no version of its own, so the only condition is that each row creates. */
-    private static @Nullable LongPredicate conditions(Call call) {
-        if (call.header("If-Match").isPresent()) {
+    private static void requireOnlyCreation(VersionCondition condition) {
+        if (condition.ifMatch() != null) {
             throw Problem.invalid("If-Match", "cannot go with a bulk edit; give each row its version");
         }
-        String tags = call.header("If-None-Match").orElse(null);
-        if (tags != null && !tags.equals("*")) {
+        if (condition.ifNoneMatch() != null && !condition.ifNoneMatch().equals("*")) {
             throw Problem.invalid("If-None-Match", "must be * in a bulk edit, which then only creates");
         }
-        return tags == null ? null : version -> version == CampaignWrite.ABSENT;
     }
 
     private static List<Planned> check(Call call, BulkPlan planner, List<Row> rows, String consequence) {
@@ -120,15 +116,23 @@ public final class BulkRoutes {
         return plan;
     }
 
-    private void write(Call call, InputStream body, BulkPlan planner, KeyedFile file) throws IOException {
+    private void write(Call call, InputStream body, BulkPlan planner, long fileBytes) throws IOException {
         boolean dryRun = call.query().flag("dry_run");
         boolean showProgress = call.query().flag("progress");
-        List<Row> rows = fileType(call).read(body, planner.storedIds(), call.ticket()::take);
+        MessageDigest digest = Crid.sha256();
+        List<Row> rows = fileType(call)
+                .read(
+                        call.write().isKeyed() ? new DigestInputStream(body, digest) : body,
+                        planner.storedIds(),
+                        call.ticket()::take);
         if (dryRun) {
             Tally.sendDryRun(check(call, planner, rows, UNCHANGED), Planned::kind, Planned::change, call.reply());
             return;
         }
-        List<Planned> plan = checkUnmade(call, planner, file, file.unmade(rows));
+        var file =
+                new KeyedFile(planner.writer(), rows, fileBytes, HexFormat.of().formatHex(digest.digest()));
+        List<Planned> plan = checkUnmade(call, planner, file, file.unmade(rows), UNCHANGED);
+        file.requireRepeatable(plan);
         if (showProgress) {
             commitWithProgress(call, planner, file, plan);
         } else {
@@ -136,14 +140,15 @@ public final class BulkRoutes {
         }
     }
 
-    private static List<Planned> checkUnmade(Call call, BulkPlan planner, KeyedFile file, List<Row> rows) {
+    private static List<Planned> checkUnmade(
+            Call call, BulkPlan planner, KeyedFile file, List<Row> rows, String consequence) {
         try {
-            return check(call, planner, rows, file.tally().rows() == 0 ? UNCHANGED : INCOMPLETE);
+            return check(call, planner, rows, file.tally().rows() == 0 ? consequence : INCOMPLETE);
         } catch (Problem refusal) {
             // Another node may have made them meanwhile.
             List<Row> left = file.unmade(rows);
             if (left.size() < rows.size()) {
-                return checkUnmade(call, planner, file, left);
+                return checkUnmade(call, planner, file, left, consequence);
             }
             throw file.tally().rows() == 0
                     ? refusal
@@ -166,23 +171,18 @@ public final class BulkRoutes {
     }
 
     private ObjectNode commit(Call call, BulkPlan planner, KeyedFile file, List<Planned> plan, IntConsumer onProgress) {
-        var commit = new BulkCommit(file, onProgress);
+        var commit = new BulkCommit(
+                planner.writer(), file, plan, rows -> checkUnmade(call, planner, file, rows, INCOMPLETE), onProgress);
         try {
-            List<Row> overtaken = commit.commit(plan);
-            long start = System.nanoTime();
-            while (!overtaken.isEmpty()) {
-                Editor.checkPatience(start);
-                overtaken = commit.commit(check(call, planner, overtaken, INCOMPLETE));
-            }
-            return commit.tally().json();
+            return call.write().commit(commit).json();
         } catch (Problem | UnavailableException e) {
-            throw Problem.of(e).with("rows_done", commit.tally().rows());
+            throw Problem.of(e).with("rows_done", file.tally().rows());
         } finally {
             LOG.info(
                     "Bulk edit of {} rows by {}: {}",
                     plan.size(),
                     call.actor(),
-                    commit.tally().json());
+                    file.tally().json());
         }
     }
 

@@ -6,18 +6,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Advertisers;
+import org.tamberlane.admin.http.Attempt;
 import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.ConditionalWrite;
 import org.tamberlane.admin.http.EditKeys;
-import org.tamberlane.admin.http.Fence;
 import org.tamberlane.admin.http.HeavyWork;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
-import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
@@ -32,7 +31,7 @@ import org.tamberlane.campaign.json.Json;
 import org.tamberlane.campaign.meaning.Flaws;
 
 /** Reads campaigns, and writes them one at a time. */
-public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> gates) {
+public record CampaignRoutes(Shards shards, Map<Shard, BulkGate> gates) {
     private static final int DEFAULT_PAGE = 100;
     private static final int MAX_PAGE = 10_000;
     private static final int COPIES_TO_COMMIT = 4;
@@ -64,7 +63,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
     }
 
     private void write(Call call, Edit.Mode mode) throws IOException {
-        var writer = new Writer(shards, call, new Fence(call, stalls), gates, false);
+        var writer = new Writer(shards, call, gates, false);
         Shard shard = shards.of(call.id());
         if (call.query().flag("dry_run")) {
             var plan = planner(call, mode, call.json());
@@ -87,8 +86,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
             var plan = planner(call, mode, json);
             try (var joining = new Joining(shards)) {
                 joining.begin(call, json);
-                written = editor.write(
-                        EditKeys.of(call, json), EditKeys.given(call).isPresent(), plan);
+                written = editor.write(call.write().key(json), plan);
                 // The repeat of another token's key has made no change, but would show the campaign.
                 call.advertisers().require(written.campaign().outline().advertiser());
                 call.ticket().whileWaiting(() -> {});
@@ -106,33 +104,32 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
     }
 
     private void delete(Call call) throws IOException {
-        var fence = new Fence(call, stalls);
+        ConditionalWrite write = call.write();
         String id = call.id();
         Shard shard = shards.of(id);
         shard.catchUpOrRefuse();
         shard.read(books -> books.reports().advertiserOf(id)).ifPresent(call.advertisers()::require);
-        LongPredicate allowed = call.versionCondition();
+
         long seen = call.readCampaign(
                 shards,
                 id,
                 books -> Optional.ofNullable(books.state().campaignsById().get(id))
                         .map(book -> book.terms().version()));
         // One that must fail still goes to the books, which may know it for the repeat of its key.
-        long version = allowed == null || allowed.test(seen) ? seen : CampaignWrite.ABSENT;
+        long version = write.version().allows(seen) ? seen : CampaignWrite.ABSENT;
         call.ticket().moveTo(Lane.EDIT, 0);
-        long key = EditKeys.of(call, Json.MAPPER.createObjectNode().put("delete", id));
-        // What is set after this check changes the version.
-        fence.require(
-                shard,
-                (state, position) ->
-                        state.knowsKey(key) || state.setSince(id, position).isEmpty());
-        var result =
-                (Result.Edited) shard.submit(new EditCommand.Delete(call.actor(), id, version, key, EditKeys.fresh()));
+        long key = write.key(Json.MAPPER.createObjectNode().put("delete", id));
+        // What is set after the check of the fence changes the version.
+        Result.Edited result = write.commit(() ->
+                write.passesFence(shard, (state, fence) -> state.knowsKey(key) || !state.isSetSince(id, fence))
+                        ? Attempt.made((Result.Edited)
+                                shard.submit(new EditCommand.Delete(call.actor(), id, version, key, EditKeys.fresh())))
+                        : Attempt.fenced("id"));
         call.seen().note(shard, result.position());
         if (!result.outcomes().getFirst().stored()) {
             PackedCampaign stored =
                     call.readCampaign(shards, id, books -> books.reports().packedCampaign(id));
-            throw allowed != null && !allowed.test(stored.version())
+            throw !write.version().allows(stored.version())
                     ? Edit.stale(stored)
                     : new Problem(
                             Problem.Status.CONFLICT,
@@ -147,7 +144,7 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
         if (json.hasNonNull("id") && !call.id().equals(json.get("id").textValue())) {
             throw Problem.invalid("id", "must be the id in the path, '" + call.id() + "'");
         }
-        var edit = new Edit(mode, json.put("id", call.id()), call.versionCondition(), call.advertisers());
+        var edit = new Edit(mode, json.put("id", call.id()), call.write().version(), call.advertisers());
         var expected = Expected.of(call);
         return stored -> {
             if (stored == null && mode == Edit.Mode.MERGE) {
@@ -163,8 +160,14 @@ public record CampaignRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> 
                                 unpacks ? Lane.UPLOAD : Lane.LARGE_EDIT,
                                 (unpacks ? Lane.EXPANSION : COPIES_TO_COMMIT) * bytes);
             }
-            return ModelRoutes.requireModel(shards, expected.require(edit.against(stored, shards)), false);
+            return ModelRoutes.requireModel(
+                    shards, expected.require(edit.against(stored, shards, format(call.id()))), false);
         };
+    }
+
+    /** Of the campaign's own shard, so that an edit never waits for the books of another. */
+    private int format(String id) {
+        return shards.of(id).read(books -> books.state().timeline().formatToWrite());
     }
 
     private static void send(Call call, int status, Campaign campaign) throws IOException {

@@ -19,14 +19,19 @@ import org.tamberlane.campaign.json.Json;
  *
  * @param named the parts that its request sets
  * @param pinned the parts that must stay as in {@code before} until it is
+ * @param format the one that it was planned for
  */
 record Change(
         @Nullable PackedCampaign before,
         PackedCampaign after,
         CampaignWrite write,
         Set<Merge.Part> named,
-        Set<Merge.Part> pinned) {
+        Set<Merge.Part> pinned,
+        int format) {
     static final long OUTLINES_BYTES = 800;
+
+    /** The first stale outcome may only show that this replica lagged. The second shows a write that came during the call. */
+    private static final int STALE_BY_A_RIVAL = 2;
 
     /** What a dry run shows of a new campaign. With its lists and creatives, the answer would be as large as the file. */
     private static final Set<String> TERMS = Set.of(
@@ -42,16 +47,30 @@ record Change(
             "end_time");
 
     /** One that sets these parts to the values that they have, which the books must still mark. */
-    static Change none(PackedCampaign stored, Set<Merge.Part> named) {
+    static Change none(PackedCampaign stored, Set<Merge.Part> named, int format) {
         // Most are never logged, so the digest of the rest waits until one is.
         CampaignWrite write = named.contains(Merge.Part.REST)
                 ? new CampaignWrite(stored, stored.version())
-                : Merge.write(named, stored, stored);
-        return new Change(stored, stored, write, named, named);
+                : Merge.write(named, stored, stored, format);
+        return new Change(stored, stored, write, named, named, format);
     }
 
     Change pinning(Set<Merge.Part> parts) {
-        return new Change(before, after, write, named, parts);
+        return new Change(before, after, write, named, parts, format);
+    }
+
+    /**
+     * What to send after so many stale outcomes. A write that leaves the rest as it is stops naming it, or a stream of changes
+     * to the rest would keep its pause or cut out. That stream has marked the rest against late writes already.
+     */
+    Change afterStale(int times) {
+        if (times < STALE_BY_A_RIVAL || before == null || write.merge() == null || !named.contains(Merge.Part.REST)) {
+            return this;
+        }
+        Set<Merge.Part> others = Merge.withoutRest(named, format);
+        return others.isEmpty() || !Merge.haveSameRest(before, after, format)
+                ? this
+                : new Change(before, after, Merge.write(others, before, after, format), others, pinned, format);
     }
 
     /** In the order in which a bulk edit commits them. */
@@ -76,25 +95,19 @@ record Change(
     boolean loosensAnyOf(Set<Merge.Part> parts) {
         return before != null
                 && !parts.isEmpty()
-                && !Merge.loosened(parts, before, after).isEmpty();
+                && !Merge.loosened(parts, before, after, format).isEmpty();
     }
 
-    /** @param yields as for a {@link Guard} */
-    CampaignWrite guarded(boolean refusesSteep, boolean yields) {
+    CampaignWrite guarded(boolean refusesSteep) {
         if (before == null) {
             return write;
         }
-        CampaignWrite made = write;
-        if (kind() == Kind.NONE) {
-            made = Merge.write(named, before, before);
-        } else if (yields && write.basedOnVersion() == CampaignWrite.ANY_VERSION) {
-            made = new CampaignWrite(after, before.version());
-        }
+        CampaignWrite made = kind() == Kind.NONE ? Merge.write(named, before, before, format) : write;
         Set<Merge.Part> kept = new HashSet<>(pinned);
         if (made.guard() != null) {
             kept.addAll(made.guard().pinned());
         }
-        return made.with(new Guard(Limits.of(before), named, kept, refusesSteep, yields));
+        return made.with(new Guard(Limits.of(before), named, kept, refusesSteep, false));
     }
 
     /** Its size in the log, to within a few bytes. */
@@ -103,9 +116,11 @@ record Change(
                 before == null ? write : write.with(new Guard(Limits.of(before), named, pinned, false, false)));
     }
 
-    /** The size of its campaign, if it logs all of that. */
+    /** How much of its campaign it logs, beside the outline. */
     int rewrittenBytes() {
-        return write.merge() == null || named.contains(Merge.Part.REST) ? after.bytes() : 0;
+        return write.merge() == null || named.contains(Merge.Part.REST)
+                ? after.bytes()
+                : write.campaign().outline().naming().bytes();
     }
 
     Usage growth() {

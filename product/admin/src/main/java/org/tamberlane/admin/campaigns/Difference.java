@@ -2,10 +2,12 @@ package org.tamberlane.admin.campaigns;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.command.Merge.Part;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.json.CampaignJson;
@@ -36,6 +38,24 @@ public record Difference(
                 GroupJson.write(after.withVersion(Campaign.UNVERSIONED)),
                 found);
         return found;
+    }
+
+    /**
+     * The field to blame for a write that others keep overtaking.
+     *
+     * @param loosened the parts that it loosens
+     * @param setSince those that the others have set
+     */
+    public static String contestedField(List<Difference> differences, Set<Part> loosened, Set<Part> setSince) {
+        return differences.stream()
+                .filter(each -> loosened.contains(each.part()))
+                .min(Comparator.comparing(each -> !setSince.contains(each.part())))
+                .map(Difference::field)
+                .orElse("version");
+    }
+
+    private Part part() {
+        return Part.ofField(field);
     }
 
     private static void compare(String prefix, JsonNode before, JsonNode after, List<Difference> found) {

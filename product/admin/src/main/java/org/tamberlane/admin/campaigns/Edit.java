@@ -2,14 +2,13 @@ package org.tamberlane.admin.campaigns;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import java.util.EnumSet;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Advertisers;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Problem.Status;
+import org.tamberlane.admin.http.VersionCondition;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Merge;
@@ -18,18 +17,14 @@ import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.Approvals;
 import org.tamberlane.campaign.json.CampaignJson;
-import org.tamberlane.campaign.json.GroupJson;
 import org.tamberlane.campaign.json.InvalidFieldException;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.campaign.json.Value;
-import org.tamberlane.escrow.wire.Format;
 
 /**
  * What a user asked to write to one campaign.
- *
- * @param allowsVersion the request's conditional headers, as a test of the stored version, or null if it has none
  */
-record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion, Advertisers advertisers) {
+record Edit(Mode mode, ObjectNode json, VersionCondition condition, Advertisers advertisers) {
     private static final int MAX_CAMPAIGN_MIB = 8;
     private static final Set<String> NOT_SETTINGS = Set.of("id", "version", "warnings");
 
@@ -46,16 +41,12 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion, A
     }
 
     /** Works out what this would do to the campaign as it is stored, or throws the reason why it may not. */
-    Change against(@Nullable PackedCampaign stored, Shards shards) {
+    Change against(@Nullable PackedCampaign stored, Shards shards, int format) {
         if (stored != null) {
             advertisers.require(stored.outline().advertiser());
         }
         PackedCampaign asked = wanted(stored);
-        boolean isFresh = stored != null
-                && (names(stored.version()) || (json.hasNonNull("version") && asked.version() == stored.version()));
-        PackedCampaign wanted =
-                new Approvals(json, isFresh, () -> shards.haveFormat(Format.FULL_CRIDS)).after(stored, asked);
-        GroupJson.requireReadable(texts(wanted), texts(stored), () -> shards.haveFormat(Format.LONG_NAMES));
+        PackedCampaign wanted = new Approvals(json, versionNamed(stored, asked)).after(stored, asked);
         advertisers.require(wanted.outline().advertiser());
         if (advertisers.isLimited() && addsAudience(rulesOf(stored), rulesOf(wanted))) {
             throw new Problem(
@@ -64,12 +55,12 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion, A
                     .about("targeting");
         }
         if (stored != null && wanted.sameSettings(stored)) {
-            return Change.none(stored, named());
+            return Change.none(stored, named(format), format);
         }
         long version = stored == null ? CampaignWrite.ABSENT : stored.version();
         // A new campaign has no edits to undo, and its version may come from the row or the fleet it was copied from.
         boolean staleBody = stored != null && json.hasNonNull("version") && wanted.version() != version;
-        if (staleBody || (allowsVersion != null && !allowsVersion.test(version))) {
+        if (staleBody || !condition.allows(version)) {
             throw stale(stored);
         }
         if (stored != null
@@ -83,13 +74,7 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion, A
         if (wanted.offer().length > MAX_CAMPAIGN_MIB << 20) {
             throw new Problem(Status.TOO_LARGE, "the campaign is larger than " + MAX_CAMPAIGN_MIB + " MiB");
         }
-        return new Change(stored, wanted, write(stored, wanted), named(), Set.of());
-    }
-
-    private static Stream<String> texts(@Nullable PackedCampaign campaign) {
-        return Stream.ofNullable(campaign)
-                .flatMap(each -> GroupJson.texts(
-                        each.outline().advertiser(), each.outline().naming()));
+        return new Change(stored, wanted, write(stored, wanted, format), named(format), Set.of(), format);
     }
 
     private static UserRules rulesOf(@Nullable PackedCampaign campaign) {
@@ -106,31 +91,34 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion, A
         return mode == Mode.REPLACE && advertisers.isLimited() && addsAudience(UserRules.NONE, rulesOf(wanted));
     }
 
-    private boolean names(long version) {
-        return allowsVersion != null && allowsVersion.test(version) && !allowsVersion.test(version + 1);
-    }
-
-    private Set<Merge.Part> named() {
-        if (mode == Mode.REPLACE) {
-            return Merge.Part.ALL;
+    private Approvals.Version versionNamed(@Nullable PackedCampaign stored, PackedCampaign asked) {
+        if (stored == null) {
+            return Approvals.Version.NONE;
         }
-        Set<Merge.Part> parts = EnumSet.noneOf(Merge.Part.class);
-        json.fieldNames().forEachRemaining(field -> {
-            if (!NOT_SETTINGS.contains(field)) {
-                parts.add(Merge.Part.ofField(field));
-            }
-        });
-        return parts;
+        if (condition.names(stored.version()) || (json.hasNonNull("version") && asked.version() == stored.version())) {
+            return Approvals.Version.CURRENT;
+        }
+        return json.hasNonNull("version") || !condition.allows(stored.version())
+                ? Approvals.Version.OTHER
+                : Approvals.Version.NONE;
     }
 
-    /** Only an edit that names a version minds what else was written meanwhile. */
-    private CampaignWrite write(@Nullable PackedCampaign stored, PackedCampaign wanted) {
-        if (stored == null || allowsVersion != null || json.hasNonNull("version") || couldPutAudienceBack(wanted)) {
+    private Set<Merge.Part> named(int format) {
+        return mode == Mode.REPLACE
+                ? Merge.Part.ALL
+                : Merge.Part.ofFields(
+                        json.propertyStream().map(Map.Entry::getKey).filter(field -> !NOT_SETTINGS.contains(field)),
+                        format);
+    }
+
+    /** Only an edit that names a version minds all else that was written meanwhile. */
+    private CampaignWrite write(@Nullable PackedCampaign stored, PackedCampaign wanted, int format) {
+        if (stored == null || condition.mindsChanges() || json.hasNonNull("version")) {
             return new CampaignWrite(wanted, stored == null ? CampaignWrite.ABSENT : stored.version());
         }
-        return mode == Mode.REPLACE
+        return mode == Mode.REPLACE && !couldPutAudienceBack(wanted)
                 ? new CampaignWrite(wanted, CampaignWrite.ANY_VERSION)
-                : Merge.write(named(), stored, wanted);
+                : Merge.write(named(format), stored, wanted, format);
     }
 
     private PackedCampaign wanted(@Nullable PackedCampaign stored) {
@@ -150,10 +138,7 @@ record Edit(Mode mode, ObjectNode json, @Nullable LongPredicate allowsVersion, A
 
     static Problem stale(@Nullable PackedCampaign stored) {
         long version = stored == null ? CampaignWrite.ABSENT : stored.version();
-        String detail = version == CampaignWrite.ABSENT
-                ? "version cannot match, as the campaign does not exist"
-                : "version is stale: the campaign is now at version " + version + "; read it again and redo the edit";
-        return withCurrent(new Problem(Status.STALE, detail).about("version"), stored);
+        return withCurrent(VersionCondition.stale("the campaign", version), stored);
     }
 
     /** Adds what every 412 says of the stored campaign. */

@@ -1,18 +1,20 @@
 package org.tamberlane.admin.campaigns;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.http.Attempt;
 import org.tamberlane.admin.http.Call;
-import org.tamberlane.admin.http.Fence;
+import org.tamberlane.admin.http.ConditionalWrite;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.shard.Shard;
-import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.EditPosition;
+import org.tamberlane.books.command.FileRows;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.report.Usage;
 import org.tamberlane.campaign.codec.PackedCampaign;
@@ -23,7 +25,6 @@ import org.tamberlane.campaign.json.InvalidFieldException;
  * by the books. It is worked out again, from the latest state, only if the books refuse it or this copy can't be relied on.
  */
 final class Editor implements Call.Arrival, AutoCloseable {
-    private static final Duration RETRY_LIMIT = Duration.ofSeconds(20);
 
     private final Shard shard;
     private final String id;
@@ -64,16 +65,14 @@ final class Editor implements Call.Arrival, AutoCloseable {
         }
     }
 
-    /**
-     * @param repeatable the caller chose the key, and may send it again
-     * @param plan is given the stored campaign, or null if there is none
-     */
-    Written write(long key, boolean repeatable, Function<@Nullable PackedCampaign, Change> plan) {
+    /** @param plan is given the stored campaign, or null if there is none */
+    Written write(long key, Function<@Nullable PackedCampaign, Change> plan) {
+        ConditionalWrite write = writer.call().write();
         Written written;
         try {
-            written = attempt(key, plan);
+            written = write.commit(new Attempts(key, plan));
         } catch (Problem | InvalidFieldException refusal) {
-            if (!repeatable || Problem.of(refusal).status() == Problem.Status.UNAVAILABLE) {
+            if (!write.isKeyed() || Problem.of(refusal).status() == Problem.Status.UNAVAILABLE) {
                 throw refusal;
             }
             // It may be the edit itself, or what came after it, that stands in the way of its repeat.
@@ -88,39 +87,57 @@ final class Editor implements Call.Arrival, AutoCloseable {
         return written;
     }
 
-    private Written attempt(long key, Function<@Nullable PackedCampaign, Change> plan) {
-        Change change = planQuickly(plan);
-        boolean overtaken = false;
-        for (long start = System.nanoTime(); ; checkPatience(start)) {
-            if (change == null) {
-                change = plan.apply(ask(CampaignWrite.read(id), Command.NO_KEY).campaign());
-            }
+    private final class Attempts implements Supplier<Attempt<Written>> {
+        private final long key;
+        private final Function<@Nullable PackedCampaign, Change> plan;
+        private @Nullable WriteOutcome refusal;
+        private int staleTimes;
+
+        Attempts(long key, Function<@Nullable PackedCampaign, Change> plan) {
+            this.key = key;
+            this.plan = plan;
+        }
+
+        @Override
+        public Attempt<Written> get() {
+            Change change = nextChange().afterStale(staleTimes);
             requireRoom(shard, requireUnusedId(shard, change).growth());
+            EditPosition fence = writer.call().write().fenceAt(shard);
             WriteOutcome outcome = writer.commit(
                             shard,
                             embargoed()::submit,
                             List.of(change),
                             key,
-                            overtaken,
+                            FileRows.NONE,
                             writer.needsPieces(shard, change.bytes()))
                     .getFirst();
             if (outcome.stored()) {
-                return written(change, outcome);
+                return Attempt.made(written(change, outcome));
             }
-            if (outcome.kind() == WriteOutcome.Kind.FENCED) {
-                if (writer.fence().isNamed()) {
-                    throw Edit.withCurrent(Fence.refusal(), outcome.campaign());
+            switch (outcome.kind()) {
+                case STALE -> staleTimes++;
+                // This replica must have the entry that caused the refusal, or the next attempt can't name the reason.
+                case FULL, DELETED -> shard.catchUp();
+                case AGAINST_GROUP -> {
+                    shard.catchUp();
+                    Joinings.requireAllowed(shard, change);
                 }
-                writer.fence().moveOn();
-            } else if (outcome.kind() == WriteOutcome.Kind.FULL || outcome.kind() == WriteOutcome.Kind.DELETED) {
-                // So that the next attempt can say why.
-                shard.catchUp();
-            } else if (outcome.kind() == WriteOutcome.Kind.AGAINST_GROUP) {
-                shard.catchUp();
-                Joinings.requireAllowed(shard, change);
+                default -> {}
             }
-            overtaken = true;
-            change = outcome.campaign() == null ? null : plan.apply(outcome.campaign());
+            refusal = outcome;
+            return new Attempt.Refused<>(
+                    outcome.kind() == WriteOutcome.Kind.FENCED,
+                    () -> writer.contestedField(change, fence),
+                    problem -> outcome.campaign() == null ? problem : Edit.withCurrent(problem, outcome.campaign()));
+        }
+
+        private Change nextChange() {
+            Change change = refusal == null
+                    ? planQuickly(plan)
+                    : refusal.campaign() == null ? null : plan.apply(refusal.campaign());
+            return change != null
+                    ? change
+                    : plan.apply(ask(CampaignWrite.read(id), Command.NO_KEY).campaign());
         }
     }
 
@@ -141,12 +158,6 @@ final class Editor implements Call.Arrival, AutoCloseable {
         shard.read(books -> books.reports().usage()).whyNoRoomFor(growth).ifPresent(reason -> {
             throw new Problem(Problem.Status.FULL, reason);
         });
-    }
-
-    static void checkPatience(long startNanos) {
-        if (System.nanoTime() - startNanos > RETRY_LIMIT.toNanos()) {
-            throw new UnavailableException("other writes to the same campaign kept coming between");
-        }
     }
 
     private static Written written(Change change, WriteOutcome outcome) {

@@ -7,19 +7,16 @@ import org.tamberlane.books.command.EditCommand.GuardModel;
 import org.tamberlane.books.command.EditCommand.GuardModel.Step;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.state.ModelTable;
-import org.tamberlane.escrow.wire.Format;
 
 /** The two sides of {@link GuardModel}. */
 record ModelBars(Shards shards) {
     /** Afterwards this node's replicas have every campaign that names the model, unless a later write fences its deletion. */
     void bar(String name) {
-        if (shards.haveFormat(Format.GUARDED_MODELS)) {
-            shards.onEach(shard -> {
-                shard.submit(new GuardModel(name, Step.BAR, 0));
-                shard.catchUp();
-                return shard;
-            });
-        }
+        shards.onEach(shard -> {
+            shard.submit(new GuardModel(name, Step.BAR, 0));
+            shard.catchUp();
+            return shard;
+        });
     }
 
     /** For changes that a shard has refused. Their next plan then either passes, or finds that the model is gone. */

@@ -11,19 +11,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.http.Attempt;
 import org.tamberlane.admin.http.Call;
-import org.tamberlane.admin.http.EditKeys;
-import org.tamberlane.admin.http.Fence;
+import org.tamberlane.admin.http.ConditionalWrite;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Problem.Status;
 import org.tamberlane.admin.http.Reply;
 import org.tamberlane.admin.http.Route;
-import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.admin.http.Table;
+import org.tamberlane.admin.http.VersionCondition;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.admin.shard.UnavailableException;
@@ -53,12 +52,12 @@ public final class ModelRoutes {
 
     private final Shards shards;
     private final Shard home;
-    private final Stalls stalls;
+
     private final BulkGate gate;
 
-    public ModelRoutes(Shards shards, Stalls stalls, Map<Shard, BulkGate> gates) {
+    public ModelRoutes(Shards shards, Map<Shard, BulkGate> gates) {
         this.shards = shards;
-        this.stalls = stalls;
+
         home = shards.all().getFirst();
         gate = Objects.requireNonNull(gates.get(home));
     }
@@ -127,7 +126,6 @@ public final class ModelRoutes {
     }
 
     private void put(Call call) throws IOException {
-        var fence = new Fence(call, stalls);
         String name = new Value(TextNode.valueOf(call.id()), "name").id();
         Factor byDefault = call.query()
                 .parsed("default", "a number from 0 to 1", Factor::parse)
@@ -135,21 +133,18 @@ public final class ModelRoutes {
         boolean mayEmpty = call.query().flag("force");
         InputStream body = call.body(ModelFile.MAX_MIB);
         home.catchUpOrRefuse();
-        if (home.position() == null) {
-            throw new Problem(Status.CONFLICT, "models need `ledger upgrade` first");
-        }
         call.ticket().moveTo(Lane.BULK, EXPANSION * call.declaredBytes().orElse((long) ModelFile.MAX_MIB << 20));
         byte[] model = read(body, byDefault);
         if (model.length > ModelTable.MOST_MIB << 20) {
             throw full();
         }
-        long key = EditKeys.of(call, TextNode.valueOf(name + ' ' + UUID.nameUUIDFromBytes(model)));
+        long key = call.write().key(TextNode.valueOf(name + ' ' + UUID.nameUUIDFromBytes(model)));
         ModelCodec.Header header = ModelCodec.header(new ByteArrayInputStream(model));
         boolean mustHaveNoRows = header.rows() == 0
                 && !mayEmpty
                 && !home.read(books -> books.state().knowsKey(key));
         WriteOutcome outcome =
-                commit(call, fence, key, model, mustHaveNoRows ? versionWithNoRows(call) : basedOnVersion(call));
+                commit(call, key, model, mustHaveNoRows ? versionWithNoRows(call) : basedOnVersion(call));
         send(
                 call,
                 outcome.kind() == WriteOutcome.Kind.CREATED ? 201 : 200,
@@ -157,12 +152,11 @@ public final class ModelRoutes {
     }
 
     private void delete(Call call) throws IOException {
-        var fence = new Fence(call, stalls);
         shards.catchUpOrRefuse(call.seen());
-        long key = EditKeys.of(call, TextNode.valueOf(call.id()));
+        long key = call.write().key(TextNode.valueOf(call.id()));
         if (!home.read(books -> books.state().knowsKey(key))) {
             requireUnused(existing(call).name());
-            commit(call, fence, key, null, basedOnVersion(call));
+            commit(call, key, null, basedOnVersion(call));
         }
         call.reply()
                 .json(200, Json.MAPPER.createObjectNode().put("name", call.id()).put("deleted", true));
@@ -179,18 +173,17 @@ public final class ModelRoutes {
     }
 
     private long basedOnVersion(Call call) {
-        LongPredicate allowsVersion = call.versionCondition();
-        long seen = stored(home, call.id()).map(each -> each.version).orElse(CampaignWrite.ABSENT);
-        return allowsVersion == null ? CampaignWrite.ANY_VERSION : allowsVersion.test(seen) ? seen : Long.MAX_VALUE;
+        return call.write()
+                .version()
+                .basedOn(stored(home, call.id()).map(each -> each.version).orElse(CampaignWrite.ABSENT));
     }
 
     /** A failed export leaves only a header. The books hold the write to this version, so no table slips in before it. */
     private long versionWithNoRows(Call call) {
         Optional<ModelTable.Stored> seen = stored(home, call.id());
         long version = seen.map(each -> each.version).orElse(CampaignWrite.ABSENT);
-        LongPredicate allowsVersion = call.versionCondition();
-        if (allowsVersion != null && !allowsVersion.test(version)) {
-            return Long.MAX_VALUE;
+        if (!call.write().version().allows(version)) {
+            return call.write().version().basedOn(version);
         }
         int rows = seen.map(each -> Objects.requireNonNull(each.header).rows()).orElse(0);
         if (rows > 0) {
@@ -199,33 +192,29 @@ public final class ModelRoutes {
         return version;
     }
 
-    private WriteOutcome commit(Call call, Fence fence, long key, byte @Nullable [] model, long basedOn) {
-        while (true) {
-            EditPosition position = fence.at(home);
+    /** Stores a model, or deletes it if there is none. */
+    private WriteOutcome commit(Call call, long key, byte @Nullable [] model, long basedOn) {
+        ConditionalWrite write = call.write();
+        return write.commit(() -> {
+            EditPosition fence = write.fenceAt(home);
             if (model == null) {
                 new ModelBars(shards).bar(call.id());
                 requireUnused(call.id());
             }
             var edited = (Result.Edited) home.submit(
-                    new PutModel(call.id(), model == null ? null : gate.upload(model), basedOn, key, position));
+                    new PutModel(call.id(), model == null ? null : gate.upload(model), basedOn, key, fence));
             call.seen().note(home, edited.position());
             WriteOutcome outcome = edited.outcomes().getFirst();
-            switch (outcome.kind()) {
-                case FENCED -> fence.moveOn();
+            return switch (outcome.kind()) {
+                case FENCED -> Attempt.fenced("rows");
                 case FULL -> throw full();
                 case STALE ->
                     throw outcome.version() == basedOn
                             ? new UnavailableException("other uploads crowded this one out")
-                            : new Problem(
-                                            Status.STALE,
-                                            "version is stale: the model is now at version " + outcome.version())
-                                    .about("version")
-                                    .with("current_version", outcome.version());
-                default -> {
-                    return outcome;
-                }
-            }
-        }
+                            : VersionCondition.stale("the model", outcome.version());
+                default -> Attempt.made(outcome);
+            };
+        });
     }
 
     private static byte[] read(InputStream body, Factor byDefault) throws IOException {

@@ -59,9 +59,9 @@ final class Tally {
     }
 
     /** What the books made of a row that they stored. Another write may have made the same change first. */
-    void add(WriteOutcome stored) {
+    void add(WriteOutcome.Kind stored) {
         add(
-                switch (stored.kind()) {
+                switch (stored) {
                     case CREATED -> Change.Kind.CREATE;
                     case UPDATED -> Change.Kind.UPDATE;
                     default -> Change.Kind.NONE;

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.tamberlane.admin.http.Advertisers;
+import org.tamberlane.admin.http.VersionCondition;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.campaign.file.CampaignFile;
@@ -51,7 +52,7 @@ public final class UrgentRows implements AutoCloseable {
                     .map(Row::json)
                     .filter(json ->
                             Stream.of("status", "daily_budget", "total_budget").anyMatch(json::has))
-                    .map(json -> new Edit(Edit.Mode.MERGE, json, null, Advertisers.ALL).id())
+                    .map(json -> new Edit(Edit.Mode.MERGE, json, VersionCondition.NONE, Advertisers.ALL).id())
                     .distinct()
                     .toList();
             return ids.size() <= MOST_ROWS ? ids : List.of();

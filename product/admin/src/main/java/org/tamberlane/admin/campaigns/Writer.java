@@ -4,10 +4,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tamberlane.admin.http.Call;
-import org.tamberlane.admin.http.Fence;
+import org.tamberlane.admin.http.ConditionalWrite;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.Books;
@@ -15,60 +15,41 @@ import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EditPosition;
+import org.tamberlane.books.command.FileRows;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.campaign.codec.PackedCampaign;
+import org.tamberlane.escrow.wire.Format;
 
 /** Takes one call's changes to the log, under its fence. */
-record Writer(Shards shards, Call call, Fence fence, Map<Shard, BulkGate> gates, boolean refusesSteep) {
-    /** After so many refusals a write gets a grace, so that no stream of edits keeps a waiting caller's out. */
-    private static final int REFUSALS_BEFORE_GRACE = 2;
-
-    /** In ledger time. It doubles with each refusal, so it ends at under twice the least that lets the write through. */
-    private static final long FIRST_GRACE_MILLIS = 250;
-
-    /** Without fences, each write that may loosen has this. It covers a replica's lag and the way from the furthest region. */
-    private static final long UNFENCED_GRACE_MILLIS = 1_000;
-
-    private static final int MOST_DOUBLINGS = 5;
-
+record Writer(Shards shards, Call call, Map<Shard, BulkGate> gates, boolean refusesSteep) {
     BulkGate gate(Shard shard) {
         return Objects.requireNonNull(gates.get(shard));
     }
 
-    /** Whether a campaign of this size must go ahead of its write. Only the formats that have fences take pieces. */
+    /** Whether a campaign of this size must go ahead of its write. */
     boolean needsPieces(Shard shard, int bytes) {
-        return fence.isEnforced() && !gate(shard).takesWhole(bytes);
+        return !gate(shard).takesWhole(bytes);
     }
 
-    /**
-     * Returns an outcome for each change.
-     *
-     * @param overtaken the books have refused them once, for another write that came between
-     */
+    /** Returns an outcome for each change. */
     List<WriteOutcome> commit(
             Shard shard,
-            BiFunction<Command, Runnable, Result> submit,
+            Function<Command, Result> submit,
             List<Change> changes,
             long key,
-            boolean overtaken,
+            FileRows rows,
             boolean inPieces) {
-        boolean yields = !fence.isEnforced() && (!overtaken || !fence.isWaiting());
         List<CampaignWrite> writes = changes.stream()
-                .map(change -> change.guarded(refusesSteep, yields))
+                .map(change -> change.guarded(refusesSteep))
                 .map(write -> inPieces ? gate(shard).upload(write) : write)
                 .toList();
-        var edit = new EditCommand.Edit(call.actor(), writes).withKey(key).withFence(fence.at(shard));
-        int doublings = fence.refusals() - REFUSALS_BEFORE_GRACE;
-        boolean needsGrace = fence.isEnforced()
-                ? doublings >= 0
-                : !yields || changes.stream().anyMatch(change -> change.loosensAnyOf(Merge.Part.ALL));
-        List<WriteOutcome> outcomes = outcomes(
-                shard,
-                needsGrace
-                        ? submitWithGrace(shard, submit, edit, Math.max(doublings, 0))
-                        : submit.apply(edit, () -> {}));
+        var edit = new EditCommand.Edit(call.actor(), writes)
+                .withKey(key)
+                .withRows(rows)
+                .withFence(call.write().fenceAt(shard));
+        List<WriteOutcome> outcomes = outcomes(shard, submit.apply(edit));
         new ModelBars(shards)
                 .liftFor(
                         shard,
@@ -79,22 +60,17 @@ record Writer(Shards shards, Call call, Fence fence, Map<Shard, BulkGate> gates,
         return outcomes;
     }
 
-    /** The edit overrides other writes only if it commits soon after its caller was seen to wait. */
-    private Result submitWithGrace(
-            Shard shard, BiFunction<Command, Runnable, Result> submit, EditCommand.Edit edit, int doublings) {
-        long firstMillis = fence.isEnforced() ? FIRST_GRACE_MILLIS : UNFENCED_GRACE_MILLIS;
-        long graceMillis = firstMillis << Math.min(doublings, MOST_DOUBLINGS);
-        long seenMillis = shard.read(books -> books.state().timeline().ledgerMillis());
-        for (long start = System.nanoTime(); ; Editor.checkPatience(start)) {
-            fence.requireWaiting();
-            // Ledger time stands still without a leader, so it can't end the wait for one.
-            Result result = submit.apply(edit.lateAfter(seenMillis + graceMillis), fence::requireWaiting);
-            if (!(result instanceof Result.Late(long ledgerMillis))) {
-                return result;
-            }
-            seenMillis = ledgerMillis;
-            graceMillis = Math.min(2 * graceMillis, FIRST_GRACE_MILLIS << MOST_DOUBLINGS);
-        }
+    /** The field in which other writes have overtaken this change since it was sent under that fence. */
+    String contestedField(Change change, EditPosition fence) {
+        String id = change.after().id();
+        Shard shard = shards.of(id);
+        shard.catchUp();
+        PackedCampaign stored =
+                shard.read(books -> books.reports().packedCampaign(id)).orElse(change.after());
+        return Difference.contestedField(
+                Difference.between(stored.unpack(), change.after().unpack()),
+                Merge.loosened(change.named(), stored, change.after(), Format.NEWEST),
+                shard.read(books -> books.state().setSince(id, fence)));
     }
 
     /** Of an edit that this call made, which its answer then comes after. */
@@ -106,9 +82,9 @@ record Writer(Shards shards, Call call, Fence fence, Map<Shard, BulkGate> gates,
 
     /** Throws if a named fence would refuse the change, as far as this replica knows. */
     Change requireUnfenced(Shard shard, Change change) {
-        EditPosition position = fence.isNamed() ? fence.at(shard) : null;
+        EditPosition position = call.write().hasNamedFence() ? call.write().fenceAt(shard) : null;
         if (position != null && change.loosensAnyOf(shard.read(books -> setSince(books, change, position)))) {
-            throw Edit.withCurrent(Fence.refusal(), change.before());
+            throw Edit.withCurrent(ConditionalWrite.behindItsFence(), change.before());
         }
         return change;
     }

@@ -83,7 +83,7 @@ public final class AdminClient implements AutoCloseable {
     /** A node whose disk hangs still answers probes. A sound one may be quiet for a pass over all campaigns. */
     private Duration longestWait = Duration.ofMinutes(10);
 
-    /** A refusal that the caller can overrule. */
+    /** A refusal of some rows that the caller can overrule. */
     static final class Conflict extends UserError {
         Conflict(String message) {
             super(message);
@@ -363,14 +363,17 @@ public final class AdminClient implements AutoCloseable {
                 failures.remove(attempt.url);
                 return new Answer(response.headers(), watch(attempt.url).guard(response.body(), longestWait));
             }
-            String reason = reason(response);
+            JsonNode problem = problemOf(response);
+            String reason = describe(problem);
             // A proxy answers so for a node that is dead or silent.
             boolean isNodeLost = response.statusCode() == 502 || response.statusCode() == 504;
             if (isNodeLost && attempt.hasLargeBody) {
                 throw new UserError(tookTheFile(attempt, reason));
             }
             if (response.statusCode() != 503 && !isNodeLost) {
-                throw response.statusCode() == 409 ? new Conflict(reason) : new UserError(reason);
+                throw response.statusCode() == 409 && problem.has("errors")
+                        ? new Conflict(reason)
+                        : new UserError(reason);
             }
             failures.put(attempt.url, reason);
             learnNodes(attempt.url, response.headers());
@@ -456,11 +459,16 @@ public final class AdminClient implements AutoCloseable {
         urls = Stream.concat(urls.stream(), more).toList();
     }
 
-    private static String reason(HttpResponse<InputStream> response) throws IOException {
+    private static JsonNode problemOf(HttpResponse<InputStream> response) throws IOException {
         try (InputStream body = response.body()) {
             return response.headers().firstValue("Content-Type").orElse("").equals("application/problem+json")
-                    ? describe(Json.MAPPER.readTree(body))
-                    : response.uri().getAuthority() + " answered " + response.statusCode() + "; is it an admin URL?";
+                    ? Json.MAPPER.readTree(body)
+                    : Json.MAPPER
+                            .createObjectNode()
+                            .put(
+                                    "detail",
+                                    response.uri().getAuthority() + " answered " + response.statusCode()
+                                            + "; is it an admin URL?");
         }
     }
 }

@@ -11,17 +11,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tamberlane.admin.http.Attempt;
 import org.tamberlane.admin.http.Call;
-import org.tamberlane.admin.http.EditKeys;
-import org.tamberlane.admin.http.Fence;
+import org.tamberlane.admin.http.ConditionalWrite;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
-import org.tamberlane.admin.http.Stalls;
+import org.tamberlane.admin.http.VersionCondition;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.command.EditCommand;
@@ -35,7 +34,7 @@ import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.RateTable;
 
 /** The rates of other currencies. They are all in the first shard, so one log entry replaces them everywhere. */
-public record RateRoutes(Shards shards, Stalls stalls) {
+public record RateRoutes(Shards shards) {
     private static final Logger LOG = LoggerFactory.getLogger(RateRoutes.class);
 
     /** Every permit names them. */
@@ -52,38 +51,39 @@ public record RateRoutes(Shards shards, Stalls stalls) {
     }
 
     private void replace(Call call) throws IOException {
-        var fence = new Fence(call, stalls);
         ObjectNode json = call.jsonAtOnce();
         SortedMap<Integer, Long> wanted = new Value(json, "").object(RateRoutes::read);
-        long key = EditKeys.of(call, json);
-        Shard shard = shards.all().getFirst();
-        while (!isRepeat(shard, key)) {
-            if (shard.position() == null) {
-                throw Problem.invalid("rates", "can be set only after `ledger upgrade`");
-            }
-            RateTable stored = terms().rates();
-            if (!stored.picoUsdByCurrency().equals(wanted)) {
-                requireVersion(call, json, stored.version());
-                fence.require(shard, (state, position) -> !state.rateEdits().areSetAfter(position));
-                if (!call.query().flag("force")) {
-                    requireGentle(shard.read(books -> books.state().rateEdits().lastRates()), wanted);
-                }
-            }
-            Result result = shard.submit(new EditCommand.SetRates(wanted, stored.version(), key, fence.at(shard)));
-            if (result instanceof Result.Done) {
-                LOG.info("{} set the rates: {}", call.actor(), json.get("rates"));
-                break;
-            } else if (!(result instanceof Result.Fenced)) {
-                throw new IllegalStateException("the rates were not set: " + result);
-            }
-            fence.requireWaiting();
+        long key = call.write().key(json);
+        if (call.write().commit(() -> attempt(call, json, wanted, key))) {
+            LOG.info("{} set the rates: {}", call.actor(), json.get("rates"));
         }
         send(call);
     }
 
-    private static boolean isRepeat(Shard shard, long key) {
+    /** Its result is false for a repeat. */
+    private Attempt<Boolean> attempt(Call call, ObjectNode json, SortedMap<Integer, Long> wanted, long key) {
+        ConditionalWrite write = call.write();
+        Shard shard = shards.all().getFirst();
         shard.catchUpOrRefuse();
-        return shard.read(books -> books.state().knowsKey(key));
+        if (shard.read(books -> books.state().knowsKey(key))) {
+            return Attempt.made(false);
+        }
+        RateTable stored = terms().rates();
+        if (!stored.picoUsdByCurrency().equals(wanted)) {
+            requireVersion(write.version(), json, stored.version());
+            if (!write.passesFence(shard, (state, fence) -> !state.rateEdits().areSetAfter(fence))) {
+                return Attempt.fenced("rates");
+            }
+            if (!call.query().flag("force")) {
+                requireGentle(shard.read(books -> books.state().rateEdits().lastRates()), wanted);
+            }
+        }
+        return switch (shard.submit(new EditCommand.SetRates(wanted, stored.version(), key, write.fenceAt(shard)))) {
+            case Result.Done _ -> Attempt.made(true);
+            // The books say the same of a stale version. The next attempt tells the two apart.
+            case Result.Fenced _ -> Attempt.overtaken("rates");
+            case Result other -> throw new IllegalStateException("the rates were not set: " + other);
+        };
     }
 
     private static SortedMap<Integer, Long> read(Fields fields) {
@@ -121,13 +121,10 @@ public record RateRoutes(Shards shards, Stalls stalls) {
         throw value.mustBe("the dollars for one unit, above 0 and up to " + LARGEST_RATE);
     }
 
-    private static void requireVersion(Call call, ObjectNode json, long version) {
-        LongPredicate allowed = call.versionCondition();
-        if ((allowed != null && !allowed.test(version))
+    private static void requireVersion(VersionCondition condition, ObjectNode json, long version) {
+        if (!condition.allows(version)
                 || (json.hasNonNull("version") && json.get("version").asLong() != version)) {
-            throw new Problem(Problem.Status.STALE, "version is stale: the rates are now at version " + version)
-                    .about("version")
-                    .with("current_version", version);
+            throw VersionCondition.stale("the table of rates", version);
         }
     }
 

@@ -10,11 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Condition;
-import org.tamberlane.admin.http.EditKeys;
-import org.tamberlane.admin.http.Fence;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
-import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.command.EditCommand.Switch;
 import org.tamberlane.books.command.EditCommand.Switch.Scope;
@@ -28,7 +25,7 @@ import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.RegionConfig;
 
 /** The stop switches: one for the fleet, and one for each region and exchange. Every shard keeps its own copy. */
-public record BiddingRoutes(Shards shards, StopSwitches switches, Stalls stalls, Supplier<FleetConfig> fleet) {
+public record BiddingRoutes(Shards shards, StopSwitches switches, Supplier<FleetConfig> fleet) {
     private static final Logger LOG = LoggerFactory.getLogger(BiddingRoutes.class);
 
     /** Every permit names them. */
@@ -42,14 +39,14 @@ public record BiddingRoutes(Shards shards, StopSwitches switches, Stalls stalls,
     }
 
     private void turn(Call call) throws IOException {
-        var fence = new Fence(call, stalls);
+
         ObjectNode json = call.jsonAtOnce();
         Switch turn = new Value(json, "").object(this::read);
         // A switch has no version, but no header may keep a stop from applying.
         if (!turn.stopped()) {
             Condition.VERSION.refuseIn(call);
         }
-        Switch once = turn.withKey(EditKeys.of(call, json)).by(call.actor());
+        Switch once = turn.withKey(call.write().key(json)).by(call.actor());
         if (turn.stopped()
                 && turn.scope() != Scope.EVERYTHING
                 && switches.onThisNode().stream().map(turn::applyTo).anyMatch(BiddingRoutes::namesTooMany)) {
@@ -58,7 +55,7 @@ public record BiddingRoutes(Shards shards, StopSwitches switches, Stalls stalls,
                     "at most " + MOST_STOPS
                             + " regions and exchanges can be stopped; start those that have left the fleet file");
         }
-        List<Stops> afterwards = switches.turn(once, fence, call.seen());
+        List<Stops> afterwards = switches.turn(once, call.write(), call.seen());
         LOG.info("{} turned a stop switch: {}", call.actor(), turn);
         send(call, afterwards);
     }

@@ -10,7 +10,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.tamberlane.admin.http.Fence;
+import org.tamberlane.admin.http.Attempt;
+import org.tamberlane.admin.http.ConditionalWrite;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.shard.Seen;
 import org.tamberlane.admin.shard.Shard;
@@ -52,11 +53,9 @@ public final class StopSwitches {
     }
 
     /** Returns the stops once every shard has the turn, or a later one. It needs no link to a leader. */
-    List<Stops> turn(Switch turn, Fence fence, Seen seen) {
-        if (!turn.stopped() && !fence.isEnforced()) {
-            fence.requireWaiting();
-        }
-        List<Stops> made = turn.stopped() ? stop(turn, seen) : start(turn, fence, seen);
+    List<Stops> turn(Switch turn, ConditionalWrite write, Seen seen) {
+
+        List<Stops> made = turn.stopped() ? stop(turn, seen) : start(turn, write, seen);
         // The turn is made, and must not look refused for want of a read.
         return shards.all().stream().allMatch(Shard::hearsLeader) ? read(seen) : made;
     }
@@ -78,14 +77,12 @@ public final class StopSwitches {
      * Every shard first gets the stop that it ends, so a later stop in any of them has a higher number than the start, and
      * the first shard can judge the fence for all.
      */
-    private List<Stops> start(Switch turn, Fence fence, Seen seen) {
+    private List<Stops> start(Switch turn, ConditionalWrite write, Seen seen) {
         Map<Shard, List<Turn>> before =
                 shards.onEvery(shard -> turnsOf(shard, shard.submit(new EditCommand.CopyTurns(List.of())), seen));
         Turn last = Turn.newest(before.values()).get(turn.id());
         Map<Shard, List<Turn>> after = new HashMap<>(level(before, seen));
-        if (!fence.isEnforced()) {
-            fence.requireWaiting();
-        }
+
         Shard first = shards.all().getFirst();
         if (turn.scope() == Switch.Scope.EVERYTHING
                 && before.values().stream().anyMatch(turns -> ownStop(turns).isPresent())
@@ -96,22 +93,22 @@ public final class StopSwitches {
                             startAt(
                                     shard,
                                     new Switch(Switch.Scope.SHARD, "", false).onlyAfter(stop.number()),
-                                    fence,
+                                    write,
                                     seen))));
         }
-        after.put(first, startAt(first, turn.onlyAfter(last == null ? 0 : last.number()), fence, seen));
+        after.put(first, startAt(first, turn.onlyAfter(last == null ? 0 : last.number()), write, seen));
         return levelled(after, seen);
     }
 
-    private static List<Turn> startAt(Shard shard, Switch start, Fence fence, Seen seen) {
-        while (true) {
-            Result result = shard.submit(start.withFence(fence.at(shard)));
-            if (!(result instanceof Result.Fenced(EditPosition position))) {
-                return turnsOf(shard, result, seen);
+    private static List<Turn> startAt(Shard shard, Switch start, ConditionalWrite write, Seen seen) {
+        return write.commit(() -> {
+            Result result = shard.submit(start.withFence(write.fenceAt(shard)));
+            if (result instanceof Result.Fenced(EditPosition position)) {
+                seen.note(shard, position);
+                return Attempt.fenced("enabled");
             }
-            seen.note(shard, position);
-            fence.moveOn();
-        }
+            return Attempt.made(turnsOf(shard, result, seen));
+        });
     }
 
     private static boolean isRepeat(Shard first, Switch turn) {

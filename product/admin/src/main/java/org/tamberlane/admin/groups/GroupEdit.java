@@ -2,14 +2,14 @@ package org.tamberlane.admin.groups;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Advertisers;
 import org.tamberlane.admin.http.ExpectedAmounts;
 import org.tamberlane.admin.http.Problem;
+import org.tamberlane.admin.http.VersionCondition;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Merge;
@@ -18,22 +18,26 @@ import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.json.GroupJson;
 import org.tamberlane.campaign.json.InvalidFieldException;
 import org.tamberlane.campaign.json.Json;
+import org.tamberlane.escrow.wire.Format;
 
 /**
  * What a user asked to write to an advertiser or an order.
- *
- * @param allowsVersion the request's conditional headers, as a test of the stored version, or null if it has none
  */
 record GroupEdit(
         GroupId id,
         boolean isPatch,
         ObjectNode json,
-        @Nullable LongPredicate allowsVersion,
+        VersionCondition condition,
         ExpectedAmounts expected,
         Advertisers advertisers) {
 
-    /** The command that does it to the group as it is stored. Throws the reason if it may not be done. */
-    GroupCommand.Write against(@Nullable Group stored, boolean shared) {
+    /**
+     * The command that does it to the group as it is stored. Throws the reason if it may not be done.
+     *
+     * @param hasRival other writes have made it stale twice. It then stops naming a rest that it leaves as it is, or they
+     *     could keep its pause or cut out
+     */
+    GroupCommand.Write against(@Nullable Group stored, boolean shared, int format, boolean hasRival) {
         if (isPatch && stored == null) {
             throw Problem.noGroup(id);
         }
@@ -44,13 +48,9 @@ record GroupEdit(
         advertisers.require(wanted.advertiser());
         long version = stored == null ? CampaignWrite.ABSENT : stored.version();
         boolean isStale = (stored != null && json.hasNonNull("version") && wanted.version() != version)
-                || (allowsVersion != null && !allowsVersion.test(version));
+                || !condition.allows(version);
         if (isStale && (stored == null || !wanted.sameSettings(stored))) {
-            String detail = stored == null
-                    ? "version cannot match, as the " + id + " does not exist"
-                    : "version is stale: the " + id + " is now at version " + version
-                            + "; read it again and redo the edit";
-            throw withCurrent(new Problem(Problem.Status.STALE, detail).about("version"), stored);
+            throw withCurrent(VersionCondition.stale("the " + id, version), stored);
         }
         if (stored != null && !wanted.sameSettings(stored)) {
             expected.refusalOf(stored.dailyBudget(), stored.totalBudget(), null).ifPresent(refusal -> {
@@ -60,13 +60,25 @@ record GroupEdit(
         if (stored != null && !stored.advertiser().equals(wanted.advertiser())) {
             throw new InvalidFieldException("advertiser", "cannot change; it is '" + stored.advertiser() + "'");
         }
-        Set<Merge.Part> parts = named();
-        // The books merge the status and the budgets into whatever they hold. The rest is one part.
-        boolean needsVersion = allowsVersion != null
+        Set<Merge.Part> parts = named(format);
+        Set<Merge.Part> others = Merge.withoutRest(parts, format);
+        if (isPatch
+                && hasRival
+                && stored != null
+                && !others.isEmpty()
+                && Merge.agreeIn(Merge.Part.rest(format), stored, wanted)) {
+            parts = others;
+        }
+        // The books merge the parts into whatever they hold, so those that the write was worked out from must stay.
+        Set<Merge.Part> pinned = new HashSet<>(expected.byPart().keySet());
+        if (isPatch && parts.contains(Merge.Part.REST)) {
+            pinned.add(Merge.Part.REST);
+        }
+        boolean needsVersion = condition.mindsChanges()
                 || json.hasNonNull("version")
-                || !expected.byPart().isEmpty()
-                || (isPatch && parts.contains(Merge.Part.REST));
-        return new GroupCommand.Write(wanted, parts, needsVersion ? version : CampaignWrite.ANY_VERSION, shared);
+                || (!pinned.isEmpty() && format < Format.GROUP_PINS);
+        var write = new GroupCommand.Write(wanted, parts, needsVersion ? version : CampaignWrite.ANY_VERSION, shared);
+        return stored == null || needsVersion ? write : write.pinning(pinned, stored);
     }
 
     /** Adds what every 412 says of the stored group. */
@@ -77,13 +89,13 @@ record GroupEdit(
                         .with("current_status", TextNode.valueOf(Json.name(stored.status())));
     }
 
-    private Set<Merge.Part> named() {
+    private Set<Merge.Part> named(int format) {
         return isPatch
-                ? json.propertyStream()
-                        .map(Map.Entry::getKey)
-                        .filter(field -> !field.equals("id") && !field.equals("version"))
-                        .map(Merge.Part::ofField)
-                        .collect(Collectors.toSet())
+                ? Merge.Part.ofFields(
+                        json.propertyStream()
+                                .map(Map.Entry::getKey)
+                                .filter(field -> !field.equals("id") && !field.equals("version")),
+                        format)
                 : Merge.Part.ALL;
     }
 }

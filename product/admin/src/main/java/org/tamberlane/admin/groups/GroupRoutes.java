@@ -8,13 +8,10 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.tamberlane.admin.http.Advertisers;
 import org.tamberlane.admin.http.Call;
-import org.tamberlane.admin.http.EditKeys;
 import org.tamberlane.admin.http.ExpectedAmounts;
-import org.tamberlane.admin.http.Fence;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
-import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
@@ -25,7 +22,7 @@ import org.tamberlane.campaign.json.GroupJson;
 import org.tamberlane.campaign.json.Json;
 
 /** Reads and writes advertisers, or orders. */
-public record GroupRoutes(GroupId.Kind kind, Shards shards, Stalls stalls, ShareKeeper keeper) {
+public record GroupRoutes(GroupId.Kind kind, Shards shards, ShareKeeper keeper) {
     private static final int DEFAULT_PAGE = 100;
     private static final int MAX_PAGE = 1_000;
 
@@ -53,7 +50,7 @@ public record GroupRoutes(GroupId.Kind kind, Shards shards, Stalls stalls, Share
 
     private void write(Call call, boolean isPatch) throws IOException {
         GroupId id = call.groupId(kind);
-        var fence = new Fence(call, stalls);
+
         // Before its embargo can cost another's campaigns any bids.
         if (kind == GroupId.Kind.ADVERTISER) {
             call.advertisers().require(id.name());
@@ -65,20 +62,20 @@ public record GroupRoutes(GroupId.Kind kind, Shards shards, Stalls stalls, Share
                     .ifPresent(call.advertisers()::require);
         }
         Result.GroupWritten written;
-        try (var editor = new GroupEditor(shards, id, call, fence)) {
+        try (var editor = new GroupEditor(shards, id, call)) {
             ObjectNode json = call.json(editor);
             if (json.hasNonNull("id") && !id.name().equals(json.get("id").textValue())) {
                 throw Problem.invalid("id", "must be the id in the path, '" + id.name() + "'");
             }
             json.put("id", id.name());
             // A campaign, an order and an advertiser may share an id, and then a body.
-            long key = EditKeys.of(call, Json.MAPPER.createObjectNode().set(plural(), json));
+            long key = call.write().key(Json.MAPPER.createObjectNode().set(plural(), json));
             written = editor.write(
                     new GroupEdit(
                             id,
                             isPatch,
                             json,
-                            call.versionCondition(),
+                            call.write().version(),
                             ExpectedAmounts.of(call.query()),
                             call.advertisers()),
                     key);

@@ -13,19 +13,17 @@ import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Problem.Status;
 import org.tamberlane.admin.shard.Seen;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.Books;
-import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.codec.PackedCampaign;
@@ -40,6 +38,7 @@ import org.tamberlane.node.web.WebRequest;
  * @param actor the token's name
  * @param advertisers those that the token is limited to
  * @param id the path's {@code {id}} segment
+ * @param write null for a {@code GET}
  */
 public record Call(
         WebRequest request,
@@ -48,7 +47,8 @@ public record Call(
         String id,
         Query query,
         Reply reply,
-        Admission.Ticket ticket) {
+        Admission.Ticket ticket,
+        @Nullable ConditionalWrite write) {
     private static final int MAX_JSON_MIB = 16;
 
     /** A body that takes longer than this to read is waiting for its sender. */
@@ -66,6 +66,11 @@ public record Call(
 
         /** Throws if there is no point in waiting longer. */
         default void check() {}
+    }
+
+    @Override
+    public ConditionalWrite write() {
+        return Objects.requireNonNull(write, "a GET writes nothing");
     }
 
     /** What the answer's {@link Position} will be. */
@@ -94,25 +99,6 @@ public record Call(
     /** The group that the path names. */
     public GroupId groupId(GroupId.Kind kind) {
         return GroupJson.id(kind, new Value(TextNode.valueOf(id), "id"));
-    }
-
-    /** The conditional headers as a test of the stored version, or null if there are none. */
-    public @Nullable LongPredicate versionCondition() {
-        Optional<String> ifMatch = header("If-Match");
-        Optional<String> ifNoneMatch = header("If-None-Match");
-        if (ifMatch.isEmpty() && ifNoneMatch.isEmpty()) {
-            return null;
-        }
-        return version -> ifMatch.map(tags -> names(tags, version)).orElse(true)
-                && !ifNoneMatch.map(tags -> names(tags, version)).orElse(false);
-    }
-
-    /** Tags match with or without quotation marks, and with the weak mark that a compressing proxy adds. */
-    private static boolean names(String entityTags, long version) {
-        return version != CampaignWrite.ABSENT
-                && Stream.of(entityTags.split(","))
-                        .map(tag -> tag.replaceAll("W/|[\"\\s]", ""))
-                        .anyMatch(tag -> tag.equals("*") || tag.equals(Long.toString(version)));
     }
 
     /** The body's type in lower case, without its parameters. */

@@ -4,8 +4,7 @@ import java.util.List;
 import org.tamberlane.admin.shard.Position;
 
 /**
- * What a caller can ask of a write by a header. The {@link Router} refuses one that its route would pass over. No key is refused:
- * the last release's commands send one with the ledger's own calls too.
+ * What a caller can ask of a write by a header. The {@link Router} refuses one that its route would pass over.
  */
 public enum Condition {
     VERSION("If-Match", "If-None-Match"),

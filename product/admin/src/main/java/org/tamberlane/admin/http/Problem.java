@@ -7,6 +7,7 @@ import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.file.UnreadableFileException;
 import org.tamberlane.campaign.json.InvalidFieldException;
 import org.tamberlane.campaign.json.Json;
+import org.tamberlane.campaign.json.UnclearVerdictException;
 
 /** A refused call, as an RFC 9457 problem document. */
 public final class Problem extends RuntimeException {
@@ -83,7 +84,10 @@ public final class Problem extends RuntimeException {
         return switch (e) {
             case Problem problem -> problem;
             case InvalidFieldException invalid ->
-                new Problem(Status.BAD_REQUEST, shortened(message)).about(shortened(invalid.field()));
+                new Problem(
+                                invalid instanceof UnclearVerdictException ? Status.CONFLICT : Status.BAD_REQUEST,
+                                shortened(message))
+                        .about(shortened(invalid.field()));
             case UnreadableFileException _ -> new Problem(Status.BAD_REQUEST, message);
             case UnavailableException _ -> new Problem(Status.UNAVAILABLE, message + "; it is safe to repeat the call");
             default -> throw e;

@@ -86,16 +86,18 @@ public final class Router {
             }
         }
         var query = Query.parse(request.uri().getRawQuery(), route.parameters());
+        ConditionalWrite write =
+                route.method().equals("GET") ? null : new ConditionalWrite(request, actor, reply.seen(), stalls);
         ticket.moveTo(route.lane(), 0);
-        var call =
-                new Call(request, actor, advertisers, Objects.requireNonNull(route.match(path)), query, reply, ticket);
-        if (!route.method().equals("GET")) {
+        var call = new Call(
+                request, actor, advertisers, Objects.requireNonNull(route.match(path)), query, reply, ticket, write);
+        if (write != null) {
             requireHonoured(route, call);
         }
         route.handler().handle(call);
     }
 
-    private void requireHonoured(Route route, Call call) {
+    private static void requireHonoured(Route route, Call call) {
         for (Condition condition : Condition.values()) {
             if (!route.conditions().contains(condition)) {
                 condition.refuseIn(call);
@@ -103,7 +105,7 @@ public final class Router {
         }
         // With no fence, only a sender who is still there shows that a write is not late.
         if (!route.conditions().contains(Condition.FENCE) && call.request().hasClientLeft()) {
-            new Fence(call, stalls).requireWaiting();
+            call.write().requireWaiting();
         }
     }
 

@@ -48,7 +48,7 @@ public final class Seen {
         }
     }
 
-    /** Null until every shard is in a format that has fences. */
+    /** Null while a replica of this node is still empty, or replays a format that has no fences. */
     public synchronized @Nullable Position position() {
         List<EditPosition> all = Arrays.stream(byShard).filter(Objects::nonNull).toList();
         return all.size() == byShard.length ? new Position(all) : null;
@@ -59,7 +59,7 @@ public final class Seen {
     }
 
     /** One shard's part of a position. */
-    public @Nullable EditPosition partOf(@Nullable Position position, Shard shard) {
-        return position == null ? null : position.byShard().get(shards.indexOf(shard));
+    public EditPosition partOf(Position position, Shard shard) {
+        return position.byShard().get(shards.indexOf(shard));
     }
 }

@@ -17,14 +17,9 @@ import org.tamberlane.campaign.GroupId;
  */
 public interface Shard {
     /** Returns once the command is committed. After an exception, it may or may not be. */
-    default Result submit(Command command) {
-        return submit(command, () -> {});
-    }
+    Result submit(Command command);
 
-    /** Runs a check before it sends any copy of the command much later, as after an election. If that throws, so does this. */
-    Result submit(Command command, Runnable beforeLateSend);
-
-    /** How far this replica's books have come, without waiting for them. Null in a format that has no fences. */
+    /** How far this replica's books have come, without waiting for them. Null until they reach a format that has fences. */
     @Nullable
     EditPosition position();
 
@@ -61,11 +56,7 @@ public interface Shard {
         void checkMajority();
 
         /** As {@link Shard#submit}. */
-        default Result submit(Command command) {
-            return submit(command, () -> {});
-        }
-
-        Result submit(Command command, Runnable beforeLateSend);
+        Result submit(Command command);
 
         /** Ends the edit, and returns once it may be answered as done. */
         void finish();

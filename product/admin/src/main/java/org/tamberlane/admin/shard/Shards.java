@@ -31,10 +31,12 @@ public record Shards(List<Shard> all) {
         return all.get(Terms.shardOf(campaignId, all.size()));
     }
 
-    /** Whether every shard has been upgraded so far. */
-    public boolean haveFormat(int format) {
+    /** The format that every shard has reached, as far as this node's replicas know. */
+    public int format() {
         return all.stream()
-                .allMatch(shard -> shard.read(books -> books.state().timeline().formatToWrite() >= format));
+                .mapToInt(shard -> shard.read(books -> books.state().timeline().formatToWrite()))
+                .min()
+                .orElseThrow();
     }
 
     public void catchUp(Seen seen) {

@@ -7,12 +7,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Condition;
-import org.tamberlane.admin.http.EditKeys;
-import org.tamberlane.admin.http.Fence;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
-import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Erasure;
@@ -27,7 +24,7 @@ import org.tamberlane.escrow.token.UserHasher;
 import org.tamberlane.escrow.wire.Format;
 
 /** Erases a user. An erasure covers all that came before its call, and nothing that comes after its answer. */
-record ErasureRoute(UserShard home, Stalls stalls) {
+record ErasureRoute(UserShard home) {
     /** The books' time is no further behind that of any capped bid, since seals run out within 2 s of its standing still. */
     private static final long MOST_LAG_MILLIS = 3_000;
 
@@ -44,11 +41,10 @@ record ErasureRoute(UserShard home, Stalls stalls) {
     }
 
     private void erase(Call call) throws IOException {
-        var fence = new Fence(call, stalls);
         home.beginWrite(call);
         UserHasher hasher = home.hasher();
         List<Long> users = usersOf(call.id(), hasher);
-        long key = EditKeys.of(call, TextNode.valueOf("user " + users.getFirst()));
+        long key = call.write().key(TextNode.valueOf("user " + users.getFirst()));
         long nowMillis = home.nowMillis();
         long readNanos = System.nanoTime();
         // This node's clock only narrows down a time that the books bear out.
@@ -74,7 +70,6 @@ record ErasureRoute(UserShard home, Stalls stalls) {
         call.ticket().moveTo(Lane.EDIT, 0);
         home.commit(
                 call,
-                fence,
                 CampaignWrite.ANY_VERSION,
                 key,
                 conditions -> new UserCommand.Erase(erasures, conditions, hidden, bidsUntilMillis));

@@ -9,20 +9,16 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.tamberlane.admin.http.Call;
-import org.tamberlane.admin.http.EditKeys;
-import org.tamberlane.admin.http.Fence;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
-import org.tamberlane.admin.http.Stalls;
+import org.tamberlane.admin.http.VersionCondition;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
-import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Members;
 import org.tamberlane.books.command.UserCommand;
@@ -47,15 +43,13 @@ public final class UserRoutes {
     private final UserShard home;
     private final StoreBoard stores;
     private final Supplier<FleetConfig> fleet;
-    private final Stalls stalls;
 
     /** @param shard the first */
-    public UserRoutes(Shard shard, StoreBoard stores, Supplier<FleetConfig> fleet, Stalls stalls) {
+    public UserRoutes(Shard shard, StoreBoard stores, Supplier<FleetConfig> fleet) {
         this.shard = shard;
         this.home = new UserShard(shard, fleet);
         this.stores = stores;
         this.fleet = fleet;
-        this.stalls = stalls;
     }
 
     public List<Route> routes() {
@@ -64,7 +58,7 @@ public final class UserRoutes {
                 Route.get("/v1/audiences/{id}", this::get),
                 Route.write("DELETE", "/v1/audiences/{id}", this::remove).in(Lane.EDIT),
                 Route.write("PUT", "/v1/audiences/{id}/members", this::upload, "ttl", "id_type", "force"),
-                new ErasureRoute(home, stalls).route());
+                new ErasureRoute(home).route());
     }
 
     private void list(Call call) throws IOException {
@@ -93,14 +87,12 @@ public final class UserRoutes {
     }
 
     private void remove(Call call) throws IOException {
-        var fence = new Fence(call, stalls);
-        long key = EditKeys.of(call, TextNode.valueOf("audience " + call.id()));
+        long key = call.write().key(TextNode.valueOf("audience " + call.id()));
         home.beginWrite(call);
         for (boolean isDone = false; !isDone && !isRepeat(key); ) {
             long list = existing(call).list();
             isDone = home.commit(
                     call,
-                    fence,
                     basedOnVersion(call),
                     key,
                     conditions -> new UserCommand.RemoveAudience(call.id(), list, conditions));
@@ -112,7 +104,6 @@ public final class UserRoutes {
     }
 
     private void upload(Call call) throws IOException {
-        var fence = new Fence(call, stalls);
         String id = new Value(TextNode.valueOf(call.id()), "id").id();
         Duration ttl = call.query()
                 .parsed("ttl", "a time from 1s to 3650d, such as 30d", UserRoutes::ttl)
@@ -132,23 +123,21 @@ public final class UserRoutes {
         long erasureMark = home.read(state -> state.userEdits().erasureMark());
         call.ticket().moveTo(Lane.AUDIENCE, 0);
         LongArrayList users = IdFile.read(call.body(MAX_MIB), hasher, type, IdFile.MOST_IDS);
-        long key = EditKeys.of(
-                call,
-                TextNode.valueOf("audience %s %s %d"
+        long key = call.write()
+                .key(TextNode.valueOf("audience %s %s %d"
                         .formatted(id, ttl, users.longStream().sum())));
         home.beginWrite(call);
         if (!isRepeat(key)) {
-            EditPosition read = fence.at(shard);
-            if (read != null && erasureMark > (read.equals(EditPosition.UNKNOWN) ? 0 : read.count())) {
+            EditPosition read = call.write().fenceAt(shard);
+            if (erasureMark > (read.equals(EditPosition.UNKNOWN) ? 0 : read.count())) {
                 // If it is late, it could list a user again who was erased after it was sent.
-                fence.requireWaiting();
+                call.write().requireWaiting();
             }
             long version = users.isEmpty() && !mayEmpty ? versionWithNoMembers(call) : basedOnVersion(call);
             long list = Profile.keyOf(UUID.randomUUID().toString());
             int pages = addPages(id, list, beganMillis, users);
             boolean isDone = home.commit(
                     call,
-                    fence,
                     version,
                     key,
                     conditions -> new UserCommand.SetAudience(
@@ -203,9 +192,9 @@ public final class UserRoutes {
 
     /** One that must fail still goes to books that can judge it, since it may change nothing. */
     private long basedOnVersion(Call call) {
-        LongPredicate allowed = call.versionCondition();
+
         long version = home.read(state -> state.users().versionOf(call.id()));
-        return allowed == null ? CampaignWrite.ANY_VERSION : allowed.test(version) ? version : Long.MAX_VALUE;
+        return call.write().version().basedOn(version);
     }
 
     /** A failed export leaves an empty file. The books hold the write to this version, so no list slips in before it. */
@@ -223,12 +212,10 @@ public final class UserRoutes {
     }
 
     private void requireVersion(Call call) {
-        LongPredicate allowed = call.versionCondition();
+
         long version = home.read(state -> state.users().versionOf(call.id()));
-        if (allowed != null && !allowed.test(version)) {
-            throw new Problem(Problem.Status.STALE, "version is stale: the audience is now at version " + version)
-                    .about("version")
-                    .with("current_version", version);
+        if (!call.write().version().allows(version)) {
+            throw VersionCondition.stale("the audience", version);
         }
     }
 

@@ -6,8 +6,8 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.tamberlane.admin.http.Attempt;
 import org.tamberlane.admin.http.Call;
-import org.tamberlane.admin.http.Fence;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
@@ -63,16 +63,17 @@ record UserShard(Shard shard, Supplier<FleetConfig> fleet) {
     }
 
     /** Commits a command under a call's fence. Returns false if it was stale. */
-    boolean commit(Call call, Fence fence, long version, long key, Function<Conditions, UserCommand> command) {
-        while (true) {
-            Result result = submit(command.apply(new Conditions(version, key, fence.at(shard))));
-            if (!(result instanceof Result.Fenced(EditPosition position))) {
-                Shards.catchUp(shard, call.seen());
-                return result.equals(Result.DONE);
+    boolean commit(Call call, long version, long key, Function<Conditions, UserCommand> command) {
+        return call.write().commit(() -> {
+            Result result = submit(
+                    command.apply(new Conditions(version, key, call.write().fenceAt(shard))));
+            if (result instanceof Result.Fenced(EditPosition position)) {
+                call.seen().note(shard, position);
+                return Attempt.fenced("members");
             }
-            call.seen().note(shard, position);
-            fence.moveOn();
-        }
+            Shards.catchUp(shard, call.seen());
+            return Attempt.made(result.equals(Result.DONE));
+        });
     }
 
     Result submit(UserCommand command) {

@@ -43,7 +43,7 @@ class WinCursorTest {
         }
 
         @Override
-        public Result submit(Command command, Runnable beforeLateSend) {
+        public Result submit(Command command) {
             return books.apply(List.of(command), _ -> {}).getFirst();
         }
 

@@ -1,6 +1,5 @@
 package org.tamberlane.books.command;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -12,6 +11,7 @@ import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.message.RateTable;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -23,7 +23,7 @@ public sealed interface EditCommand extends Command {
      * @param zones the rules of every time zone that the campaigns name
      * @param fence a write is refused if it loosens a part that was set after this
      * @param lateAfterMillis unless it is {@link #NEVER}, the fence counts only after this ledger time. With no fence, the
-     *     result is then {@link Result.Late}
+     *     result is then {@link Result.Late}. Only logs of format 8 and earlier set it
      * @param attempt a random number that a node's copies of one proposal share, or {@link Command#NO_KEY}
      */
     record Edit(
@@ -33,12 +33,15 @@ public sealed interface EditCommand extends Command {
             long key,
             @Nullable EditPosition fence,
             long lateAfterMillis,
-            long attempt)
+            long attempt,
+            FileRows rows)
             implements EditCommand {
         public static final long NEVER = Long.MAX_VALUE;
 
+        private static final Tag<FileRows> ROWS = FileRows.tag(1);
+
         public Edit(String actor, List<CampaignWrite> writes, List<Zone> zones) {
-            this(actor, writes, zones, NO_KEY, null, NEVER, NO_KEY);
+            this(actor, writes, zones, NO_KEY, null, NEVER, NO_KEY, FileRows.NONE);
         }
 
         /** It stores nothing, and the books remember such an edit by its attempt. */
@@ -47,7 +50,7 @@ public sealed interface EditCommand extends Command {
         }
 
         public Edit lateAfter(long ledgerMillis) {
-            return new Edit(actor, writes, zones, key, fence, ledgerMillis, attempt);
+            return new Edit(actor, writes, zones, key, fence, ledgerMillis, attempt, rows);
         }
 
         /** The fence that counts at this ledger time. */
@@ -56,19 +59,23 @@ public sealed interface EditCommand extends Command {
         }
 
         public Edit withFence(@Nullable EditPosition newFence) {
-            return new Edit(actor, writes, zones, key, newFence, lateAfterMillis, attempt);
+            return new Edit(actor, writes, zones, key, newFence, lateAfterMillis, attempt, rows);
         }
 
         public Edit withWrites(List<CampaignWrite> newWrites) {
-            return new Edit(actor, newWrites, zones, key, fence, lateAfterMillis, attempt);
+            return new Edit(actor, newWrites, zones, key, fence, lateAfterMillis, attempt, rows);
         }
 
         public Edit withKey(long newKey) {
-            return new Edit(actor, writes, zones, newKey, fence, lateAfterMillis, attempt);
+            return new Edit(actor, writes, zones, newKey, fence, lateAfterMillis, attempt, rows);
         }
 
         public Edit withAttempt(long newAttempt) {
-            return new Edit(actor, writes, zones, key, fence, lateAfterMillis, newAttempt);
+            return new Edit(actor, writes, zones, key, fence, lateAfterMillis, newAttempt, rows);
+        }
+
+        public Edit withRows(FileRows newRows) {
+            return new Edit(actor, writes, zones, key, fence, lateAfterMillis, attempt, newRows);
         }
 
         /** With the rules of the node that proposes it. The books may have those of a zone that it lacks. */
@@ -98,6 +105,7 @@ public sealed interface EditCommand extends Command {
             } else {
                 out.record(lateAfterMillis, WireWriter::number);
             }
+            out.tagged(ROWS, rows);
         }
 
         static Edit read(WireReader in, int format) {
@@ -106,7 +114,7 @@ public sealed interface EditCommand extends Command {
             if (format >= Format.FENCED_EDITS) {
                 edit = edit.withFence(in.optional(EditPosition::read)).withAttempt(readKey(in));
                 long lateFromMillis = in.amount();
-                return lateFromMillis == 0 ? edit : edit.lateAfter(lateFromMillis - 1);
+                return (lateFromMillis == 0 ? edit : edit.lateAfter(lateFromMillis - 1)).withRows(in.tagged(ROWS));
             }
             return in.more() ? edit.lateAfter(in.record(WireReader::amount)) : edit;
         }
@@ -184,9 +192,12 @@ public sealed interface EditCommand extends Command {
      * Sets some parts of campaigns to the values that they had at a position, as the unchanged rows of an import do. The
      * result is {@link Result.Edited}, in which a campaign that has changed since is stale.
      *
-     * @param campaigns their numbers, which take a byte each if they rise in small steps
+     * @param campaigns their numbers
      */
-    record Reaffirm(EditPosition seen, Set<Merge.Part> parts, List<Integer> campaigns) implements EditCommand {
+    record Reaffirm(EditPosition seen, Set<Merge.Part> parts, List<Integer> campaigns, FileRows rows)
+            implements EditCommand {
+        private static final Tag<FileRows> ROWS = FileRows.tag(1);
+
         @Override
         public CommandType type() {
             return CommandType.REAFFIRM;
@@ -195,24 +206,13 @@ public sealed interface EditCommand extends Command {
         @Override
         public void write(WireWriter out) {
             Merge.Part.write(out.record(seen, EditPosition::write), parts);
-            out.number(campaigns.size());
-            int last = 0;
-            for (int number : campaigns) {
-                out.difference((long) number - last);
-                last = number;
-            }
+            RisingNumbers.write(out, campaigns);
+            out.tagged(ROWS, rows);
         }
 
         static Reaffirm read(WireReader in) {
-            EditPosition seen = in.record(EditPosition::read);
-            Set<Merge.Part> parts = Merge.Part.read(in);
-            List<Integer> campaigns = new ArrayList<>();
-            int last = 0;
-            for (long step : in.list(WireReader::difference)) {
-                last += (int) step;
-                campaigns.add(last);
-            }
-            return new Reaffirm(seen, parts, campaigns);
+            return new Reaffirm(
+                    in.record(EditPosition::read), Merge.Part.read(in), RisingNumbers.read(in), in.tagged(ROWS));
         }
     }
 

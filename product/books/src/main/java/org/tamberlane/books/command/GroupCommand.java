@@ -5,12 +5,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
+import org.tamberlane.campaign.Naming;
 import org.tamberlane.campaign.codec.GroupCodec;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -26,8 +27,9 @@ public sealed interface GroupCommand extends Command {
      * @param shared whether the ledger has other shards
      * @param zones the rules of the group's time zone
      * @param attempt with the key and the fence, as in {@link EditCommand.Edit}
-     * @param graceUntilMillis up to this ledger time its caller is taken to be waiting, so the fence does not apply
+     * @param graceUntilMillis up to this ledger time the fence does not apply. Only logs of format 8 and earlier set it
      * @param keepsDates a change of zone follows {@link Format#ENDED_DATES}
+     * @param pins it is stale unless the stored group meets them
      */
     record Write(
             Group group,
@@ -40,9 +42,11 @@ public sealed interface GroupCommand extends Command {
             long attempt,
             String actor,
             long graceUntilMillis,
-            boolean keepsDates)
+            boolean keepsDates,
+            List<Pin> pins)
             implements GroupCommand {
-        public static final long NO_GRACE = -1;
+        private static final long NO_GRACE = -1;
+        private static final Tag<List<Pin>> PINS = Tag.ofList(1, Pin::write, Pin::read);
 
         /** With the rules of the node that proposes it. */
         public Write(Group group, Set<Merge.Part> parts, long basedOnVersion, boolean shared) {
@@ -57,7 +61,8 @@ public sealed interface GroupCommand extends Command {
                     NO_KEY,
                     "",
                     NO_GRACE,
-                    true);
+                    true,
+                    List.of());
         }
 
         public Write with(long newKey, @Nullable EditPosition newFence, long newAttempt) {
@@ -72,10 +77,11 @@ public sealed interface GroupCommand extends Command {
                     newAttempt,
                     actor,
                     graceUntilMillis,
-                    keepsDates);
+                    keepsDates,
+                    pins);
         }
 
-        public Write by(String newActor, long newGraceUntilMillis) {
+        public Write by(String newActor) {
             return new Write(
                     group,
                     parts,
@@ -86,23 +92,57 @@ public sealed interface GroupCommand extends Command {
                     fence,
                     attempt,
                     newActor,
-                    newGraceUntilMillis,
-                    keepsDates);
+                    graceUntilMillis,
+                    keepsDates,
+                    pins);
+        }
+
+        /** These parts must still be as in the group that it was worked out from. */
+        public Write pinning(Set<Merge.Part> pinned, Group seen) {
+            List<Pin> newPins = pinned.isEmpty() ? List.of() : List.of(new Pin(pinned, seen.withNaming(Naming.NONE)));
+            return new Write(
+                    group,
+                    parts,
+                    basedOnVersion,
+                    shared,
+                    zones,
+                    key,
+                    fence,
+                    attempt,
+                    actor,
+                    graceUntilMillis,
+                    keepsDates,
+                    newPins);
         }
 
         public Write basedOn(long version) {
             return new Write(
-                    group, parts, version, shared, zones, key, fence, attempt, actor, graceUntilMillis, keepsDates);
+                    group,
+                    parts,
+                    version,
+                    shared,
+                    zones,
+                    key,
+                    fence,
+                    attempt,
+                    actor,
+                    graceUntilMillis,
+                    keepsDates,
+                    pins);
         }
 
         /** What it makes of the stored group. */
         public Group onto(Group stored) {
-            Function<Merge.Part, Group> source = part -> parts.contains(part) ? group : stored;
-            return source.apply(Merge.Part.REST)
-                    .withLimits(
-                            source.apply(Merge.Part.STATUS).status(),
-                            source.apply(Merge.Part.DAILY_BUDGET).dailyBudget(),
-                            source.apply(Merge.Part.TOTAL_BUDGET).totalBudget());
+            return Merge.onto(stored, group, parts);
+        }
+
+        /** Whether no other write has changed what this one relies on. */
+        public boolean fits(Group stored) {
+            Group merged = onto(stored);
+            return (basedOnVersion == CampaignWrite.ANY_VERSION || basedOnVersion == stored.version())
+                    && pins.stream().allMatch(pin -> Merge.agreeIn(pin.parts, stored, pin.seen))
+                    && (parts.contains(Merge.Part.REST) == parts.contains(Merge.Part.END_TIME)
+                            || Merge.endsAfterStart(merged.startTime(), merged.endTime()));
         }
 
         @Override
@@ -121,6 +161,7 @@ public sealed interface GroupCommand extends Command {
                     .text(actor)
                     .number(graceUntilMillis);
             writeKeepsDates(out, keepsDates);
+            out.tagged(PINS, pins);
         }
 
         static Write read(WireReader in) {
@@ -135,7 +176,20 @@ public sealed interface GroupCommand extends Command {
                     in.number(),
                     in.text(),
                     in.number(),
-                    in.more() && in.flag());
+                    in.more() && in.flag(),
+                    in.tagged(PINS));
+        }
+    }
+
+    /** Some parts of a group, other than its names, as a write's sender saw them. */
+    record Pin(Set<Merge.Part> parts, Group seen) {
+        static void write(WireWriter out, Pin pin) {
+            Merge.Part.write(out, pin.parts);
+            writeGroup(out, pin.seen);
+        }
+
+        static Pin read(WireReader in) {
+            return new Pin(Merge.Part.read(in), readGroup(in));
         }
     }
 

@@ -87,7 +87,7 @@ public record Limits(Campaign.Status status, long daily, long total, long bidCpm
             case DAILY_BUDGET -> daily;
             case TOTAL_BUDGET -> total;
             case BID_CPM -> bidCpm;
-            case REST -> 0;
+            case REST, NAME, LABELS, END_TIME -> 0;
         };
     }
 }

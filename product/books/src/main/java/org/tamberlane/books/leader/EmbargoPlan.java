@@ -85,6 +85,7 @@ public final class EmbargoPlan {
                             && write.campaign().outline().order() != null)
                     || book.terms().version() < write.basedOnVersion()
                     || Limits.of(write.campaign()).recalls(Limits.of(book.packed()))
+                    || mergesAnEnd(write)
                     || mayNarrow(write, book.packed());
         });
     }
@@ -119,7 +120,14 @@ public final class EmbargoPlan {
     }
 
     private static boolean setsOnlyLimits(CampaignWrite write) {
-        return write.merge() != null && !write.named().contains(Merge.Part.REST);
+        return write.merge() != null && !write.named().contains(Merge.Part.REST) && !mergesAnEnd(write);
+    }
+
+    /** The end that it replaces may be later than the one in these books, and no guard can pin that. */
+    private static boolean mergesAnEnd(CampaignWrite write) {
+        return write.merge() != null
+                && write.named().contains(Merge.Part.END_TIME)
+                && write.campaign().outline().offer().endTime() != null;
     }
 
     private static boolean skipsAVersion(Group copy, ShardState state) {

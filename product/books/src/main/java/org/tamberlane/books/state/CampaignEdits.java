@@ -14,7 +14,13 @@ import org.tamberlane.campaign.codec.PackedCampaign;
 
 /** Applies an admin's edits to the campaigns, merging each patch with whatever was ordered before it. */
 record CampaignEdits(
-        Timeline timeline, CampaignTable campaigns, EditOrder order, Marks marks, Uploads uploads, ModelTable models) {
+        Timeline timeline,
+        CampaignTable campaigns,
+        EditOrder order,
+        Marks marks,
+        Uploads uploads,
+        ModelTable models,
+        RecentFiles files) {
     Result apply(EditCommand.Edit edit) {
         if (UnfencedEdits.isLate(edit, timeline.format(), timeline.ledgerMillis())) {
             return new Result.Late(timeline.ledgerMillis());
@@ -26,7 +32,7 @@ record CampaignEdits(
             written.add(
                     write == null
                             ? new WriteOutcome(WriteOutcome.Kind.STALE, CampaignWrite.ABSENT)
-                            : marked(write, write(edit, write)));
+                            : files.once(edit.rows(), written.size(), () -> marked(write, write(edit, write))));
         }
         if (written.size() > 1) {
             // Only a single write's answer shows the campaign. A batch's could come to gigabytes.
@@ -38,14 +44,7 @@ record CampaignEdits(
     Result apply(EditCommand.Reaffirm command) {
         List<WriteOutcome> outcomes = new ArrayList<>();
         for (int number : command.campaigns()) {
-            CampaignBook book = campaigns.get(number);
-            boolean stands = book != null && !marks.changedSince(number, command.seen());
-            if (stands) {
-                marks.set(number, command.parts(), false);
-            }
-            outcomes.add(new WriteOutcome(
-                    stands ? WriteOutcome.Kind.UNCHANGED : WriteOutcome.Kind.STALE,
-                    book == null ? CampaignWrite.ABSENT : book.terms.version()));
+            outcomes.add(files.once(command.rows(), outcomes.size(), () -> reaffirm(command, number)));
         }
         return new Result.Edited(outcomes, order.position());
     }
@@ -74,6 +73,17 @@ record CampaignEdits(
                 : null;
         return new Result.Edited(
                 book == null ? outcomes : List.of(outcomes.getFirst().with(book.packed())), order.position());
+    }
+
+    private WriteOutcome reaffirm(EditCommand.Reaffirm command, int number) {
+        CampaignBook book = campaigns.get(number);
+        boolean stands = book != null && !marks.changedSince(number, command.seen());
+        if (stands) {
+            marks.set(number, command.parts(), false);
+        }
+        return new WriteOutcome(
+                stands ? WriteOutcome.Kind.UNCHANGED : WriteOutcome.Kind.STALE,
+                book == null ? CampaignWrite.ABSENT : book.terms.version());
     }
 
     private WriteOutcome write(EditCommand.Edit edit, CampaignWrite write) {
@@ -105,7 +115,7 @@ record CampaignEdits(
         EditPosition fence = edit.fenceAt(timeline.ledgerMillis());
         if (isCurrent
                 && fence != null
-                && !Merge.loosened(marks.setSince(book.number(), fence), before, wanted)
+                && !Merge.loosened(marks.setSince(book.number(), fence), before, wanted, timeline.format())
                         .isEmpty()) {
             return new WriteOutcome(WriteOutcome.Kind.FENCED, before.version(), before);
         }

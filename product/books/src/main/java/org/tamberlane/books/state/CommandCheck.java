@@ -32,6 +32,8 @@ public final class CommandCheck {
     /** Past any that the admin API takes, and small enough to add to another. */
     private static final long MOST_NANO_USD = Long.MAX_VALUE / 4;
 
+    private static final String WRONG_ROWS = "its file's rows do not match its writes";
+
     private CommandCheck() {}
 
     /** Empty if the command may be applied. */
@@ -46,6 +48,9 @@ public final class CommandCheck {
         return switch (command) {
             case TimeCommand.WallTime time -> whyNoTime(time.wallMillis());
             case EpochCommand.Restore restore -> whyNoTime(restore.wallMillis());
+            case EditCommand.Edit edit when !edit.rows().fits(edit.writes().size()) -> Optional.of(WRONG_ROWS);
+            case EditCommand.Reaffirm same
+            when !same.rows().fits(same.campaigns().size()) -> Optional.of(WRONG_ROWS);
             case EditCommand.Edit edit ->
                 whyNoRules(
                                 edit.writes().stream()

@@ -14,6 +14,7 @@ final class EditHandler {
     private final Outcomes outcomes;
     private final Switches switches;
     private final RecentEdits recentEdits;
+    private final RecentFiles recentFiles;
     private final Uploads uploads;
     private final ModelTable models;
     private final CampaignEdits edits;
@@ -24,13 +25,16 @@ final class EditHandler {
         outcomes = state.outcomes;
         switches = state.switches;
         recentEdits = state.recentEdits;
+        recentFiles = state.recentFiles;
         uploads = state.uploads;
         models = state.models;
-        edits = new CampaignEdits(state.timeline, campaigns, state.editOrder, state.campaignMarks, uploads, models);
+        edits = new CampaignEdits(
+                state.timeline, campaigns, state.editOrder, state.campaignMarks, uploads, models, recentFiles);
     }
 
     Result apply(EditCommand command, WinSink winLog) {
         uploads.forgetIdle();
+        recentFiles.forgetOld();
         return switch (command) {
             case EditCommand.Edit edit ->
                 recentEdits.once(

@@ -112,9 +112,7 @@ final class GroupHandler {
         if (wanted.sameSettings(stored) && !write.parts().isEmpty()) {
             return WriteOutcome.Kind.UNCHANGED;
         }
-        if (write.parts().isEmpty()
-                || (write.basedOnVersion() != CampaignWrite.ANY_VERSION
-                        && write.basedOnVersion() != stored.version())) {
+        if (write.parts().isEmpty() || !write.fits(stored)) {
             return WriteOutcome.Kind.STALE;
         }
         if (!wanted.advertiser().equals(stored.advertiser())) {
@@ -122,7 +120,8 @@ final class GroupHandler {
         }
         boolean isFenced = write.fence() != null
                 && timeline.ledgerMillis() > write.graceUntilMillis()
-                && !Collections.disjoint(marks.setSince(book.number, write.fence()), Merge.loosened(stored, wanted));
+                && !Collections.disjoint(
+                        marks.setSince(book.number, write.fence()), Merge.loosened(stored, wanted, timeline.format()));
         return isFenced ? WriteOutcome.Kind.FENCED : WriteOutcome.Kind.UPDATED;
     }
 

@@ -14,7 +14,7 @@ import org.tamberlane.escrow.wire.WireWriter;
 
 /** The results of the admins' latest commands, by key, so that one which is sent again can't undo a later one. */
 final class RecentEdits {
-    private static final long MEMORY_MILLIS = 10 * 60 * 1000;
+    static final long MEMORY_MILLIS = 10 * 60 * 1000;
     private static final int MOST = 100_000;
 
     @SuppressWarnings("ArrayRecordComponent")

@@ -29,6 +29,7 @@ import org.tamberlane.books.report.Totals;
 import org.tamberlane.books.report.Usage;
 import org.tamberlane.books.users.UserBook;
 import org.tamberlane.books.wins.WinSink;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.DefinitionMessage.Definitions;
 import org.tamberlane.escrow.message.DefinitionMessage.FetchDefinitions;
@@ -63,6 +64,7 @@ public final class ShardState {
     final RecentEdits recentEdits = new RecentEdits(timeline);
     final Epochs epochs = timeline.epochs;
     final EditOrder editOrder = new EditOrder(timeline);
+    final RecentFiles recentFiles = new RecentFiles(timeline);
     final Marks campaignMarks = new Marks(editOrder);
     final Marks groupMarks = new Marks(editOrder);
     final UserBook users = new UserBook();
@@ -253,6 +255,22 @@ public final class ShardState {
     public Set<Merge.Part> setSince(String id, EditPosition fence) {
         CampaignBook book = campaigns.byId().get(id);
         return book == null ? Set.of() : campaignMarks.setSince(book.number(), fence);
+    }
+
+    /** The same for an advertiser or an order. */
+    public Set<Merge.Part> setSince(GroupId id, EditPosition fence) {
+        GroupBook book = campaigns.groups.get(id);
+        return book == null ? Set.of() : groupMarks.setSince(book.number, fence);
+    }
+
+    /** Whether a write has set any part of a campaign, or changed its names, after this fence. */
+    public boolean isSetSince(String id, EditPosition fence) {
+        CampaignBook book = campaigns.byId().get(id);
+        return !setSince(id, fence).isEmpty() || (book != null && campaignMarks.changedSince(book.number(), fence));
+    }
+
+    public RecentFiles recentFiles() {
+        return recentFiles;
     }
 
     /** Whether an admin's command with this key has been applied lately. */

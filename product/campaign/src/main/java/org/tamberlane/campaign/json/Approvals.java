@@ -9,7 +9,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Creative;
@@ -22,56 +21,70 @@ import org.tamberlane.campaign.codec.PackedCampaign;
 
 /**
  * An exchange's verdict is on one ad, so a write that changes or adds an ad leaves it pending, whatever status the write carries
- * along. A mark knows that write's repeat. From format 8 it also remembers a carried approval, which then counts only from a
+ * along. A mark knows that write's repeat. It also remembers a carried approval, which then counts only from a
  * sender who shows that it has read the new ad. A rejection ends only by an approval, or at the word of one who has read it.
  */
 public final class Approvals {
     private static final int DIGEST_BYTES = 8;
 
+    /** The version of the stored campaign that a write names. */
+    public enum Version {
+        NONE,
+        CURRENT,
+        OTHER
+    }
+
     private final ObjectNode write;
+    private final Version version;
     private final boolean isFresh;
-    private final BooleanSupplier isUpgraded;
     private String digest = "";
 
-    /**
-     * @param isFresh the write's sender is known to have read the stored campaign
-     * @param isUpgraded whether the ledger can store a full crid, and so has no node of 0.3.0-beta.2
-     */
-    public Approvals(ObjectNode write, boolean isFresh, BooleanSupplier isUpgraded) {
+    /** The refusal for a rejection that may only be the changing write's repeat, if the write has one. */
+    private @Nullable UnclearVerdictException repeatedRejection;
+
+    public Approvals(ObjectNode write, Version version) {
         this.write = write;
-        this.isFresh = isFresh;
-        this.isUpgraded = isUpgraded;
+        this.version = version;
+        isFresh = version == Version.CURRENT;
     }
 
     /** What the write leaves of the approvals that it asks for. A new campaign keeps all, as it may come from another fleet. */
     public PackedCampaign after(@Nullable PackedCampaign stored, PackedCampaign wanted) {
-        if (write.path("creatives").valueStream().anyMatch(each -> each.hasNonNull("full_crid"))
-                && !isUpgraded.getAsBoolean()) {
-            throw new InvalidFieldException("creatives", "have a full_crid, which needs `ledger upgrade` first");
-        }
         if (stored == null
                 ? write.path("creatives").findValue("reset_by") == null
                 : !write.has("creatives") || CampaignCodec.sameDetails(stored.offer(), wanted.offer())) {
             return wanted;
         }
+        PackedCampaign asRepeat = resolve(stored, wanted, true);
+        if (repeatedRejection == null || stored == null || version == Version.OTHER) {
+            return asRepeat;
+        }
+        // A repeat must leave the ad pending and a verdict must stop it, so a write that may be either is refused.
+        if (asRepeat.sameSettings(stored)) {
+            throw repeatedRejection;
+        }
+        return resolve(stored, wanted, false);
+    }
+
+    private PackedCampaign resolve(@Nullable PackedCampaign stored, PackedCampaign wanted, boolean mayBeRepeat) {
         Campaign campaign = wanted.unpack();
         Offer offer = campaign.offer();
         Map<String, Creative> earlier = new HashMap<>();
         (stored == null ? campaign : stored.unpack()).offer().creatives().forEach(each -> earlier.put(each.id(), each));
         List<Creative> creatives = offer.creatives().stream()
-                .map(asked -> creativeAfter(earlier.get(asked.id()), asked))
+                .map(asked -> creativeAfter(earlier.get(asked.id()), asked, mayBeRepeat))
                 .toList();
         return creatives.equals(offer.creatives())
                 ? wanted
                 : PackedCampaign.of(campaign.withOffer(offer.withDetails(offer.targeting(), creatives)));
     }
 
-    private Creative creativeAfter(@Nullable Creative before, Creative asked) {
+    private Creative creativeAfter(@Nullable Creative before, Creative asked, boolean mayBeRepeat) {
         boolean sameDelivery = before == null || Crid.delivery(before).equals(Crid.delivery(asked));
         Creative ad = asked.withServing(asked.serving()
                 .withFullCrid(asked.serving().fullCrid()
                         || (before != null && before.serving().fullCrid())
-                        || (!sameDelivery && isUpgraded.getAsBoolean())));
+                        || !sameDelivery));
         Map<String, Registration> stored =
                 byExchange(before == null ? List.of() : before.serving().exchanges());
         Map<String, Registration> after = byExchange(ad.serving().exchanges());
@@ -79,14 +92,13 @@ public final class Approvals {
             return ad;
         }
         var crid = new Crid();
-        boolean isSameCrid = before != null && crid.of("", before).equals(crid.of("", ad));
-        boolean isSameAd = isSameCrid && sameDelivery;
-        after.replaceAll((exchange, each) -> isSameAd || (isSameCrid && each.status() == Approval.REJECTED)
-                ? onSameAd(stored.get(exchange), each)
+        boolean isSameAd = before != null && sameDelivery && crid.of("", before).equals(crid.of("", ad));
+        after.replaceAll((exchange, each) -> isSameAd
+                ? onSameAd(ad.id(), stored.get(exchange), each, mayBeRepeat)
                 : before == null && each.status() != Approval.APPROVED ? each : reset(each, each.status()));
         // Leaving an exchange out for one write must not let the old approval back in with the next.
         stored.forEach((exchange, each) -> {
-            boolean stands = each.status() == Approval.REJECTED ? isSameCrid : isSameAd && isRepeatOf(each.resetBy());
+            boolean stands = isSameAd && (each.status() == Approval.REJECTED || isRepeatOf(each.resetBy()));
             boolean isOutdated = each.status() == Approval.APPROVED ? !isSameAd : mayHaveCarriedApproval(each);
             if (stands && !isFresh) {
                 after.putIfAbsent(exchange, each);
@@ -108,17 +120,50 @@ public final class Approvals {
                         .toList()));
     }
 
-    private Registration onSameAd(@Nullable Registration stored, Registration asked) {
-        String mark = stored == null ? "" : stored.resetBy();
-        boolean hasRead = isFresh || (!mark.isEmpty() && asked.resetBy().equals(mark));
-        boolean rejectsApproved =
-                stored != null && stored.status() == Approval.APPROVED && asked.status() == Approval.REJECTED;
-        boolean isCarried = (asked.status() == Approval.APPROVED && mark.endsWith(suffix(Approval.APPROVED)))
-                || (isRepeatOf(mark) && !rejectsApproved);
-        boolean dropsRejection =
-                stored != null && stored.status() == Approval.REJECTED && asked.status() == Approval.PENDING;
-        boolean stands = (isCarried && !hasRead) || (dropsRejection && !isFresh);
-        return asked.with(stored != null && stands ? stored.status() : asked.status(), mark);
+    /** The ad is unchanged, so the write sets its status, unless its sender may have missed something. */
+    private Registration onSameAd(
+            String creative, @Nullable Registration stored, Registration asked, boolean mayBeRepeat) {
+        if (stored == null) {
+            return asked.with(asked.status(), "");
+        }
+        boolean keepsStored = !isFresh
+                && asked.status() != stored.status()
+                && (dropsRejection(stored, asked)
+                        || (!hasMark(stored, asked) && isLeftOver(creative, stored, asked, mayBeRepeat)));
+        return asked.with(keepsStored ? stored.status() : asked.status(), stored.resetBy());
+    }
+
+    private static boolean dropsRejection(Registration stored, Registration asked) {
+        return stored.status() == Approval.REJECTED && asked.status() == Approval.PENDING;
+    }
+
+    private static boolean hasMark(Registration stored, Registration asked) {
+        return !stored.resetBy().isEmpty() && asked.resetBy().equals(stored.resetBy());
+    }
+
+    /** For example, a file changes an approved ad and still says "approved", and is then imported a second time. */
+    private boolean isLeftOver(String creative, Registration stored, Registration asked, boolean mayBeRepeat) {
+        boolean isRepeat = isRepeatOf(stored.resetBy());
+        return switch (asked.status()) {
+            case PENDING -> isRepeat;
+            case APPROVED -> {
+                if (!isRepeat && isBare(stored.resetBy())) {
+                    throw new UnclearVerdictException(
+                            creative, stored.exchange(), "may be the approval of the ad that it replaced");
+                }
+                yield isRepeat || mayHaveCarriedApproval(stored);
+            }
+            case REJECTED -> {
+                if (!isRepeat || !mayBeRepeat || stored.status() == Approval.APPROVED) {
+                    yield false;
+                }
+                repeatedRejection = new UnclearVerdictException(
+                        creative,
+                        stored.exchange(),
+                        "may only repeat the write that changed the ad, which left it pending");
+                yield true;
+            }
+        };
     }
 
     private boolean isRepeatOf(String mark) {
@@ -126,16 +171,20 @@ public final class Approvals {
     }
 
     private Registration reset(Registration asked, Approval carried) {
-        return asked.with(Approval.PENDING, digest() + (isUpgraded.getAsBoolean() ? suffix(carried) : ""));
+        return asked.with(Approval.PENDING, digest() + suffix(carried));
     }
 
     private static String suffix(Approval carried) {
         return "-" + Json.name(carried);
     }
 
-    /** A mark from before format 8 is a bare digest, which doesn't say what came along. */
     private static boolean mayHaveCarriedApproval(Registration stored) {
-        return stored.resetBy().length() == 2 * DIGEST_BYTES || stored.resetBy().endsWith(suffix(Approval.APPROVED));
+        return isBare(stored.resetBy()) || stored.resetBy().endsWith(suffix(Approval.APPROVED));
+    }
+
+    /** A mark from before format 8 is only a digest, which doesn't say what came along. */
+    private static boolean isBare(String mark) {
+        return mark.length() == 2 * DIGEST_BYTES;
     }
 
     private static Map<String, Registration> byExchange(List<Registration> all) {
@@ -144,7 +193,7 @@ public final class Approvals {
         return found;
     }
 
-    /** A node of 0.3.0-beta.2 knows the write's repeat by exactly this. */
+    /** Stored marks hold it, so it must never change. */
     private String digest() {
         if (digest.isEmpty()) {
             ObjectNode shape = Json.MAPPER.createObjectNode();

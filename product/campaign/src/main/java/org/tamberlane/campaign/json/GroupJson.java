@@ -2,9 +2,6 @@ package org.tamberlane.campaign.json;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
-import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Group;
@@ -58,25 +55,6 @@ public final class GroupJson {
         putIfSet(json, "end_time", group.endTime());
         CapsJson.write(group.caps(), json);
         return json;
-    }
-
-    /**
-     * Refuses a new text that is too long with its combining marks, unless the ledger takes such. 0.3.0-beta.2 counts them, in
-     * stored texts too, so it would refuse a pause.
-     */
-    public static void requireReadable(Stream<String> texts, Stream<String> stored, BooleanSupplier takesLongNames) {
-        List<String> tooLong =
-                texts.filter(text -> text.length() > Value.MAX_LINE_LENGTH).toList();
-        if (!tooLong.isEmpty() && !stored.toList().containsAll(tooLong) && !takesLongNames.getAsBoolean()) {
-            throw new InvalidFieldException(
-                    "name",
-                    "or a label or the advertiser is longer than " + Value.MAX_LINE_LENGTH
-                            + " characters with its combining marks, which needs `ledger upgrade` first");
-        }
-    }
-
-    public static Stream<String> texts(String advertiser, Naming naming) {
-        return Stream.concat(Stream.of(advertiser), naming.texts().stream());
     }
 
     static Naming naming(Fields fields) {

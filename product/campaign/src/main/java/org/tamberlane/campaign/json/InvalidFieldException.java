@@ -1,7 +1,7 @@
 package org.tamberlane.campaign.json;
 
 /** A value that a user gave is not valid. */
-public final class InvalidFieldException extends IllegalArgumentException {
+public sealed class InvalidFieldException extends IllegalArgumentException permits UnclearVerdictException {
     private final String field;
     private final String reason;
 

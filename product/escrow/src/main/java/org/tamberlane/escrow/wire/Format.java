@@ -280,6 +280,15 @@ public final class Format {
 
     // Format 9: writes
 
+    /** A name, the labels and the end time are parts of their own. Names loosen nothing, and only a later end does. */
+    public static final int SPLIT_REST = 9;
+
+    /** A group's write may pin some parts, in place of the version. */
+    public static final int GROUP_PINS = 9;
+
+    /** The books note which rows of a keyed file they have stored. */
+    public static final int KEYED_ROWS = 9;
+
     // Format 9: time
 
     // Format 9: erasures

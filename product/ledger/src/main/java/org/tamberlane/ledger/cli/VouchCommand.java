@@ -31,7 +31,12 @@ public final class VouchCommand extends AdminCommand {
                     If it lacks anything, vouching loses those wins and edits for good. Starting one of the missing
                     ledger nodes is safe. If none can be started, repeat this with --accept-loss.""".formatted(name));
         }
-        client.post(AdminClient.path("/v1/ledger/vouch", "node", name), AdminClient.ANSWER_LIMIT);
+        // So that a copy of the call which arrives late vouches for no later start, whose disk may be another.
+        String start = client.getRows(AdminClient.path("/v1/ledger/members", "node", name))
+                .getFirst()
+                .path("start")
+                .asText();
+        client.post(AdminClient.path("/v1/ledger/vouch", "node", name, "start", start), AdminClient.ANSWER_LIMIT);
         out().println(name + " now trusts its own log.");
     }
 }

@@ -3,6 +3,7 @@ package org.tamberlane.ledger.shard;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -183,8 +184,8 @@ final class AdminEntries {
             return 0;
         }
         List<CampaignWrite> rewrites = edit.writes().stream()
-                .filter(write ->
-                        write.named().contains(Merge.Part.REST) || write.named().contains(Merge.Part.BID_CPM))
+                .filter(write -> !Collections.disjoint(write.named(), Merge.Part.WHOLE_REST)
+                        || write.named().contains(Merge.Part.BID_CPM))
                 .toList();
         return rewrites.isEmpty()
                 ? 0

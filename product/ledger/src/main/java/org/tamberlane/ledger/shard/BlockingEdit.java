@@ -1,17 +1,18 @@
 package org.tamberlane.ledger.shard;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.UnavailableException;
+import org.tamberlane.books.Books;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Result;
@@ -25,16 +26,29 @@ import org.tamberlane.escrow.quorum.PendingEdit.Step;
  * brings news, so the caller wakes only when it can go on.
  */
 final class BlockingEdit implements Shard.EmbargoedEdit {
-    /** A copy that is due after this long waits for its caller's check. */
-    private static final long LATE_SEND_NANOS = Duration.ofMillis(500).toNanos();
-
-    private final ShardBooks books;
-    private final ShardEndpoint endpoint;
-    private final Submitter submitter;
+    private final Host host;
     private final PendingEdit edit;
     private @Nullable Proposal proposal;
     private @Nullable CompletableFuture<Void> caller;
     private String lastError = "the leader did not confirm the write";
+
+    /** What an edit needs of its node: the {@link ShardBooks}, the {@link ShardEndpoint} and the {@link Submitter}. */
+    interface Host {
+        int shard();
+
+        <T> T withBooks(Function<Books, T> use);
+
+        byte[] encode(Command command);
+
+        PendingEdit begin(EditScope scope, Runnable onProgress);
+
+        /** Takes a step under the endpoint's lock, and gives it the time. */
+        void run(LongConsumer step);
+
+        void advanceUntil(CompletableFuture<Void> done, BlockingEdit edit);
+
+        CompletableFuture<Committed> submitOnce(Command command, byte[] entry);
+    }
 
     /** A command, and the copies of it that have been sent. */
     private static final class Proposal {
@@ -45,7 +59,6 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
 
         final List<CompletableFuture<Committed>> copies = new ArrayList<>();
 
-        long checkedNanos = System.nanoTime();
         volatile @Nullable Result result;
 
         Proposal(Command command, byte[] entry, Command cuttingNothing) {
@@ -55,16 +68,14 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
         }
     }
 
-    BlockingEdit(EditScope scope, ShardBooks books, ShardEndpoint endpoint, Submitter submitter) {
-        this.books = books;
-        this.endpoint = endpoint;
-        this.submitter = submitter;
-        this.edit = endpoint.begin(scope, this::advance);
+    BlockingEdit(EditScope scope, Host host) {
+        this.host = host;
+        this.edit = host.begin(scope, () -> host.run(this::advance));
     }
 
     @Override
     public void checkMajority() {
-        endpoint.run(nowNanos -> {
+        host.run(nowNanos -> {
             if (edit.next(nowNanos) == Step.NO_MAJORITY) {
                 throw noMajority();
             }
@@ -72,33 +83,24 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
     }
 
     @Override
-    public Result submit(Command asked, Runnable beforeLateSend) {
+    public Result submit(Command asked) {
         Command command = asked instanceof EditCommand.Edit write && write.attempt() == Command.NO_KEY
                 ? write.withAttempt(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
                 : asked;
         record Plan(boolean mayCut, boolean recalls, Command unlessChanged) {}
-        Plan plan = books.withBooksOrRefuse(now -> new Plan(
+        Plan plan = host.withBooks(now -> new Plan(
                 EmbargoPlan.mayCut(command, now.state()),
                 EmbargoPlan.recalls(command, now.state()),
                 EmbargoPlan.unlessChanged(command, now.state())));
-        var made = new Proposal(command, books.encode(List.of(command)), plan.unlessChanged());
+        var made = new Proposal(command, host.encode(command), plan.unlessChanged());
         try {
             await(nowNanos -> {
                 proposal = made;
                 edit.allowLateEmbargo(!plan.mayCut());
                 edit.propose(made.entry.length, plan.recalls(), nowNanos);
             });
-            while (made.result == null) {
-                beforeLateSend.run();
-                await(nowNanos -> {
-                    made.checkedNanos = nowNanos;
-                    if (made.result == null) {
-                        send(made);
-                    }
-                });
-            }
         } finally {
-            endpoint.run(_ -> proposal = null);
+            host.run(_ -> proposal = null);
             made.copies.forEach(copy -> copy.cancel(false));
         }
         if (made.result instanceof Result.Refused(String reason)) {
@@ -114,26 +116,19 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
 
     @Override
     public void close() {
-        endpoint.run(edit::close);
+        host.run(edit::close);
     }
 
     /** Takes the next step, if the caller is waiting for one. Only under the endpoint's lock. */
-    void advance() {
+    void advance(long nowNanos) {
         CompletableFuture<Void> waiting = caller;
         if (waiting == null || waiting.isDone()) {
             return;
         }
-        long nowNanos = System.nanoTime();
+
         switch (edit.next(nowNanos)) {
             case WAIT -> {}
-            case SEND -> {
-                Proposal due = Objects.requireNonNull(proposal);
-                if (nowNanos - due.checkedNanos < LATE_SEND_NANOS) {
-                    send(due);
-                } else {
-                    waiting.complete(null);
-                }
-            }
+            case SEND -> send(Objects.requireNonNull(proposal), nowNanos);
             case PROCEED -> waiting.complete(null);
             case NO_MAJORITY -> waiting.completeExceptionally(noMajority());
             case NO_COMMIT -> waiting.completeExceptionally(unavailable(lastError));
@@ -142,11 +137,11 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
 
     private void await(LongConsumer begin) {
         var done = new CompletableFuture<Void>();
-        endpoint.run(nowNanos -> {
+        host.run(nowNanos -> {
             begin.accept(nowNanos);
             caller = done;
-            advance();
-            endpoint.advanceUntil(done, this);
+            advance(nowNanos);
+            host.advanceUntil(done, this);
         });
         try {
             done.get();
@@ -159,20 +154,20 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
         }
     }
 
-    private void send(Proposal sent) {
-        CompletableFuture<Committed> copy = edit.isTooLateToCut(System.nanoTime())
-                ? submitter.submitOnce(sent.cuttingNothing, books.encode(List.of(sent.cuttingNothing)))
-                : submitter.submitOnce(sent.command, sent.entry);
+    private void send(Proposal sent, long sentNanos) {
+        CompletableFuture<Committed> copy = edit.isTooLateToCut(sentNanos)
+                ? host.submitOnce(sent.cuttingNothing, host.encode(sent.cuttingNothing))
+                : host.submitOnce(sent.command, sent.entry);
         sent.copies.add(copy);
         int number = sent.copies.size();
-        var _ = copy.whenComplete((answer, failure) -> endpoint.run(nowNanos -> {
+        var _ = copy.whenComplete((answer, failure) -> host.run(nowNanos -> {
             if (!sent.equals(proposal) || sent.result != null) {
                 return;
             }
             if (failure == null) {
                 sent.result = answer.result();
                 edit.committed(answer.position());
-                advance();
+                advance(nowNanos);
             } else if (number == sent.copies.size()) {
                 lastError = String.valueOf(
                         Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
@@ -186,6 +181,6 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
     }
 
     private UnavailableException unavailable(String reason) {
-        return new UnavailableException("shard " + books.shard() + ": " + reason);
+        return new UnavailableException("shard " + host.shard() + ": " + reason);
     }
 }

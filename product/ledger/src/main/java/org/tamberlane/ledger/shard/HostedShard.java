@@ -104,9 +104,9 @@ public final class HostedShard implements Shard {
     }
 
     @Override
-    public Result submit(Command command, Runnable beforeLateSend) {
+    public Result submit(Command command) {
         try (BlockingEdit edit = begin(EmbargoPlan.scopeOf(command, books.campaignNumbers()))) {
-            Result result = edit.submit(command, beforeLateSend);
+            Result result = edit.submit(command);
             edit.finish();
             return result;
         }
@@ -169,7 +169,7 @@ public final class HostedShard implements Shard {
         if (log.stage() != Stage.OPEN || embargoesTooMuch || !books.isInService()) {
             throw new UnavailableException("shard " + books.shard() + ": " + NOT_IN_SERVICE);
         }
-        return new BlockingEdit(scope, books, endpoint, submitter);
+        return new BlockingEdit(scope, new EditHost(books, endpoint, submitter));
     }
 
     /** Passes a wall time to the leader, and waits for nothing: the leader may be one that will never answer. */

@@ -122,7 +122,7 @@ public final class ShardEndpoint {
 
     private void advance(List<Awaited> edits) {
         run(_ -> edits.forEach(each -> {
-            each.edit.advance();
+            each.edit.advance(System.nanoTime());
             advanceUntil(each.done, each.edit);
         }));
     }
