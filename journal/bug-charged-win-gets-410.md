@@ -1,6 +1,6 @@
 # A win that is charged gets 410
 
-State: Open.
+State: Fixed from format 9 on, as [refused-wins](refused-wins.md) tells.
 
 **Found by** an independent tester, a model. Commit b3ad4fd6 has it too.
 

@@ -1,6 +1,6 @@
 # An unpriced win drops a later notice's multiplier
 
-Found by an independent tester, a model. State: Open. It is a gap in 2a8b4aaf, and b3ad4fd6 fails too.
+Found by an independent tester, a model. State: Fixed from format 9 on, as [joined-prices](joined-prices.md) tells. It is a gap in 2a8b4aaf, and b3ad4fd6 fails too.
 
 **Promise.** R34, and docs/exchanges.md: a win is charged for the number that another of its notices stated.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""M38: /v1/refused-notices counts the notices that arrived past the horizon, and the exchange's own repeats.
+"""M38: /v1/refused-notices counts each win that first arrived past the horizon once.
 
 Twenty notices are sent once each while the ledger's leader is frozen for 0.9 s, and twenty more while its two
 followers are frozen for 9 s. With --control nothing is frozen.

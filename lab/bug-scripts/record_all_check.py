@@ -20,7 +20,7 @@ from pathlib import Path
 from zoneinfo import ZoneInfo
 
 from record_check import Steps
-from record_prices import Terms, best_reading, effect
+from record_prices import Terms, best_reading, check_refusals, effect
 
 INF, MICRO = math.inf, Decimal("1e-6")
 MONEY = ("daily_budget", "total_budget", "bid_cpm", "min_bid_cpm")
@@ -715,7 +715,7 @@ def check_wins(log, faults, bids, objects, setup):
         rule("M5 M15 never charged above the bid for the number stated", reading.within_bid, story)
         rule("M5 `above_bid` is flagged", reading.flags_above_bid, story)
         rule("M6 `unpriced` is flagged", reading.flags_unpriced, story)
-        rule("R34 E53 a joined cost is rounded once?", reading.rounded_once, story)
+        rule("R34 E53 a joined cost is rounded once", reading.rounded_once, story)
         figures["wins with joined figures"] += reading.is_joined
         rule(
             "M9 W29 W30 `after_loss` only after a final loss",
@@ -748,8 +748,7 @@ def check_wins(log, faults, bids, objects, setup):
         figures["written off as late"] += uncovered > 0
         figures["corrections"] += len(its) - 1
     refused = sum(r["notices"] for r in log["end-refused-notices"][-1]["reply"])
-    gone = sum(n["status"] == 410 and bool(n["effect"]) for n in log["notice"])
-    rule("M38 each 410 is counted", gone <= refused, (gone, refused))
+    check_refusals(rule, bids.values(), refused)
     for run in log["reconcile"]:
         logged = {
             b["id"]: sum(nanos(r["exchange_cost"]) for r in b["lines"])
@@ -851,9 +850,10 @@ def check_spend(log, rows, bids, objects, faults, setup):
             for k in line
             if k in ("budget", "limit", "held", "held_long", "charged", "refused") or k.startswith("written_off")
         }
+        v["own"] = v["charged"] - nanos(line.get("charged_earlier", "0"))
         rule(
             "M33 W14 limit, write-offs and held money add up",
-            v["limit"] >= max(v["budget"], v["charged"] + v["held"])
+            v["limit"] >= max(v["budget"], v["own"] + v["held"])
             and 0 <= v["held_long"] <= v["held"]
             and v["written_off"] == sum(v[k] for k in v if k.startswith("written_off_")),
             what,
@@ -1014,7 +1014,7 @@ def check_spend(log, rows, bids, objects, faults, setup):
                 ]
                 rule(
                     "G4 a group's charged and held money is within its highest budgets",
-                    v["charged"] + v["held"] <= max(s.get("daily_budget", INF) for s in ever)
+                    v["own"] + v["held"] <= max(s.get("daily_budget", INF) for s in ever)
                     and nanos(line["total_charged"]) + nanos(line["total_held"])
                     <= max(s.get("total_budget", INF) for s in ever),
                     what,

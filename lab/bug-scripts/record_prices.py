@@ -7,7 +7,7 @@ docs/currencies.md (Wins).
 import itertools
 import math
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from decimal import Decimal
 from typing import Any, NamedTuple
 
@@ -43,6 +43,19 @@ def effect(bid: Json, notice: Json) -> Said | None:
     if is_doubted_zero or (first_price and price < min(floor, Decimal(bid["cpm"]) / 500)):
         return Said("unpriced", price, number)
     return Said("zero" if price == 0 else "whole" if number else "uncounted", price, number)
+
+
+def check_refusals(rule: Callable[..., object], bids: Iterable[Json], counted: int) -> None:
+    """Only a win that is not on record is refused, and it counts once. Each notice must have its `effect`."""
+    least = most = 0
+    for bid in bids:
+        wins = [notice for notice in bid["notices"] if notice["effect"]]
+        refusals = [notice["t0"] for notice in wins if notice["status"] == 410]
+        saved = min((notice["t1"] for notice in wins if notice["status"] == 204), default=math.inf)
+        rule("M38 a repeat of an acknowledged win never gets 410", all(sent < saved for sent in refusals), bid["id"])
+        if not bid["lines"]:
+            least, most = least + bool(refusals), most + bool(wins)
+    rule("M38 each refused win is counted once", least <= counted <= most, (least, counted, most))
 
 
 class Terms:
@@ -82,7 +95,7 @@ class Terms:
         return kept
 
     def steps(self, last: Step | None, notice: Said) -> set[Step]:
-        """A price that is joined to another notice's multiplier may be rounded up twice."""
+        """A joined price that is rounded up twice is read too, so that the rule which it breaks can be named."""
         win = self.joined(last.win, notice) if last else notice
         if last and win == last.win:
             return {Step(notice, win, last.cost)}

@@ -212,11 +212,11 @@ class DoctoredRecordsTest {
                             PRICE,
                             0));
                     s.reportedSpend =
-                            spend -> new Spend("c", "2027-01-05", BUDGET, BUDGET, PRICE, 0, 0, 0, spend.wins(), 0);
+                            spend -> new Spend("c", "2027-01-05", BUDGET, BUDGET, PRICE, 0, 0, 0, spend.wins(), 0, 0);
                 }),
                 story("spend differs from the log", WINS_CHARGED_ONCE, VIOLATED, s -> {
                     s.win(1);
-                    s.reportedSpend = _ -> new Spend("c", DAY.day(), BUDGET, BUDGET, PRICE + 1, 0, 0, 0, 1, 0);
+                    s.reportedSpend = _ -> new Spend("c", DAY.day(), BUDGET, BUDGET, PRICE + 1, 0, 0, 0, 1, 0, 0);
                 }),
                 story("late and saved", LATE_NOTICES_SAVED, HELD, s -> lateWin(s, 204, PRICE)),
                 story(

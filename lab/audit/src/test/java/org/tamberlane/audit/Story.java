@@ -191,7 +191,8 @@ final class Story implements Ledger {
             witnessed.add(new Poll(
                     nanos(at),
                     nanos(at + 0.1),
-                    new Spend("c", DAY.day(), polledBudget, limit, 0, held, polledWriteOffs, polledWriteOffs, 0, 0)));
+                    new Spend(
+                            "c", DAY.day(), polledBudget, limit, 0, held, polledWriteOffs, polledWriteOffs, 0, 0, 0)));
         }
     }
 
@@ -219,7 +220,7 @@ final class Story implements Ledger {
         long writtenOff = winLog.stream().mapToLong(WinLine::writtenOff).sum();
         long wins = winLog.stream().filter(line -> !line.has("correction")).count();
         return List.of(reportedSpend.apply(
-                new Spend("c", DAY.day(), budget, Math.max(budget, charged), charged, 0, writtenOff, 0, wins, 0)));
+                new Spend("c", DAY.day(), budget, Math.max(budget, charged), charged, 0, writtenOff, 0, wins, 0, 0)));
     }
 
     @Override

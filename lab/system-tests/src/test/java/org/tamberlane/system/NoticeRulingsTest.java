@@ -76,7 +76,7 @@ class NoticeRulingsTest {
             assertThat(win(aboveBid, "10")).isEqualTo(204);
             Thread.sleep(ofSeconds(28));
             assertThat(win(pastHorizon, "2")).isEqualTo(410);
-            assertThat(win(aboveBid, "10")).isIn(204, 410);
+            assertThat(win(aboveBid, "10")).isEqualTo(204);
 
             List<WinLine> log = new ArrayList<>();
             admin.forEachWin(log::add);

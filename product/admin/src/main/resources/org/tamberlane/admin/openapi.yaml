@@ -369,7 +369,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/refused-notices:
     get:
-      summary: Win notices that came past the horizon, by exchange and UTC date of arrival
+      summary: Wins that got 410 and are not on record, by exchange and UTC date of first arrival. Each bid counts once
       x-role: read
       parameters:
         - $ref: "#/components/parameters/from"
@@ -1145,6 +1145,7 @@ components:
         held: {$ref: "#/components/schemas/Dollars", description: "Leased out, or awaiting an outcome"}
         held_long: {$ref: "#/components/schemas/Dollars", description: The part of that which is for billing windows longer than the win window}
         charged: {$ref: "#/components/schemas/Dollars"}
+        charged_earlier: {$ref: "#/components/schemas/SignedDollars", description: "The part of that which earlier, final days' budgets have paid or been refunded"}
         written_off: {$ref: "#/components/schemas/Dollars"}
         written_off_above_bid: {$ref: "#/components/schemas/Dollars"}
         written_off_after_loss: {$ref: "#/components/schemas/Dollars"}

@@ -85,6 +85,11 @@ public final class Reports {
         return day == null ? today(id) : history(id).flatMap(history -> history.spend(day));
     }
 
+    /** What one of its days has been charged since that became final. */
+    public long chargedLaterNanoUsd(String id, int epochDay) {
+        return book(id).map(book -> book.budget().chargedLaterNanoUsd(epochDay)).orElse(0L);
+    }
+
     /** Its other days and its changes, to be read after letting go of the books. */
     public Optional<CampaignHistory> history(String id) {
         return book(id).map(book -> book.records()
@@ -182,6 +187,7 @@ public final class Reports {
                 day.heldNanoUsd(),
                 book.heldLongNanoUsd(day),
                 day.totalsByExchange(),
+                day.chargedEarlierNanoUsd(),
                 day.refused(),
                 day.isFinal(state.timeline().oldestStampMillis()));
     }

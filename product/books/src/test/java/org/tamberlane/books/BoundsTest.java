@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
@@ -30,15 +31,16 @@ class BoundsTest {
 
     @Test
     void refusalsAreKeptFor93DatesAndNoJumpOfTheClockDropsThem() {
-        Bid bid = story.holder().want(1).bid();
+        Story.Holder holder = story.holder().want(10);
+        List<Bid> bids = Stream.generate(holder::bid).limit(101).toList();
         story.pass(3_700_000);
         LocalDate first = LocalDate.parse("2027-01-05");
         for (int day = 0; day < 100; day++) {
             story.wall(first.plusDays(day) + "T00:00:00Z");
-            assertThat(story.win(bid, 1)).isEqualTo(Receipt.GONE);
+            assertThat(story.win(bids.get(day), 1)).isEqualTo(Receipt.GONE);
         }
         story.wall("2030-01-01T00:00:00Z");
-        story.win(bid, 1);
+        story.win(bids.getLast(), 1);
 
         assertThat(story.books.reports().refusals())
                 .map(Refusals::day)
@@ -57,7 +59,7 @@ class BoundsTest {
 
         assertThat(Story.bytes(story.books.capture()).length).isLessThan(bytes + 600);
         assertThat(story.win(recent, 1)).isEqualTo(Receipt.SAVED);
-        assertThat(story.win(beforeAll, 1)).isEqualTo(Receipt.GONE);
+        assertThat(story.win(beforeAll, 1)).isEqualTo(Receipt.REFUSED);
     }
 
     @Test
@@ -115,8 +117,11 @@ class BoundsTest {
         story.notify(new Notice(Notice.Kind.WIN, bids.getLast(), 400, 0));
         assertThat(story.wins.getLast().chargedNanoUsd()).isEqualTo(-600);
 
+        List<Bid> unbilled = IntStream.range(0, 1_000)
+                .mapToObj(number -> holder.bid("made-up-" + number))
+                .toList();
         story.pass(3_700_000);
-        bids.forEach(bid -> story.win(bid, 1));
+        unbilled.forEach(bid -> story.win(bid, 1));
         assertThat(story.books.reports().refusals()).hasSize(101);
         assertThat(story.books.reports().refusals().stream()
                         .mapToLong(Refusals::notices)

@@ -130,6 +130,7 @@ class DayTest {
                                 0,
                                 0,
                                 new TreeMap<>(),
+                                0,
                                 Refused.NONE,
                                 true));
         story.wall("2027-04-06T00:00:00Z");

@@ -108,7 +108,6 @@ class LastingWinsTest {
         assertThat(story.wins).isEmpty();
     }
 
-    /** Expected to fail. */
     @Test
     void aWinThatComesAfterItsFinalDayIsChargedIfThatLeftMoney() {
         Bid bid = holder.bid();
@@ -117,7 +116,7 @@ class LastingWinsTest {
         spool.forward(spooled(WIN, bid, HALF));
 
         assertThat(story.spend("2027-01-04")).isEqualTo(ofBid);
-        expectToFail(() -> assertThat(story.wins.getLast().writtenOffNanoUsd()).isZero());
+        assertThat(story.wins.getLast().writtenOffNanoUsd()).isZero();
     }
 
     /** Expected to fail. */
@@ -172,7 +171,7 @@ class LastingWinsTest {
     }
 
     @Test
-    void whatAPriceAddsAfterItsDayIsFinalIsWrittenOffToday() {
+    void whatAPriceAddsAfterItsDayIsFinalIsChargedOnTodaysLine() {
         Bid bid = holder.bid();
         story.notify(new Notice(WIN_WITHOUT_MULTIPLIER, bid, 0, 0));
         DaySpend ofBid = endTheDay("2027-01-04");
@@ -180,7 +179,7 @@ class LastingWinsTest {
         spool.forward(spooled(WIN, bid, HALF), spooled(WIN, bid, HALF));
 
         assertThat(story.spend("2027-01-04")).isEqualTo(ofBid);
-        assertThat(story.spend().totals()).isEqualTo(new Totals(0, 0, 0, HALF, 0, 0));
+        assertThat(story.spend().totals()).isEqualTo(new Totals(HALF, 0, 0, 0, 0, 0));
         assertThat(story.wins.getLast().flags()).containsExactly("correction", "after_final_day");
         assertThat(story.wins.getLast().day()).isEqualTo("2027-01-05");
     }

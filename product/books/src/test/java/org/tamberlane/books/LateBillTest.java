@@ -203,7 +203,8 @@ class LateBillTest {
 
         assertThat(story.spend("2027-01-04")).isEqualTo(ofBid);
         assertThat(story.spend().refused()).isEqualTo(new Refused(0, -DOLLAR));
-        assertThat(story.book().budget().lifetimeLateWriteOffsNanoUsd()).isEqualTo(DOLLAR);
+        assertThat(story.book().budget().lifetimeChargedNanoUsd()).isEqualTo(DOLLAR);
+        assertThat(story.book().budget().lifetimeLateWriteOffsNanoUsd()).isZero();
     }
 
     /** The first five lapse before the others are made. */

@@ -6,7 +6,10 @@ import static org.tamberlane.escrow.message.Notice.Kind.UNPRICED_WIN;
 import static org.tamberlane.escrow.message.Notice.Kind.WIN;
 import static org.tamberlane.escrow.message.Notice.Kind.WIN_WITHOUT_MULTIPLIER;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,14 +17,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.books.wins.WinRows;
+import org.tamberlane.campaign.Conversion;
 import org.tamberlane.campaign.Currencies;
+import org.tamberlane.campaign.Rates;
 import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
-import org.tamberlane.knownissues.KnownIssues;
 
 /** The notices of a bid that reserved a dollar for 100 impressions. */
 class MultiplierTest {
@@ -98,11 +102,59 @@ class MultiplierTest {
 
     @Test
     void aDoubtedPriceIsForALaterMultiplier() {
-        story.notify(notice(UNPRICED_WIN, CENT / 10, 0, 0));
+        story.notify(priced(UNPRICED_WIN, CENT, Rates.OF_DOLLAR));
         story.notify(notice(UNPRICED_WIN, 50 * CENT, 50 * ONE, 0));
 
-        long charged = story.spend().totals().chargedNanoUsd();
-        KnownIssues.expectToFail(() -> assertThat(charged).isEqualTo(CENT / 20));
+        assertThat(story.spend().totals().chargedNanoUsd()).isEqualTo(CENT / 20);
+    }
+
+    @Test
+    void aDoubtedZeroKeepsALaterMultiplierForThePriceThatFollows() {
+        story.notify(priced(UNPRICED_WIN, 0, Rates.OF_DOLLAR));
+        story.notify(notice(UNPRICED_WIN, 50 * CENT, 50 * ONE, 0));
+        assertThat(story.spend().totals().chargedNanoUsd()).isZero();
+        assertThat(story.book().today().doubtedNanoUsd()).isEqualTo(DOLLAR);
+
+        story.notify(priced(WIN_WITHOUT_MULTIPLIER, 4 * DOLLAR, Rates.OF_DOLLAR));
+        assertThat(story.spend().totals()).isEqualTo(new Totals(20 * CENT, 0, 0, 0, 1, 0));
+        assertThat(story.book().today().doubtedNanoUsd()).isZero();
+    }
+
+    @Test
+    void aLowerDoubtedPriceThatBringsTheMultiplierCounts() {
+        story.notify(priced(UNPRICED_WIN, CENT, Rates.OF_DOLLAR));
+        story.notify(notice(UNPRICED_WIN, CENT / 100, 50 * ONE, 0));
+
+        assertThat(story.spend().totals().chargedNanoUsd()).isEqualTo(CENT / 100);
+    }
+
+    @Test
+    void aPriceAndAMultiplierThatComeApartAreRoundedOnceInEitherOrder() {
+        var random = new Random(1);
+        screen.set(BidField.CURRENCY, Currencies.of("EUR"));
+        screen.set(BidField.FOREIGN_COST, DOLLAR);
+        for (int i = 0; i < 400; i++) {
+            screen.setBid(screen.lease(), 0, screen.number() + 1, screen.stampMillis(), 0);
+            long cpmNanos = random.nextLong(1, 100_000);
+            long rate = random.nextLong(Rates.OF_DOLLAR / 2, 2 * Rates.OF_DOLLAR);
+            long millionths = random.nextLong(ONE, 300 * ONE);
+            List<Notice> notices = List.of(
+                    priced(i % 4 < 2 ? WIN_WITHOUT_MULTIPLIER : UNPRICED_WIN, cpmNanos, rate),
+                    notice(UNPRICED_WIN, 10 * millionths, millionths, 10 * millionths));
+            int rowsBefore = story.wins.size();
+            for (Notice notice : i % 2 == 0 ? notices : notices.reversed()) {
+                story.notify(notice);
+                if (i < 4) {
+                    story.restart();
+                }
+            }
+
+            List<WinRow> rows = story.wins.subList(rowsBefore, story.wins.size());
+            BigDecimal bill = BigDecimal.valueOf(cpmNanos, 3).multiply(BigDecimal.valueOf(millionths, 6));
+            assertThat(rows.stream().mapToLong(WinRow::exchangeCostNanos).sum()).isEqualTo(roundedUp(bill));
+            assertThat(rows.stream().mapToLong(WinRow::costNanoUsd).sum())
+                    .isEqualTo(roundedUp(bill.multiply(BigDecimal.valueOf(rate, Rates.DECIMALS))));
+        }
     }
 
     @Test
@@ -115,6 +167,18 @@ class MultiplierTest {
         story.notify(notice(WIN, 32_511_000, 30 * ONE, 3 * CENT));
 
         assertThat(story.wins).extracting(WinRow::exchangeCostNanos).containsExactly(10 * CENT, -7 * CENT);
+    }
+
+    private static long roundedUp(BigDecimal amount) {
+        return amount.setScale(0, RoundingMode.CEILING).longValueExact();
+    }
+
+    /** One with a price and no multiplier. */
+    private Notice priced(Notice.Kind kind, long cpmNanos, long ratePicoUsd) {
+        return screen.setOutcome(kind, Conversion.costNanos(cpmNanos, 100 * ONE, ratePicoUsd), 0, 0)
+                .setBilled(screen.get(BidField.CURRENCY) == 0 ? 0 : Conversion.billNanos(cpmNanos, 100 * ONE))
+                .setPrice(cpmNanos, ratePicoUsd)
+                .notice();
     }
 
     private Notice notice(Notice.Kind kind, long costNanoUsd, long statedMillionths, long billedNanos) {

@@ -130,7 +130,7 @@ class OpenBidsAtRestoreTest {
 
         assertThat(BidKey.of(bids.getFirst())).isEqualTo(BidKey.of(bids.getLast()));
         assertThat(bids.getFirst().id()).isNotEqualTo(bids.getLast().id());
-        assertThat(bids).map(bid -> story.win(bid, 1)).containsExactly(Receipt.GONE, Receipt.SAVED);
+        assertThat(bids).map(bid -> story.win(bid, 1)).containsExactly(Receipt.REFUSED, Receipt.SAVED);
     }
 
     @Test
@@ -468,7 +468,7 @@ class OpenBidsAtRestoreTest {
         story.put(Story.campaign(20));
         story.pass(HOUR + 60_000);
 
-        assertThat(story.win(open.getLast(), 1)).isEqualTo(Receipt.GONE);
+        assertThat(story.win(open.getLast(), 1)).isEqualTo(Receipt.REFUSED);
         assertThat(story.charged()).isEqualTo(10);
         assertThat(story.spend().refused()).isEqualTo(Refused.NONE);
     }

@@ -67,7 +67,7 @@ class PastHorizonTest {
     }
 
     @Test
-    void aFinalDayStaysAsItWasAndTheWinIsWrittenOffToday() {
+    void aFinalDayStaysAsItWasAndTheWinGoesOnTodaysLine() {
         story.wall("2027-01-05T00:00:01Z");
         story.pass(TWO_HOURS);
         DaySpend ofBid = story.spend("2027-01-04");
@@ -76,13 +76,13 @@ class PastHorizonTest {
         spool.forward(spooled(first));
 
         assertThat(story.spend("2027-01-04")).isEqualTo(ofBid);
-        assertThat(story.spend().totals()).isEqualTo(new Totals(0, 0, 0, DOLLAR / 2, 1, 1));
+        assertThat(story.spend().totals()).isEqualTo(ofFinalDaysWin());
         assertThat(story.wins.getFirst().day()).isEqualTo(LocalDate.parse("2027-01-05"));
         assertThat(story.wins.getFirst().flags()).containsExactly("late", "after_final_day");
     }
 
     @Test
-    void thePriceOfAZeroWhoseDayWasFinalIsWrittenOffTodayToo() {
+    void thePriceOfAZeroWhoseDayWasFinalGoesThereToo() {
         story.wall("2027-01-05T00:00:01Z");
         story.pass(TWO_HOURS);
 
@@ -90,7 +90,12 @@ class PastHorizonTest {
                 Notice.Kind.WIN_WITHOUT_MULTIPLIER, first, 0, 0, spooled(first).takenBy()));
         spool.forward(spooled(first));
 
-        assertThat(story.spend().totals()).isEqualTo(new Totals(0, 0, 0, DOLLAR / 2, 1, 1));
+        assertThat(story.spend().totals()).isEqualTo(ofFinalDaysWin());
+    }
+
+    private Totals ofFinalDaysWin() {
+        long charged = format >= Format.FINAL_DAYS_PAY ? DOLLAR / 2 : 0;
+        return new Totals(charged, 0, 0, DOLLAR / 2 - charged, 1, 1);
     }
 
     @Test
@@ -108,9 +113,10 @@ class PastHorizonTest {
     void oneThatFirstArrivedPastTheHorizonIsRefusedAndCounted() {
         story.pass(TWO_HOURS);
 
-        assertThat(story.win(first, 0.5)).isEqualTo(Receipt.GONE);
+        Receipt refusal = format >= Format.REFUSED_WINS ? Receipt.GONE : Receipt.REFUSED;
+        assertThat(story.win(first, 0.5)).isEqualTo(refusal);
         assertThat(spool.forward(spooled(second).in(new TakenBy(7, TWO_HOURS, true))))
-                .containsExactly(Receipt.GONE);
+                .containsExactly(refusal);
 
         assertThat(story.wins).isEmpty();
         assertThat(story.books.reports().refusals().getFirst().notices()).isEqualTo(2);

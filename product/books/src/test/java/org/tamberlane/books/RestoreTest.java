@@ -37,7 +37,7 @@ class RestoreTest {
         Bid bid = story.holder().want(5).bid();
         restore(newer, NOON + 10_000 + laterMillis);
 
-        assertThat(story.win(bid, 1)).isEqualTo(Receipt.GONE);
+        assertThat(story.win(bid, 1)).isEqualTo(Receipt.REFUSED);
         assertThat(story.wins).isEmpty();
     }
 
@@ -67,8 +67,8 @@ class RestoreTest {
         story.wall("2027-01-04T12:01:00Z");
         story.put(Story.campaign("another-advertisers", 10, null, "UTC", null, null));
 
-        assertThat(story.win(bid, 1)).isEqualTo(Receipt.GONE);
-        assertThat(story.win(untagged(bid), 1)).isEqualTo(Receipt.GONE);
+        assertThat(story.win(bid, 1)).isEqualTo(Receipt.REFUSED);
+        assertThat(story.win(untagged(bid), 1)).isEqualTo(Receipt.REFUSED);
     }
 
     @Test
@@ -115,7 +115,7 @@ class RestoreTest {
         restore(backup, NOON + 20_000);
 
         assertThat(story.win(lost, 1)).isEqualTo(Receipt.SAVED);
-        assertThat(story.win(foreign, 1)).isEqualTo(Receipt.GONE);
+        assertThat(story.win(foreign, 1)).isEqualTo(Receipt.REFUSED);
     }
 
     @ParameterizedTest(name = "the books have heard the time: {0}")

@@ -159,12 +159,14 @@ class SettlementTest {
     @Test
     void aLongerHorizonDoesNotRevivePastWins() {
         Bid bid = broker.bid();
+        Bid unbilled = broker.bid();
         story.win(bid, 1);
         story.pass(3_700_000);
         story.apply(new TimeCommand.Configure(new BooksSettings(Duration.ofMinutes(5), Duration.ofHours(2))));
         story.pass(1_000);
 
-        assertThat(story.win(bid, 1)).isEqualTo(Receipt.GONE);
+        assertThat(story.win(bid, 1)).isEqualTo(Receipt.SAVED);
+        assertThat(story.win(unbilled, 1)).isEqualTo(Receipt.GONE);
         assertThat(story.charged()).isEqualTo(1);
     }
 

@@ -21,6 +21,7 @@ import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.message.TakenBy;
+import org.tamberlane.escrow.wire.Format;
 
 /** Bids with a billing window of ten minutes are made under a win window of five, which is then shortened. */
 class ShorterWindowTest {
@@ -124,6 +125,28 @@ class ShorterWindowTest {
 
         story.notify(new Notice(Notice.Kind.WIN, bid, DOLLAR, 0, new TakenBy(TAKER, TIMELY_MILLIS, false)));
         assertThat(story.wins.getLast().timing()).isEqualTo(Timing.IN_WINDOW);
+    }
+
+    /** The bidder that has the win is behind another broker, which has been silent since just before the closing. */
+    @Test
+    void theSecondClosingWaitsForAnotherSilentBrokerAsTheFirstDoes() {
+        Bid won = holder.want(2).bid();
+        holder.bid();
+        setWindow(10);
+        passUntil(TIMELY_MILLIS + 13_000);
+        Story.Holder silent = story.holder();
+        silent.renew();
+        for (int second = 0; second < 9; second++) {
+            story.apply(new TimeCommand.Step(now(), 1_000, false, true, Format.REVISION));
+            holder.renew();
+            story.restart();
+        }
+
+        story.win(won, 1);
+        assertThat(story.wins.getLast().timing()).isEqualTo(Timing.IN_WINDOW);
+        assertThat(story.held()).isEqualTo(1);
+        story.pass(1_000, holder, silent);
+        assertThat(story.held()).isZero();
     }
 
     private long now() {

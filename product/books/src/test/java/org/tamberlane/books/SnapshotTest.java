@@ -129,6 +129,6 @@ class SnapshotTest {
         story.apply(new EpochCommand.Restore(story.books.reports().wallMillis() + 1_000, 0));
         story.put(campaign("another", 10, null, "UTC", null, null));
 
-        assertThat(story.win(bid, 1)).isEqualTo(Receipt.GONE);
+        assertThat(story.win(bid, 1)).isEqualTo(Receipt.REFUSED);
     }
 }

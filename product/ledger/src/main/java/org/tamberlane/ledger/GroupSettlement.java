@@ -176,13 +176,14 @@ final class GroupSettlement {
     }
 
     private static long committedBy(Shard shard, String member, Budget budget) {
+        long chargedLater = shard.read(books -> books.reports().chargedLaterNanoUsd(member, budget.span));
         return shard.read(books -> books.reports()
                         .history(member)
                         .filter(_ -> budget.group.kind() == GroupId.Kind.ADVERTISER
                                 || budget.span
                                         >= books.reports().orderOf(member).firstDay()))
                 .flatMap(history -> history.spend(LocalDate.ofEpochDay(budget.span)))
-                .map(day -> day.totals().chargedNanoUsd() + day.heldNanoUsd())
+                .map(day -> day.committedNanoUsd() + chargedLater)
                 .orElse(0L);
     }
 

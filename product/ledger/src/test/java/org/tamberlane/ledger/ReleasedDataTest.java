@@ -62,7 +62,7 @@ class ReleasedDataTest {
 
     /** Releases before format 6 did not report these, so they must be zero. */
     private static final List<String> LATER_FIGURES =
-            List.of("held_long", "written_off_restore", "refused", "refused_earlier");
+            List.of("held_long", "written_off_restore", "refused", "refused_earlier", "charged_earlier");
 
     @Parameter(0)
     private String release;

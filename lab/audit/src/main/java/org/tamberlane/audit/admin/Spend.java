@@ -13,7 +13,13 @@ public record Spend(
         long writtenOff,
         long writtenOffAsLate,
         long wins,
-        long heldLong) {
+        long heldLong,
+        long chargedEarlier) {
+    /** What its own daily budget has paid. Earlier, final days have paid the rest. */
+    public long ownCharged() {
+        return charged - chargedEarlier;
+    }
+
     public static Spend from(JsonNode json) {
         return new Spend(
                 json.required("campaign").asText(),
@@ -27,7 +33,8 @@ public record Spend(
                         + Dollars.nanoUsd(json.required("written_off_after_window"))
                         + (json.has("written_off_restore") ? Dollars.nanoUsd(json.get("written_off_restore")) : 0),
                 json.required("wins").asLong(),
-                json.has("held_long") ? Dollars.nanoUsd(json.get("held_long")) : 0);
+                json.has("held_long") ? Dollars.nanoUsd(json.get("held_long")) : 0,
+                json.has("charged_earlier") ? Dollars.nanoUsd(json.get("charged_earlier")) : 0);
     }
 
     public CampaignDay campaignDay() {

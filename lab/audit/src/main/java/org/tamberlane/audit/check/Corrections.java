@@ -79,11 +79,10 @@ final class Corrections {
         return win.campaignDay().equals(correction.campaignDay()) || followsFinalDay(win, correction);
     }
 
-    /** A later day shows the difference, and is charged nothing for it. */
+    /** A later day shows the difference. */
     private boolean followsFinalDay(WinLine win, WinLine correction) {
         return correction.has("after_final_day")
                 && mayHaveBeenSpooled.test(correction.bidId())
-                && correction.charged() <= 0
                 && correction.campaignDay().campaign().equals(win.campaignDay().campaign())
                 && correction.campaignDay().day().compareTo(win.campaignDay().day()) > 0;
     }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.tamberlane.audit.admin.CampaignDay;
 import org.tamberlane.audit.admin.FleetNode;
 import org.tamberlane.audit.admin.Ledger;
@@ -45,6 +46,7 @@ public final class Judge {
         HeldMoneyCheck heldMoney = new HeldMoneyCheck(summary, reach);
 
         Map<String, List<Edit>> edits = summary.events().edits().stream().collect(groupingBy(Edit::campaign));
+        ToLongFunction<Spend> paid = spend -> spend.ownCharged() + wins.chargedLater(spend.campaignDay());
         Map<String, BudgetHistory> histories = new HashMap<>();
         for (Account account : summary.accounts()) {
             String campaign = account.campaignDay.campaign();
@@ -53,7 +55,7 @@ public final class Judge {
             histories.put(campaign, history);
             budgets.checkBids(account, history, wins.chargedBeforeRun(account.campaignDay));
             if (spend != null) {
-                budgets.checkLedger(account, spend.charged(), history);
+                budgets.checkLedger(account, paid.applyAsLong(spend), history);
                 heldMoney.checkLimit(spend);
             }
         }
@@ -71,7 +73,7 @@ public final class Judge {
                     members.stream()
                             .map(spendAfter::get)
                             .filter(Objects::nonNull)
-                            .mapToLong(Spend::charged)
+                            .mapToLong(paid)
                             .sum(),
                     history);
         }

@@ -52,6 +52,7 @@ final class WinCheck {
     private final Map<CampaignDay, WinDigest> unlistedInLog = new HashMap<>();
     private final Map<CampaignDay, Totals> logTotals = new HashMap<>();
     private final Map<CampaignDay, Long> chargedBeforeRun = new HashMap<>();
+    private final Map<CampaignDay, Long> chargedLater = new HashMap<>();
     private final Tally offences = new Tally();
     private final Corrections corrections = new Corrections(this::check, this::mayHaveBeenSpooled, offences);
     private long charged;
@@ -80,6 +81,10 @@ final class WinCheck {
         if (line.cost() != line.charged() + line.writtenOff()) {
             offences.add(() -> "cost is not charged plus written off in " + line);
         }
+        ListedWin listed = listedByBidId.get(line.bidId());
+        if (line.has("after_final_day") && listed != null && listed.day() != null) {
+            chargedLater.merge(new CampaignDay(line.campaignDay().campaign(), listed.day()), line.charged(), Long::sum);
+        }
         corrections.read(line);
     }
 
@@ -101,6 +106,11 @@ final class WinCheck {
         } else if (OffsetDateTime.parse(line.noticeTime()).toInstant().isBefore(start)) {
             chargedBeforeRun.merge(line.campaignDay(), line.charged(), Long::sum);
         }
+    }
+
+    /** What later days' lines show as charged to this one's budget, as it was final. */
+    long chargedLater(CampaignDay campaignDay) {
+        return chargedLater.getOrDefault(campaignDay, 0L);
     }
 
     long chargedBeforeRun(CampaignDay campaignDay) {
@@ -188,7 +198,10 @@ final class WinCheck {
             offences.add(() -> "%s cost %s on a bid of %s, but the win log has %s"
                     .formatted(describe(win), Dollars.text(win.cost()), Dollars.text(win.reserved()), line));
         } else {
-            writeOffs.check(win, line);
+            writeOffs.check(
+                    win,
+                    line,
+                    listed.day() == null ? line.campaignDay() : new CampaignDay(win.campaign(), listed.day()));
         }
     }
 
@@ -197,14 +210,13 @@ final class WinCheck {
         return listed != null && listed.settlement().deferred() != NEVER;
     }
 
-    /** A win that waited in a spool until its day was final is written off on a later one. */
+    /** A win that waited in a spool until its day was final goes on a later one's line. */
     private static boolean isOnItsDay(ListedWin listed, WinLine line) {
         String day = line.campaignDay().day();
         return listed.day() == null
                 || listed.day().equals(day)
                 || (line.has("after_final_day")
                         && listed.settlement().deferred() != NEVER
-                        && line.charged() == 0
                         && day.compareTo(listed.day()) > 0);
     }
 

@@ -46,7 +46,8 @@ final class WriteOffCheck {
         priceAboveBid += writtenOff;
     }
 
-    void check(Settlement win, WinLine line) {
+    /** @param ofBid the day whose budget pays, which is not the line's if it was final */
+    void check(Settlement win, WinLine line, CampaignDay ofBid) {
         priceAboveBid += win.cost() - win.chargeable();
         long uncharged = win.chargeable() - line.charged();
         if (uncharged == 0) {
@@ -57,7 +58,7 @@ final class WriteOffCheck {
                     WinCheck.describe(win) + " was written off by a restore, and `ledger settle` has not charged it");
         } else if (!win.wonAfterLoss() && !missedWindow(win)) {
             unjustified.add(() -> WinCheck.describe(win) + " came in time, but was written off");
-        } else if (!line.has("after_final_day") && plainlyHadFreeMoney(line)) {
+        } else if (plainlyHadFreeMoney(line, ofBid)) {
             unjustified.add(() -> WinCheck.describe(win) + " was written off though its day had free money");
         } else if (win.wonAfterLoss()) {
             winAfterLoss += uncharged;
@@ -89,9 +90,9 @@ final class WriteOffCheck {
     }
 
     /** What was leased at the time is unknown, so this holds only where the day is nowhere near its budget. */
-    private boolean plainlyHadFreeMoney(WinLine line) {
-        Spend spend = spends.get(line.campaignDay());
-        Account account = accounts.get(line.campaignDay());
+    private boolean plainlyHadFreeMoney(WinLine line, CampaignDay ofBid) {
+        Spend spend = spends.get(ofBid);
+        Account account = accounts.get(ofBid);
         return spend != null
                 && account != null
                 && !rebudgeted.contains(spend.campaign())

@@ -16,11 +16,11 @@ class CorrectionsTest {
     @CsvSource({
         "2027-01-05, 0, after_final_day, true, 5",
         "2027-01-05, 0, after_final_day, false, 0",
-        "2027-01-05, 5, after_final_day, true, 0",
+        "2027-01-05, 5, after_final_day, true, 5",
         "2027-01-05, 0, late, true, 0",
         "2027-01-03, 0, after_final_day, true, 0"
     })
-    void anotherDayCorrectsAWinOnlyAfterItsOwnIsFinalAndIsNotCharged(
+    void anotherDayCorrectsAWinOnlyAfterItsOwnIsFinal(
             String day, long charged, String flag, boolean spooled, long foldedCost) {
         List<WinLine> wins = new ArrayList<>();
         var corrections = new Corrections(wins::add, _ -> spooled, new Tally());

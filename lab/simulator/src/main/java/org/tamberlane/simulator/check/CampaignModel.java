@@ -18,8 +18,10 @@ final class CampaignModel {
         final Limit budget = new Limit();
         long chargedNanoUsd;
 
-        /** Taken back on this day from the charges of final days. */
-        long creditedNanoUsd;
+        /** What this day's line shows as charged to final days, less what it credits them. */
+        long chargedEarlierNanoUsd;
+        /** The same by the day that pays. */
+        long chargedLaterNanoUsd;
 
         long writtenOffNanoUsd;
         long lateWriteOffsNanoUsd;
@@ -49,6 +51,10 @@ final class CampaignModel {
         long endedMillis = Long.MAX_VALUE;
         boolean wasFinal;
 
+        long leftAtEndNanoUsd() {
+            return budget.nanoUsd() - chargedNanoUsd - chargedLaterNanoUsd;
+        }
+
         void risk(Bid bid, long nanoUsd) {
             atRiskNanoUsd += nanoUsd;
             atRiskNanoUsdByLease.merge(
@@ -68,6 +74,10 @@ final class CampaignModel {
     Campaign campaign;
     long ledgerCommittedNanoUsd;
     long ledgerHeldNanoUsd;
+
+    /** The bids whose win was refused, and is not on record. */
+    long refusedWins;
+
     private long today;
 
     CampaignModel(int shard, Campaign campaign) {
@@ -125,13 +135,29 @@ final class CampaignModel {
         day.newlyRefundedNanoUsd += Math.max(0, -nanoUsd);
     }
 
+    void chargeFinal(DayModel paying, DayModel showing, long nanoUsd) {
+        if (nanoUsd > Math.max(0, paying.leftAtEndNanoUsd())) {
+            throw new Violation("%s charged a final day %d, which left %d", id, nanoUsd, paying.leftAtEndNanoUsd());
+        }
+        paying.chargedLaterNanoUsd += nanoUsd;
+        showing.chargedEarlierNanoUsd += nanoUsd;
+        showing.newlyChargedNanoUsd += Math.max(0, nanoUsd);
+    }
+
     /** The least that is free of a day's money in mid-entry, where grants follow notices. */
     long surelyFreeNanoUsd(DayModel day) {
-        long newlyCharged = days.values().stream()
+        return Math.min(
+                day.budget.nanoUsd() - day.ledgerCommittedNanoUsd - newlyChargedNanoUsd(), surelyFreeOfTotalNanoUsd());
+    }
+
+    long surelyFreeOfTotalNanoUsd() {
+        return total.nanoUsd() - ledgerCommittedNanoUsd - newlyChargedNanoUsd();
+    }
+
+    private long newlyChargedNanoUsd() {
+        return days.values().stream()
                 .mapToLong(each -> each.newlyChargedNanoUsd)
                 .sum();
-        return Math.min(day.budget.nanoUsd() - day.ledgerCommittedNanoUsd, total.nanoUsd() - ledgerCommittedNanoUsd)
-                - newlyCharged;
     }
 
     CampaignBook book(Books books) {
@@ -140,7 +166,7 @@ final class CampaignModel {
 
     long lifetimeExposureNanoUsd() {
         return days.values().stream()
-                .mapToLong(day -> day.chargedNanoUsd - day.creditedNanoUsd + day.atRiskNanoUsd)
+                .mapToLong(day -> day.chargedNanoUsd + day.chargedEarlierNanoUsd + day.atRiskNanoUsd)
                 .sum();
     }
 }

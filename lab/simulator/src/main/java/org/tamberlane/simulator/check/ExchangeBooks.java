@@ -195,7 +195,8 @@ public final class ExchangeBooks implements Observer {
                         .spend(campaign.id, LocalDate.ofEpochDay(epochDay))
                         .orElseThrow();
                 Totals totals = spend.totals();
-                if (totals.chargedNanoUsd() != day.chargedNanoUsd - day.creditedNanoUsd
+                if (totals.chargedNanoUsd() != day.chargedNanoUsd + day.chargedEarlierNanoUsd
+                        || spend.chargedEarlierNanoUsd() != day.chargedEarlierNanoUsd
                         || totals.writtenOffNanoUsd().longValueExact() != day.writtenOffNanoUsd
                         || totals.wins() != day.wins
                         || spend.budgetNanoUsd() != day.budget.nanoUsd()) {

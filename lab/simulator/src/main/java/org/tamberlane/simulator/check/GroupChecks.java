@@ -225,6 +225,10 @@ public final class GroupChecks implements Observer {
                     ? sum(members, GroupBalance.LIFETIME, key -> money.getOrDefault(key, Sums.NONE)).writtenOff
                     : 0;
             long taken = line.taken() - line.deferred();
+            long chargedLater = book.members().stream()
+                    .mapToLong(member -> Math.max(0, member.budget().chargedLaterNanoUsd(line.span())))
+                    .sum();
+            withFinal = withFinal.plus(new Sums(chargedLater, 0, 0, 0));
             long unexplained = taken - withFinal.committed - withFinal.writtenOff;
             if (taken < sum.committed + sum.writtenOff
                     || taken > withFinal.committed + Math.max(withFinal.writtenOff, mostWrittenOff)

@@ -26,6 +26,10 @@ final class LedgerChecks {
             today.listedEndWallMillis = endWallMillis;
             today.endListedMillis = now;
         }
+        if (book.refusedNotices() != campaign.refusedWins) {
+            throw new Violation(
+                    "%s counts %d refused wins, and has %d", campaign.id, book.refusedNotices(), campaign.refusedWins);
+        }
         long refunded = 0;
         for (Day booked : book.recentDays()) {
             DayModel day = campaign.day(booked.epochDay());

@@ -1,13 +1,17 @@
 package org.tamberlane.simulator.check;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.simulator.check.CampaignModel.DayModel;
 
 /** One bid in the exchange's books, and what has become of it. */
@@ -76,9 +80,25 @@ final class SentBid {
         return recorded != null && recorded.chargedNanoUsd() == priceNanoUsd(recorded.basis(), recorded.costNanoUsd());
     }
 
+    /** Each price that came without a multiplier, with each multiplier of another notice, rounded up once. */
+    Stream<Notice> joinedWins() {
+        return wins.stream()
+                .filter(win -> win.price().exists())
+                .flatMap(priced -> wins.stream()
+                        .filter(other -> other.statedMillionths() > 0)
+                        .map(other -> {
+                            long cost = BigDecimal.valueOf(priced.price().cpmNanos(), 3)
+                                    .multiply(BigDecimal.valueOf(other.statedMillionths(), 6))
+                                    .multiply(BigDecimal.valueOf(priced.price().ratePicoUsd(), 12))
+                                    .setScale(0, RoundingMode.CEILING)
+                                    .longValueExact();
+                            return new Notice(priced.kind(), bid, cost, 0, TakenBy.NONE, 0, other.statedMillionths());
+                        }));
+    }
+
     /** A notice's cost, up to the bid for the impressions that it states. */
     long priceNanoUsd(Notice.Kind kind, long costNanoUsd) {
-        return wins.stream()
+        return Stream.concat(wins.stream(), joinedWins())
                 .filter(win -> win.kind() == kind && win.costNanoUsd() == costNanoUsd && win.statedMillionths() > 0)
                 .mapToLong(win -> Math.ceilDiv(
                         Math.multiplyExact(bid.reservedNanoUsd(), win.statedMillionths()), bid.quantityMillionths()))

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.books.wins.WinRow;
@@ -109,11 +110,13 @@ final class WinChecks {
         if (isSurelyBeforeHorizon(sent)) {
             throw new Violation("the win of %s was refused %d ms after its bid", sent.bid.id(), sent.ageMillis());
         }
-        if (sent.recorded == null) {
-            long most = notice.kind() == Notice.Kind.UNPRICED_WIN ? Long.MAX_VALUE : notice.costNanoUsd();
-            long price = Math.min(most, sent.bid.reservedNanoUsd());
-            billRefused(sent, sent.refused ? Math.min(price, sent.refusedNanoUsd) : price);
+        if (sent.recorded != null) {
+            throw new Violation("the win of %s was refused, though it is on record", sent.bid.id());
         }
+        long most = notice.kind() == Notice.Kind.UNPRICED_WIN ? Long.MAX_VALUE : notice.costNanoUsd();
+        long price = Math.min(most, sent.bid.reservedNanoUsd());
+        billRefused(sent, sent.refused ? Math.min(price, sent.refusedNanoUsd) : price);
+        sent.campaign.refusedWins += sent.refused ? 0 : 1;
         sent.refused = true;
         tally.add(Figure.WINS_REFUSED, 1);
     }
@@ -162,13 +165,16 @@ final class WinChecks {
                 || row.isCorrection()
                 || row.costNanoUsd() != notice.costNanoUsd()
                 || row.recorded().basis() != notice.kind()
-                || (!onItsDay && (charged != 0 || isSurelyBeforeHorizon(sent)))) {
+                || (!onItsDay && isSurelyBeforeHorizon(sent))) {
             throw new Violation(
                     "a win %d ms after its bid (lost first: %b) was booked as %s on %s, charging %d of %d",
                     sent.ageMillis(), sent.lost, row.timing(), row.day(), charged, price);
         }
         if (charged < price && isSurelyBeforeHorizon(sent) && sent.campaign.surelyFreeNanoUsd(sent.day) >= price) {
             throw new Violation("the late win of %s was written off, though free money covered it", sent.bid.id());
+        }
+        if (!onItsDay && charged < price) {
+            checkFinalDayLacked(sent, price);
         }
         tally.add(Figure.WINS, 1);
         weigh(new Source(sent.bid), row.timing() == WinRow.Timing.AFTER_LOSS);
@@ -186,16 +192,16 @@ final class WinChecks {
         long charged = before.chargedNanoUsd() + row.chargedNanoUsd();
         long price = sent.priceNanoUsd(row.recorded().basis(), cost);
         Notice.Kind basis = row.recorded().basis();
-        boolean named = sent.wins.stream().anyMatch(win -> win.kind() == basis && win.costNanoUsd() == cost);
-        boolean reprices = saysMore(basis, cost, before) && named;
+        Predicate<Notice> namesCost = win -> win.kind() == basis && win.costNanoUsd() == cost;
+        boolean reprices = (saysMore(basis, cost, before) && sent.wins.stream().anyMatch(namesCost))
+                || (before.mayBeRepriced() && sent.joinedWins().anyMatch(namesCost));
         // All that a late notice adds may be written off, and what had been may stay so.
         boolean mayFallShort = before.timing() != WinRow.Timing.IN_WINDOW || !sent.isInWindow();
         boolean fallsShort = charged < price && charged == before.chargedNanoUsd();
-        // Once its own day is final, a later one shows the difference, and that one's budget must not pay for it.
+        // Once its own day is final, a later one shows the difference.
         boolean onItsDay = row.recorded().day() == sent.bid.day();
-        boolean chargedRightly = onItsDay
-                ? charged == price || (mayFallShort && fallsShort)
-                : charged == Math.min(price, before.chargedNanoUsd());
+        boolean chargedRightly =
+                onItsDay ? charged == price || (mayFallShort && fallsShort) : charged == price || fallsShort;
         if ((cost != before.costNanoUsd() && !reprices)
                 || !chargedRightly
                 || (row.recorded().day() != before.day() && isSurelyBeforeHorizon(sent))
@@ -207,7 +213,16 @@ final class WinChecks {
         if (onItsDay && fallsShort && sent.isChargedInFull() && sent.campaign.surelyFreeNanoUsd(sent.day) >= price) {
             throw new Violation("the late price of %s was written off, though free money covered it", sent.bid.id());
         }
+        if (!onItsDay && fallsShort && cost != before.costNanoUsd()) {
+            checkFinalDayLacked(sent, price - charged);
+        }
         tally.add(Figure.CORRECTIONS, 1);
+    }
+
+    private static void checkFinalDayLacked(SentBid sent, long nanoUsd) {
+        if (nanoUsd <= sent.day.leftAtEndNanoUsd() && nanoUsd <= sent.campaign.surelyFreeOfTotalNanoUsd()) {
+            throw new Violation("the win of %s was written off, though its final day had left enough", sent.bid.id());
+        }
     }
 
     /** A notice that confirms the cost writes no row, yet from then on only one that says more may change it. */
@@ -241,6 +256,7 @@ final class WinChecks {
             throw new Violation("the win of %s went to a final day, or to another campaign: %s", sent.bid.id(), row);
         }
         billRefused(sent, 0);
+        sent.campaign.refusedWins -= sent.refused && sent.recorded == null ? 1 : 0;
         sent.recorded = row.recorded();
         long lateNanoUsd = uncoveredNanoUsd(row.recorded()) - uncoveredNanoUsd(row.corrected());
         long doubtedNanoUsd = doubtedNanoUsd(sent, row.recorded()) - doubtedNanoUsd(sent, row.corrected());
@@ -248,7 +264,7 @@ final class WinChecks {
             sent.campaign.charge(day, row.chargedNanoUsd());
             day.lateWriteOffsNanoUsd += lateNanoUsd + doubtedNanoUsd;
         } else {
-            day.creditedNanoUsd -= row.chargedNanoUsd();
+            sent.campaign.chargeFinal(sent.day, day, row.chargedNanoUsd());
             day.lateWriteOffsNanoUsd += Math.max(0, lateNanoUsd) + Math.max(0, doubtedNanoUsd);
         }
         day.writtenOffNanoUsd += row.costNanoUsd() - row.chargedNanoUsd();

@@ -23,6 +23,7 @@ import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.RateTable;
+import org.tamberlane.escrow.message.StatedPrice;
 import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.simulator.check.ExchangeBooks;
@@ -157,6 +158,10 @@ final class RatesScript extends Script implements Observer {
         if (dice.chance(0.8)) {
             long bidCpm = 1000 * bidNanos;
             long cpm = dice.chance(0.4) ? bidCpm : dice.between(1, dice.chance(0.1) ? 2 * bidCpm : bidCpm);
+            if (statesMultipliers && cpm % 11 < 3 && cpm < bidCpm) {
+                sendApart(bid, bidCpm, cpm, rate);
+                return;
+            }
             long parts = statesMultipliers && cpm % 7 == 0 ? 2 : 1;
             billedByBid.put(bid.id(), exactly(cpm, 1, parts * 1000, RoundingMode.CEILING));
             costByBid.put(bid.id(), exactly(cpm, rate, parts * 1000 * Rates.OF_DOLLAR, RoundingMode.CEILING));
@@ -170,6 +175,16 @@ final class RatesScript extends Script implements Observer {
                 send(Notice.Kind.WIN, bid, cpm, rate, parts == 1 ? 0 : bid.quantityMillionths() / parts);
             } while (dice.chance(0.2));
         }
+    }
+
+    /** One notice has only a price, which may be doubted, and another only says that 0.7 impressions were shown. */
+    private void sendApart(Bid bid, long bidCpm, long cpm, long rate) {
+        billedByBid.put(bid.id(), exactly(cpm, 7, 10_000, RoundingMode.CEILING));
+        costByBid.put(bid.id(), exactly(7 * cpm, rate, 10_000 * Rates.OF_DOLLAR, RoundingMode.CEILING));
+        Notice.Kind kind =
+                cpm < bidCpm / 2 && cpm % 2 == 0 ? Notice.Kind.UNPRICED_WIN : Notice.Kind.WIN_WITHOUT_MULTIPLIER;
+        send(kind, bid, cpm, rate, Notice.NO_MULTIPLIER, new StatedPrice(cpm, rate));
+        send(Notice.Kind.UNPRICED_WIN, bid, bidCpm, rate, 700_000);
     }
 
     private long rateOf(String campaign, Bid bid) {
@@ -186,6 +201,10 @@ final class RatesScript extends Script implements Observer {
     }
 
     private void send(Notice.Kind kind, Bid bid, long cpmNanos, long rate, long stated) {
+        send(kind, bid, cpmNanos, rate, stated, StatedPrice.NONE);
+    }
+
+    private void send(Notice.Kind kind, Bid bid, long cpmNanos, long rate, long stated, StatedPrice price) {
         long millionths = stated > 0 ? stated : bid.quantityMillionths();
         var notice = new Notice(
                 kind,
@@ -194,7 +213,8 @@ final class RatesScript extends Script implements Observer {
                 world.wallMillis(),
                 TakenBy.NONE,
                 bid.foreign().exists() ? Conversion.billNanos(cpmNanos, millionths) : 0,
-                stated);
+                stated,
+                price);
         unanswered++;
         scheduler.after(dice.between(0, 7_000), () -> retry(notice, new AtomicBoolean()));
     }

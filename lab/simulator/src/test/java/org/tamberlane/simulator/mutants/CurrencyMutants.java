@@ -52,6 +52,18 @@ final class CurrencyMutants {
                                 "false &&")
                         .in(Scenario.MULTIPLIERS),
                 without(
+                                "a price and a multiplier that come apart are rounded once",
+                                "books/wins/RecordedWin",
+                                "if (price.exists())",
+                                "if (false)")
+                        .in(Scenario.MULTIPLIERS),
+                without(
+                                "a doubted price is for a later multiplier",
+                                "books/wins/RecordedWin",
+                                "lacksMultiplier() || stated.price().exists()",
+                                "lacksMultiplier()")
+                        .in(Scenario.MULTIPLIERS),
+                without(
                         "old rates stop the bids that need them",
                         "escrow/wallet/Wallet",
                         "if (table.isStale(",

@@ -142,11 +142,38 @@ final class NoticeMutants {
                         .in(Scenario.LOST_ARCHIVE),
                 new Mutant(
                                 "a price goes on record after its day is final",
-                                new Edit(CORRECTIONS, "after = charges.correctUnpaid(before, notice, book, day);", ""))
+                                new Edit(
+                                        CORRECTIONS,
+                                        "after = charges.correctUnpaid(before, notice, book, day, chargeFinal);",
+                                        ""))
                         .under(Fault.CUT_PAST_HORIZON),
                 new Mutant(
                         "a refused win counts against its budgets",
                         new Edit(OUTCOMES, "refusedBills.add(notice, book, day);", "")),
+                new Mutant(
+                                "a final day pays for its late wins",
+                                new Edit(
+                                        "books/state/FirstWins",
+                                        "surelyNew && finalDays.charge(",
+                                        "false && finalDays.charge("))
+                        .under(Fault.CUT_PAST_HORIZON),
+                new Mutant(
+                                "a final day pays no more than it left",
+                                new Edit("books/state/FinalDays", "- book.budget.later.nanoUsd(epochDay)", ""))
+                        .under(Fault.CUT_PAST_HORIZON),
+                new Mutant(
+                        "a win that is on record is never refused",
+                        new Edit(OUTCOMES, "&& !(book != null && isRepeat(notice))", "")),
+                new Mutant(
+                        "a refused bid counts once",
+                        new Edit(
+                                "books/state/RefusedNotices",
+                                "known.putDayOfRefusal(notice, book != null, today);",
+                                "")),
+                new Mutant(
+                                "a refused win that goes on record counts no more",
+                                new Edit(OUTCOMES, "refused.withdraw(notice, book);", ""))
+                        .under(Fault.CUT_PAST_HORIZON),
                 new Mutant(
                         "a readable price corrects an unpriced win",
                         new Edit("books/state/WinState", "out.number(AS_UNPRICED)", "out.number(AS_SETTLED)")),

@@ -30,6 +30,7 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
             "budget",
             "limit",
             "charged",
+            "charged_earlier",
             "held",
             "held_long",
             "written_off",
@@ -38,8 +39,17 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
             "wins",
             "final");
     private static final Set<String> MONEY = Set.of(
-            "cost", "budget", "limit", "charged", "held", "held_long", "written_off", "refused", "refused_earlier");
-    private static final Set<String> RARE = Set.of("held_long", "refused", "refused_earlier");
+            "cost",
+            "budget",
+            "limit",
+            "charged",
+            "charged_earlier",
+            "held",
+            "held_long",
+            "written_off",
+            "refused",
+            "refused_earlier");
+    private static final Set<String> RARE = Set.of("charged_earlier", "held_long", "refused", "refused_earlier");
 
     @Option(names = "--from", paramLabel = "DATE", description = "The first day. Default: the current day or month.")
     private @Nullable String from;

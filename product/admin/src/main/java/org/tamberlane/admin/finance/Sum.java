@@ -25,7 +25,8 @@ record Sum(
         long wins,
         long lateWins,
         BigInteger refused,
-        BigInteger refusedEarlier) {
+        BigInteger refusedEarlier,
+        BigInteger chargedEarlier) {
 
     private static final List<String> SHARED_COLUMNS = List.of(
             "charged",
@@ -44,7 +45,7 @@ record Sum(
     static final List<String> COLUMNS = Stream.of(
                     List.of("budget", "limit", "held"),
                     SHARED_COLUMNS,
-                    List.of("refused", "refused_earlier", "written_off_restore", "held_long"))
+                    List.of("refused", "refused_earlier", "written_off_restore", "held_long", "charged_earlier"))
             .flatMap(List::stream)
             .toList();
 
@@ -60,11 +61,12 @@ record Sum(
                 spend.heldNanoUsd(),
                 spend.heldLongNanoUsd(),
                 spend.totals(),
+                spend.chargedEarlierNanoUsd(),
                 spend.refused());
     }
 
     static Sum of(Totals totals) {
-        return of(0, 0, 0, 0, totals, Refused.NONE);
+        return of(0, 0, 0, 0, totals, 0, Refused.NONE);
     }
 
     static Sum of(MonthSpend spend) {
@@ -82,10 +84,12 @@ record Sum(
                 wins.wins(),
                 wins.lateWins(),
                 spend.refused(),
-                spend.refusedEarlier());
+                spend.refusedEarlier(),
+                spend.chargedEarlier());
     }
 
-    private static Sum of(long budget, long limit, long held, long heldLong, Totals totals, Refused refused) {
+    private static Sum of(
+            long budget, long limit, long held, long heldLong, Totals totals, long chargedEarlier, Refused refused) {
         return new Sum(
                 BigInteger.valueOf(budget),
                 BigInteger.valueOf(limit),
@@ -99,7 +103,8 @@ record Sum(
                 totals.wins(),
                 totals.lateWins(),
                 BigInteger.valueOf(refused.nanoUsd()),
-                BigInteger.valueOf(refused.earlierNanoUsd()));
+                BigInteger.valueOf(refused.earlierNanoUsd()),
+                BigInteger.valueOf(chargedEarlier));
     }
 
     Sum plus(Sum other) {
@@ -116,7 +121,8 @@ record Sum(
                 wins + other.wins,
                 lateWins + other.lateWins,
                 refused.add(other.refused),
-                refusedEarlier.add(other.refusedEarlier));
+                refusedEarlier.add(other.refusedEarlier),
+                chargedEarlier.add(other.chargedEarlier));
     }
 
     /** With a group's own daily budget, if it has one, in place of the sum of its campaigns'. */
@@ -125,7 +131,7 @@ record Sum(
             return this;
         }
         BigInteger asked = BigInteger.valueOf(groupsBudget.getAsLong());
-        return withBudget(asked, asked.max(charged.add(held)));
+        return withBudget(asked, asked.max(charged.subtract(chargedEarlier).add(held)));
     }
 
     Sum withBudget(BigInteger otherBudget, BigInteger otherLimit) {
@@ -142,7 +148,8 @@ record Sum(
                 wins,
                 lateWins,
                 refused,
-                refusedEarlier);
+                refusedEarlier,
+                chargedEarlier);
     }
 
     /** Writes {@link #COLUMNS}. */
@@ -154,7 +161,11 @@ record Sum(
         table.money(budget);
         (knowsLimit ? table.money(limit) : table.text(null)).money(held);
         writeShared(table).flag(isFinal);
-        table.money(refused).money(refusedEarlier).money(restore).money(heldLong);
+        table.money(refused)
+                .money(refusedEarlier)
+                .money(restore)
+                .money(heldLong)
+                .money(chargedEarlier);
     }
 
     /** Writes {@link #WIN_COLUMNS}. */

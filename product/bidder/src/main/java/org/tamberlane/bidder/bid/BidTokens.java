@@ -1,6 +1,7 @@
 package org.tamberlane.bidder.bid;
 
 import org.tamberlane.auction.Bid;
+import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.auction.text.Text;
 import org.tamberlane.bidder.settings.Exchange;
@@ -54,6 +55,7 @@ final class BidTokens {
                 currency == Currencies.USD ? 0 : Conversion.billNanos(bid.priceNanos(), bid.multiplierMillionths()));
         token.leastCpmNanoUsd = bid.leastPriceNanos();
         token.ratePicoUsd = currency == Currencies.USD ? 0 : bid.ratePicoUsd();
+        token.statesPrice = bid.multiplierMillionths() != Imp.ONE_IN_MILLIONTHS && permit.hasStatedPrices();
         return token;
     }
 

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,6 @@ public final class NoticeEndpoint {
     private final NoticeCommitter.Sender winSender;
     private final NoticeCommitter.Sender lossSender;
     private final Predicate<NoticeFields> isPastWindow;
-    private final IntUnaryOperator formatOfShard;
     private final LongSupplier clockCorrectionMillis;
     private final Surplus surplus;
     private final Meters meters;
@@ -47,7 +45,6 @@ public final class NoticeEndpoint {
             List<NoticeCommitter> committersByShard,
             Answers answers,
             Predicate<NoticeFields> isPastWindow,
-            IntUnaryOperator formatOfShard,
             LongSupplier clockCorrectionMillis,
             Meters meters) {
         // One kind of list, whoever calls, keeps the code that the rehearsal compiled.
@@ -56,7 +53,6 @@ public final class NoticeEndpoint {
         lossSender = senderOf(NoticeUrls.LOSS, answers);
         this.isPastWindow = isPastWindow;
         surplus = new Surplus(isPastWindow);
-        this.formatOfShard = formatOfShard;
         this.clockCorrectionMillis = clockCorrectionMillis;
         this.meters = meters;
         newMeters = meters::forExchange;
@@ -67,7 +63,7 @@ public final class NoticeEndpoint {
     }
 
     public Kind handle(Target target, NoticeUrls urls, Responder responder) {
-        NoticeOutcome atOnce = urls.read(target, System.currentTimeMillis(), formatOfShard);
+        NoticeOutcome atOnce = urls.read(target, System.currentTimeMillis());
         NoticeFields notice = urls.notice();
         if (atOnce != null || notice.shard() >= committersByShard.size()) {
             // A bidder with too few shards in its fleet file stops as soon as the ledger says so.
@@ -97,7 +93,7 @@ public final class NoticeEndpoint {
     }
 
     public boolean isOurs(Target target, NoticeUrls urls) {
-        return urls.read(target, 0, formatOfShard) != NoticeOutcome.NOT_OURS;
+        return urls.read(target, 0) != NoticeOutcome.NOT_OURS;
     }
 
     /** False while further notices should wait in their sockets. */

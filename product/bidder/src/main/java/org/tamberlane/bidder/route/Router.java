@@ -66,8 +66,8 @@ public final class Router implements RequestHandler {
             Meters meters) {
         this.latestSettings = latestSettings;
         this.bids = bids;
-        notices = new NoticeEndpoint(
-                committersByShard, answers, bids::isPastWindow, bids::formatOf, bids::clockCorrectionMillis, meters);
+        notices =
+                new NoticeEndpoint(committersByShard, answers, bids::isPastWindow, bids::clockCorrectionMillis, meters);
         losses = new FeedbackLosses(committersByShard, bids::epochOf, meters);
         this.meters = meters;
         settings = latestSettings.get();

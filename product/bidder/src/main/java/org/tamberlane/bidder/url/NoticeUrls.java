@@ -3,7 +3,6 @@ package org.tamberlane.bidder.url;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Objects;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.notice.LossReason;
 import org.tamberlane.auction.notice.NoticeMultiplier;
@@ -24,7 +23,6 @@ import org.tamberlane.escrow.token.FeedbackTokens;
 import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.token.Tokens;
 import org.tamberlane.escrow.token.Tokens.Purpose;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.NewerFormatException;
 
 /**
@@ -107,7 +105,7 @@ public final class NoticeUrls {
     }
 
     /** Null if the URL settles a bid, which {@link #notice} then has until the next call. Otherwise, why it does not. */
-    public @Nullable NoticeOutcome read(Target target, long wallMillis, IntUnaryOperator formatOfShard) {
+    public @Nullable NoticeOutcome read(Target target, long wallMillis) {
         Purpose purpose = target.kind().equals(WIN) ? Purpose.WIN : Purpose.LOSS;
         Token token;
         try {
@@ -132,7 +130,7 @@ public final class NoticeUrls {
             token.setOutcome(Notice.Kind.FINAL_LOSS, 0, token.bidTimeMillis(), wallMillis);
             return null;
         }
-        return readWin(token, target, from, to, wallMillis, formatOfShard.applyAsInt(token.shard()));
+        return readWin(token, target, from, to, wallMillis);
     }
 
     /** For the losses that come in bid requests. */
@@ -144,8 +142,7 @@ public final class NoticeUrls {
         return tokens.lastVerified();
     }
 
-    private @Nullable NoticeOutcome readWin(
-            Token token, Target target, int priceFrom, int priceTo, long wallMillis, int format) {
+    private @Nullable NoticeOutcome readWin(Token token, Target target, int priceFrom, int priceTo, long wallMillis) {
         byte[] terms = target.bytes();
         int quantityFrom = target.attachedValueFrom("qty", priceTo);
         int quantityTo = target.valueTo(quantityFrom);
@@ -164,26 +161,33 @@ public final class NoticeUrls {
                 cpmNanoUsd = new PriceFormat(price.macro(), price.unit(), ofBid).read(terms, priceFrom, priceTo);
             }
         }
-        // A price under the least is a deep discount or a wrong unit. Older books would not count the bid beside it.
-        boolean doubted = cpmNanoUsd < token.leastCpmNanoUsd;
-        if (cpmNanoUsd < 0 || (doubted && format < Format.DOUBTED_PRICES)) {
+        if (cpmNanoUsd < 0) {
             long costNanoUsd = atBid(BidField.RESERVED, millionths, token);
             token.setOutcome(Notice.Kind.UNPRICED_WIN, costNanoUsd, token.bidTimeMillis(), wallMillis)
                     .setBilled(atBid(BidField.FOREIGN_COST, millionths, token));
         } else {
-            // Zero may only stand in for a price that is not known yet, so a later notice can correct it.
-            boolean isFinal = cpmNanoUsd > 0 && (stated > 0 || token.quantityMillionths() == Imp.ONE_IN_MILLIONTHS);
-            Notice.Kind kind = isFinal ? Notice.Kind.WIN : Notice.Kind.WIN_WITHOUT_MULTIPLIER;
             long billedNanos = Conversion.billNanos(cpmNanoUsd, millionths);
             boolean inDollars = token.get(BidField.FOREIGN_COST) == 0;
             long costNanoUsd = inDollars ? billedNanos : converted(cpmNanoUsd, millionths, token);
-            token.setOutcome(doubted ? Notice.Kind.UNPRICED_WIN : kind, costNanoUsd, token.bidTimeMillis(), wallMillis)
+            token.setOutcome(kindOf(cpmNanoUsd, stated, token), costNanoUsd, token.bidTimeMillis(), wallMillis)
                     .setBilled(inDollars ? 0 : billedNanos);
+            if (token.statesPrice && stated <= 0) {
+                token.setPrice(cpmNanoUsd, inDollars ? Rates.OF_DOLLAR : token.ratePicoUsd);
+            }
         }
-        if (format >= Format.STATED_MULTIPLIERS) {
-            token.setStated(statedForBooks(stated, token));
-        }
+        token.setStated(statedForBooks(stated, token));
         return null;
+    }
+
+    private static Notice.Kind kindOf(long cpmNanoUsd, long statedMillionths, Token token) {
+        // A price under the least is a deep discount or a wrong unit.
+        if (cpmNanoUsd < token.leastCpmNanoUsd) {
+            return Notice.Kind.UNPRICED_WIN;
+        }
+        // Zero may only stand in for a price that is not known yet, so a later notice can correct it.
+        boolean isFinal =
+                cpmNanoUsd > 0 && (statedMillionths > 0 || token.quantityMillionths() == Imp.ONE_IN_MILLIONTHS);
+        return isFinal ? Notice.Kind.WIN : Notice.Kind.WIN_WITHOUT_MULTIPLIER;
     }
 
     /** Zero wherever the cost says all, which keeps the usual wins small. */

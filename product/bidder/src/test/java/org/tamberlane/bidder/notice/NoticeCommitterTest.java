@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.LedgerTerms;
@@ -113,15 +114,15 @@ class NoticeCommitterTest {
         });
     }
 
-    @ParameterizedTest(name = "taken {0} ms after its bid")
-    @ValueSource(longs = {1_000, 600_000})
-    void aSpooledWinThatIsRefusedIsForwardedAgainAtTheNextStart(long millis) throws Exception {
+    @ParameterizedTest(name = "taken {0} ms after its bid, until it is {1}")
+    @CsvSource({"1000, SAVED", "600000, SAVED", "600000, GONE"})
+    void aSpooledWinThatIsRefusedIsForwardedAgainAtTheNextStart(long millis, Receipt last) throws Exception {
         var terms = new LedgerTerms(Format.NEWEST, 1, 300_000, 0, win(1).bid().epoch(), 0, 0, List.of());
         close();
         var takenBy = new TakenBy(7, win(1).bid().stampMillis() + millis, true);
         leave(win(1).in(takenBy));
 
-        for (Receipt receipt : List.of(Receipt.GONE, Receipt.GONE, Receipt.SAVED)) {
+        for (Receipt receipt : List.of(Receipt.REFUSED, Receipt.REFUSED, last)) {
             sent.clear();
             open();
             List<Path> offered = files();
@@ -148,14 +149,14 @@ class NoticeCommitterTest {
         tick("a", 0, 0);
         tick("a", 0, NoticeCommitter.PATIENCE_NANOS);
         assertThat(await(won)).isEqualTo(NoticeOutcome.UNSAVED);
-        acknowledge(Receipt.GONE);
+        acknowledge(Receipt.REFUSED);
         runControlTask();
         assertThat(committer.noticesInMemory()).isOne();
 
         Files.createDirectory(dataDir.resolve("notices-0"));
         while (committer.awaitsReceipts()) {
             tick("a", 0, nowNanos + SECOND);
-            acknowledge(Receipt.GONE);
+            acknowledge(Receipt.REFUSED);
             runControlTask();
         }
 

@@ -22,13 +22,14 @@ import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.bidder.url.NoticeUrls;
 import org.tamberlane.bidder.url.Target;
 import org.tamberlane.campaign.Currencies;
+import org.tamberlane.campaign.Rates;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.StatedPrice;
 import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.escrow.token.Token;
-import org.tamberlane.escrow.wire.Format;
 
 class NoticeUrlsTest {
     // Google's published example.
@@ -212,15 +213,14 @@ class NoticeUrlsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "0, 8, UNPRICED_WIN, 0",
-        "0.999, 8, UNPRICED_WIN, 999000",
-        "0.999, 7, UNPRICED_WIN, 2500000",
-        "1, 8, WIN, 1000000",
+        "0, UNPRICED_WIN, 0",
+        "0.999, UNPRICED_WIN, 999000",
+        "1, WIN, 1000000",
     })
-    void aPriceUnderTheLeastIsDoubted(String price, int format, Notice.Kind kind, long costNanoUsd) {
+    void aPriceUnderTheLeastIsDoubted(String price, Notice.Kind kind, long costNanoUsd) {
         var out = new JsonOutput();
         urls.writeWin(Token.of(bid, 1_000_000_000), PriceFormat.STANDARD, out);
-        assertThat(read(urls, out.toString().replace("${AUCTION_PRICE}", price), format))
+        assertThat(read(urls, out.toString().replace("${AUCTION_PRICE}", price)))
                 .isEqualTo(new Notice(kind, bid, costNanoUsd, 0));
     }
 
@@ -244,13 +244,25 @@ class NoticeUrlsTest {
             String price, String multiplier, Notice.Kind kind, long costNanoUsd, long stated) {
         Bid several = Samples.bid(1, "plain", 40_000_000);
         String url = winUrl(several, price).replace("${AUCTION_MULTIPLIER}", multiplier);
-        assertThat(read(urls, url, 7)).isEqualTo(new Notice(kind, several, costNanoUsd, 0));
         var expected = new Notice(kind, several, costNanoUsd, 0, TakenBy.NONE, 0, stated);
         assertThat(read(urls, url)).isEqualTo(expected);
         assertThat(read(urls, url.replace(";qty=", "%3Bqty%3D"))).isEqualTo(expected);
         assertThat(read(urls, url + "?cb=7")).isEqualTo(expected);
         assertThat(read(urls, url + ";ord=7")).isEqualTo(expected);
         assertThat(winUrl(bid, price)).doesNotContain("qty=");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.05, '', 50000000", "0.0001, '', 100000", "0, '', 0", "0.05, 3,", "'', '',", "'', 3,"})
+    void aPriceThatAwaitsItsMultiplierGoesToTheBooks(String price, String multiplier, Long cpmNanos) {
+        Token token = Token.of(Samples.bid(1, "plain", 40_000_000), 125_000);
+        token.statesPrice = true;
+        var out = new JsonOutput();
+        urls.writeWin(token, PriceFormat.STANDARD, out);
+
+        String url = out.toString().replace("${AUCTION_PRICE}", price).replace("${AUCTION_MULTIPLIER}", multiplier);
+        assertThat(((Notice) read(urls, url)).price())
+                .isEqualTo(cpmNanos == null ? StatedPrice.NONE : new StatedPrice(cpmNanos, Rates.OF_DOLLAR));
     }
 
     @Test
@@ -400,11 +412,7 @@ class NoticeUrlsTest {
 
     /** The notice, or why there is none. */
     private static Object read(NoticeUrls reader, String url) {
-        return read(reader, url, Format.NEWEST);
-    }
-
-    private static Object read(NoticeUrls reader, String url, int format) {
-        NoticeOutcome outcome = reader.read(Target.parse(url), 0, _ -> format);
+        NoticeOutcome outcome = reader.read(Target.parse(url), 0);
         return outcome == null ? reader.notice().notice() : outcome;
     }
 }

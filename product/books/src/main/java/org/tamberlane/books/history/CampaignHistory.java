@@ -94,6 +94,7 @@ public final class CampaignHistory {
                         0,
                         0,
                         day.totalsByExchange(),
+                        day.chargedEarlierNanoUsd(),
                         day.refused(),
                         true);
                 add(spend, date.plusDays(day.emptyDaysAfter() + 1), first, to, found);
@@ -151,6 +152,7 @@ public final class CampaignHistory {
                             0,
                             0,
                             new TreeMap<>(),
+                            0,
                             Refused.NONE,
                             day.isFinal() && !date.isAfter(lastFinal)));
         }

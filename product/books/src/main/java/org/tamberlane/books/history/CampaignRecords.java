@@ -53,6 +53,18 @@ public final class CampaignRecords {
         }
     }
 
+    /** For the thread that owns the books. Null if the campaign has not had that day, or it is not in the history. */
+    public @Nullable FinalDay recall(History history, LocalDate date) {
+        HistoryLog log = history.recalling();
+        for (long address : days.find(log, history.firstShown(), date, date, true)) {
+            FinalDay day = Chain.readRecord(log, address, FinalDay::read);
+            if (day.date().equals(date)) {
+                return day;
+            }
+        }
+        return null;
+    }
+
     /**
      * @param changesAreInOrder false if the time may have been taken back
      * @param recentDays those that are not yet in the log, oldest first

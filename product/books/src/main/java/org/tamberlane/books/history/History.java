@@ -68,6 +68,21 @@ public final class History {
         return log;
     }
 
+    /** The log as the thread that owns the books must read it. */
+    HistoryLog recalling() {
+        return new HistoryLog() {
+            @Override
+            public void append(long address, byte[] record) {
+                log.append(address, record);
+            }
+
+            @Override
+            public byte[] read(long address) {
+                return log.recall(address);
+            }
+        };
+    }
+
     /** The records before this address have expired. */
     public long firstShown() {
         return firstShown;

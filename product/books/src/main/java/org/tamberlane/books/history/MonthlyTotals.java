@@ -123,17 +123,17 @@ public final class MonthlyTotals {
         Totals all = day.totalsByExchange().values().stream().reduce(Totals.NONE, Totals::plus);
         add(
                 day.date(),
-                MonthSpend.of(key, day.budgetNanoUsd(), all, day.refused())
+                MonthSpend.of(key, day.budgetNanoUsd(), all, day.chargedEarlierNanoUsd(), day.refused())
                         .under(day.date(), groupBudgets.apply(day.date())));
         day.totalsByExchange()
                 .forEach((exchange, totals) -> add(
                         day.date(),
-                        MonthSpend.of(new MonthSpend.Key(advertiser, true, exchange), 0, totals, Refused.NONE)));
+                        MonthSpend.of(new MonthSpend.Key(advertiser, true, exchange), 0, totals, 0, Refused.NONE)));
         for (int later = 1; later <= Math.min(day.emptyDaysAfter(), MOST_EMPTY_DAYS); later++) {
             LocalDate date = day.date().plusDays(later);
             add(
                     date,
-                    MonthSpend.of(key, day.budgetNanoUsd(), Totals.NONE, Refused.NONE)
+                    MonthSpend.of(key, day.budgetNanoUsd(), Totals.NONE, 0, Refused.NONE)
                             .under(date, groupBudgets.apply(date)));
         }
     }

@@ -9,6 +9,8 @@ import java.util.SortedMap;
  * @param budgetNanoUsd what was asked for
  * @param heldNanoUsd leased out, or bid and awaiting an outcome
  * @param heldLongNanoUsd the part of that which is for billing windows longer than the win window
+ * @param chargedEarlierNanoUsd the part of what it is charged that earlier, final days' budgets have paid, less what they
+ *     were refunded
  * @param isFinal whether the day can no longer change
  */
 public record DaySpend(
@@ -19,6 +21,7 @@ public record DaySpend(
         long heldNanoUsd,
         long heldLongNanoUsd,
         SortedMap<String, Totals> totalsByExchange,
+        long chargedEarlierNanoUsd,
         Refused refused,
         boolean isFinal) {
 
@@ -28,7 +31,12 @@ public record DaySpend(
 
     /** The limit in force. After a cut below committed money, it follows that money down to the budget. */
     public long limitNanoUsd() {
-        return Math.max(budgetNanoUsd, totals().chargedNanoUsd() + heldNanoUsd);
+        return Math.max(budgetNanoUsd, committedNanoUsd());
+    }
+
+    /** What is charged or held against its own budget. */
+    public long committedNanoUsd() {
+        return totals().chargedNanoUsd() - chargedEarlierNanoUsd + heldNanoUsd;
     }
 
     /** Whether it has neither budget nor money, as a deleted campaign's days have not. */

@@ -19,7 +19,10 @@ public record GroupDays(Map<Long, Integer> daysByBudget, BigInteger budget, BigI
 
     static GroupDays of(LocalDate date, long groupsBudget, MonthSpend day) {
         return new GroupDays(
-                Map.of(groupsBudget, 1 << (date.getDayOfMonth() - 1)), day.budget(), day.limit(), day.charged());
+                Map.of(groupsBudget, 1 << (date.getDayOfMonth() - 1)),
+                day.budget(),
+                day.limit(),
+                day.charged().subtract(day.chargedEarlier()));
     }
 
     GroupDays plus(GroupDays other) {

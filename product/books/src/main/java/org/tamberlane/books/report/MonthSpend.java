@@ -5,6 +5,7 @@ import java.time.LocalDate;
 import java.util.Comparator;
 import java.util.Map;
 import org.tamberlane.campaign.GroupId;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -22,7 +23,11 @@ public record MonthSpend(
         BigInteger refused,
         BigInteger refusedEarlier,
         GroupDays ofOrder,
-        GroupDays ofAdvertiser) {
+        GroupDays ofAdvertiser,
+        BigInteger chargedEarlier) {
+    private static final Tag<BigInteger> CHARGED_EARLIER =
+            new Tag<>(1, BigInteger.ZERO, WireWriter::wideAmount, WireReader::wideAmount);
+
     /** @param name of the exchange, or else of the order, or empty for campaigns that have none */
     public record Key(String advertiser, boolean isExchange, String name) {
         public static final Comparator<Key> ORDER = Comparator.comparing(Key::advertiser)
@@ -30,18 +35,19 @@ public record MonthSpend(
                 .thenComparing(Key::name);
     }
 
-    public static MonthSpend of(Key key, long budget, Totals totals, Refused refused) {
+    public static MonthSpend of(Key key, long budget, Totals totals, long chargedEarlier, Refused refused) {
         long charged = totals.chargedNanoUsd();
         return new MonthSpend(
                 key,
                 BigInteger.valueOf(budget),
-                BigInteger.valueOf(Math.max(budget, charged)),
+                BigInteger.valueOf(Math.max(budget, charged - chargedEarlier)),
                 BigInteger.valueOf(charged),
                 totals.minus(new Totals(charged, 0, 0, 0, 0, 0)),
                 BigInteger.valueOf(refused.nanoUsd()),
                 BigInteger.valueOf(refused.earlierNanoUsd()),
                 GroupDays.NONE,
-                GroupDays.NONE);
+                GroupDays.NONE,
+                BigInteger.valueOf(chargedEarlier));
     }
 
     /** The spend of one day, under the daily budgets that its groups had then. */
@@ -57,7 +63,8 @@ public record MonthSpend(
                 refused,
                 refusedEarlier,
                 order == null || key.name.isEmpty() ? GroupDays.NONE : GroupDays.of(date, order, this),
-                advertiser == null ? GroupDays.NONE : GroupDays.of(date, advertiser, this));
+                advertiser == null ? GroupDays.NONE : GroupDays.of(date, advertiser, this),
+                chargedEarlier);
     }
 
     public MonthSpend plus(MonthSpend other) {
@@ -70,7 +77,8 @@ public record MonthSpend(
                 refused.add(other.refused),
                 refusedEarlier.add(other.refusedEarlier),
                 ofOrder.plus(other.ofOrder),
-                ofAdvertiser.plus(other.ofAdvertiser));
+                ofAdvertiser.plus(other.ofAdvertiser),
+                chargedEarlier.add(other.chargedEarlier));
     }
 
     public static void write(WireWriter out, MonthSpend spend) {
@@ -84,6 +92,7 @@ public record MonthSpend(
             spend.ofOrder.write(out);
             spend.ofAdvertiser.write(out);
         }
+        out.tagged(CHARGED_EARLIER, spend.chargedEarlier);
     }
 
     public static MonthSpend read(WireReader in) {
@@ -96,6 +105,7 @@ public record MonthSpend(
                 in.wideAmount(),
                 in.wideAmount(),
                 in.more() ? GroupDays.read(in) : GroupDays.NONE,
-                in.more() ? GroupDays.read(in) : GroupDays.NONE);
+                in.more() ? GroupDays.read(in) : GroupDays.NONE,
+                in.tagged(CHARGED_EARLIER));
     }
 }

@@ -2,5 +2,5 @@ package org.tamberlane.books.report;
 
 import java.time.LocalDate;
 
-/** How many win notices of one exchange came past the horizon on one UTC date. A repeat counts again. */
+/** How many wins of one exchange were first refused on one UTC date, and are not on record. */
 public record Refusals(LocalDate day, String exchange, long notices) {}

@@ -14,7 +14,7 @@ import java.util.SortedMap;
  * @param freeNanoUsd what the daily and total budgets still allow to be granted
  * @param spentByWriteOffs whether late write-offs leave a budget too little for a bid, whatever held money returns
  * @param limitedByOtherDates whether nothing is free because a restore lost a move to a time zone that is on a later date
- * @param refusedNotices win notices that came past the horizon, over all days
+ * @param refusedNotices its wins that were refused as past the horizon, over all days
  */
 public record Standing(
         int number,

@@ -22,6 +22,8 @@ public final class Budget {
 
     final UnspentBudgets unspent = new UnspentBudgets();
 
+    LaterCharges later = LaterCharges.NONE;
+
     Budget(CampaignBook book, Timeline timeline) {
         this.book = book;
         this.timeline = timeline;
@@ -145,7 +147,7 @@ public final class Budget {
     /** Takes from what a final day left of its budget and its groups'. Returns false if that is too little, or not known. */
     boolean takeUnspent(int epochDay, long nanoUsd) {
         noteUnspent(book.day(epochDay));
-        if (!groupsOfRefusals().stream().allMatch(group -> group.hasUnspent(epochDay, nanoUsd))
+        if (!groupsOfRefusals().stream().allMatch(group -> group.hasUnspent(epochDay, nanoUsd, true))
                 || !unspent.take(epochDay, nanoUsd)) {
             return false;
         }
@@ -163,8 +165,24 @@ public final class Budget {
         return timeline.format() >= Format.HARD_GROUPS ? book.groups() : List.of();
     }
 
-    /** Takes back some of what final days were charged. Returns false if they were not charged that much. */
-    boolean refundFinal(long nanoUsd) {
+    /** What a day has been charged since it became final, which its own line does not show. */
+    public long chargedLaterNanoUsd(int epochDay) {
+        return later.nanoUsd(epochDay);
+    }
+
+    /** For {@link FinalDays}, which checks the budgets. A negative amount is a refund. */
+    void chargeFinal(int epochDay, long nanoUsd) {
+        book.beforeChange();
+        sums.rows.add(row, Sums.LIFETIME_CHARGED, nanoUsd);
+        if (nanoUsd != 0 && timeline.format() >= Format.FINAL_DAYS_PAY && book.changeableDay(epochDay) == null) {
+            later = later.plus(epochDay, nanoUsd);
+            giveBackUnspent(epochDay, -nanoUsd);
+        }
+        book.membership.recount();
+    }
+
+    /** Takes back some of what a final day was charged. Returns false if final days were not charged that much. */
+    boolean refundFinal(int epochDay, long nanoUsd) {
         long ofOpenDays = book.days.all().stream()
                 .filter(day -> !day.isFinal(timeline.oldestStampMillis()))
                 .mapToLong(Day::chargedNanoUsd)
@@ -172,9 +190,7 @@ public final class Budget {
         if (nanoUsd > 0 && nanoUsd > lifetimeChargedNanoUsd() - ofOpenDays) {
             return false;
         }
-        book.beforeChange();
-        sums.rows.add(row, Sums.LIFETIME_CHARGED, -nanoUsd);
-        book.membership.recount();
+        chargeFinal(epochDay, -nanoUsd);
         return true;
     }
 

@@ -315,14 +315,24 @@ public final class CampaignBook extends Page {
                         return;
                     }
                     var ended = new FinalDay(
-                            day.date(), day.budgetNanoUsd(), day.totalsByExchange(), day.refused(), skipped);
+                            day.date(),
+                            day.budgetNanoUsd(),
+                            day.totalsByExchange(),
+                            day.refused(),
+                            skipped,
+                            day.chargedEarlierNanoUsd);
                     records.add(history, timeline.format(), number(), ended);
                     if (skipped > 0 && Days.mayFollowLeap(day.epochDay() + 1, zone(), timeline)) {
                         skip = new Skip(day.epochDay(), day.budgetNanoUsd());
                         addTo(
                                 months,
                                 new FinalDay(
-                                        day.date(), day.budgetNanoUsd(), day.totalsByExchange(), day.refused(), 0));
+                                        day.date(),
+                                        day.budgetNanoUsd(),
+                                        day.totalsByExchange(),
+                                        day.refused(),
+                                        0,
+                                        day.chargedEarlierNanoUsd));
                     } else if (timeline.format() >= Format.MONTHLY_TOTALS) {
                         addTo(months, ended);
                     }

@@ -3,12 +3,14 @@ package org.tamberlane.books.state;
 import java.util.Objects;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Listing;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
 /** The bytes of a {@link CampaignBook} in a snapshot. */
 final class CampaignPage {
     private static final CampaignBook.Skip NO_SKIP = new CampaignBook.Skip(Integer.MAX_VALUE, 0);
+    private static final Tag<LaterCharges> LATER_CHARGES = LaterCharges.tag(1);
 
     private CampaignPage() {}
 
@@ -35,6 +37,7 @@ final class CampaignPage {
         CampaignBook.Skip skip = Objects.requireNonNullElse(book.skip, NO_SKIP);
         out.flag(book.deleted).number(book.firstDayInOrder);
         out.number(skip.afterEpochDay()).number(skip.budgetNanoUsd());
+        out.tagged(LATER_CHARGES, budget.later);
     }
 
     static CampaignBook read(WireReader in, Timeline timeline, Zones zones, Accounts table, Leases leases) {
@@ -71,6 +74,7 @@ final class CampaignPage {
         book.firstDayInOrder = in.more() ? in.index() : 0;
         CampaignBook.Skip skip = in.more() ? new CampaignBook.Skip(in.index(), in.amount()) : NO_SKIP;
         book.skip = skip.equals(NO_SKIP) ? null : skip;
+        book.budget.later = in.tagged(LATER_CHARGES);
         return book;
     }
 }

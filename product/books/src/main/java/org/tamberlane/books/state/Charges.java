@@ -1,5 +1,6 @@
 package org.tamberlane.books.state;
 
+import java.util.function.LongPredicate;
 import org.tamberlane.books.released.UnkeptCorrections;
 import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.books.wins.Stated;
@@ -153,20 +154,27 @@ final class Charges {
 
     /**
      * Takes a further notice of a win that no open day may pay for, as its own is final or it may be a repeat. What a
-     * price adds is written off, and what it takes off a charge goes back to the total budget.
+     * price adds is paid from what its final day left if that covers it all, or else written off. What it takes off a charge
+     * goes back to that day and the total budget.
      *
      * @param day the one that shows the difference
+     * @param chargeFinal charges an amount to the bid's final day, and says whether it could
      */
-    RecordedWin correctUnpaid(RecordedWin before, NoticeFields notice, CampaignBook book, Day day) {
+    RecordedWin correctUnpaid(
+            RecordedWin before, NoticeFields notice, CampaignBook book, Day day, LongPredicate chargeFinal) {
         if (!before.isRepricedBy(notice, timeline.format())) {
             return before;
         }
-        long charged = Math.min(before.chargedNanoUsd(), RecordedWin.priceNanoUsd(notice));
+        long price = RecordedWin.priceNanoUsd(notice);
+        if (price > before.chargedNanoUsd() && chargeFinal.test(price - before.chargedNanoUsd())) {
+            return RecordedWin.of(notice, day.epochDay(), price, before.timing());
+        }
+        long charged = Math.min(before.chargedNanoUsd(), price);
         RecordedWin same = RecordedWin.of(notice, before.day(), charged, before.timing());
         if (same.totals().equals(before.totals())) {
             return same;
         }
-        return book.budget.refundFinal(before.chargedNanoUsd() - charged)
+        return book.budget.refundFinal(notice.day(), before.chargedNanoUsd() - charged)
                 ? RecordedWin.of(notice, day.epochDay(), charged, before.timing())
                 : before;
     }

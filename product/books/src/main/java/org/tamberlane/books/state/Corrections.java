@@ -1,6 +1,7 @@
 package org.tamberlane.books.state;
 
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.books.wins.WinSink;
@@ -12,9 +13,12 @@ final class Corrections {
     private final KnownWins known;
     private final BidSet lost;
     private final Charges charges;
+    private final FinalDays finalDays;
     private final WinTotals totals;
 
-    Corrections(Timeline timeline, KnownWins known, BidSet lost, Charges charges, WinTotals totals) {
+    Corrections(
+            Timeline timeline, KnownWins known, BidSet lost, Charges charges, FinalDays finalDays, WinTotals totals) {
+        this.finalDays = finalDays;
         this.timeline = timeline;
         this.known = known;
         this.lost = lost;
@@ -55,7 +59,9 @@ final class Corrections {
         RecordedWin after = before;
         boolean keeps = false;
         if (unpaid) {
-            after = charges.correctUnpaid(before, notice, book, day);
+            boolean surelyOnce = !state.doubtful() && known.isCompleteFor(notice);
+            LongPredicate chargeFinal = more -> surelyOnce && finalDays.charge(book, notice.day(), more);
+            after = charges.correctUnpaid(before, notice, book, day, chargeFinal);
         } else if (totals.shows(day, before, notice)) {
             Charges.Corrected corrected = charges.correct(
                     before, state.keeps(), known.isCompleteFor(notice), notice, lost.contains(notice), book, day);

@@ -6,9 +6,11 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.books.command.Zone;
+import org.tamberlane.books.report.DaySpend;
 import org.tamberlane.books.report.Refused;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -22,6 +24,8 @@ public final class Day {
     /** Twice the largest budget, so that the sum of two does not overflow. */
     static final long MOST_WRITE_OFFS_NANO_USD = 2_000_000_000_000_000_000L;
 
+    private static final Tag<Long> CHARGED_EARLIER = Tag.ofLong(1);
+
     private final int epochDay;
     private final long startMillis;
     private final Sums sums;
@@ -33,6 +37,9 @@ public final class Day {
 
     /** What corrections took back from wins that this day does not pay for. Reports subtract it, and its budget does not. */
     final ExchangeTotals credits = new ExchangeTotals();
+
+    /** See {@link DaySpend#chargedEarlierNanoUsd}. */
+    long chargedEarlierNanoUsd;
 
     private Refused refused = Refused.NONE;
     private long doubtedNanoUsd;
@@ -180,6 +187,10 @@ public final class Day {
         return lastLongStampMillis;
     }
 
+    public long chargedEarlierNanoUsd() {
+        return chargedEarlierNanoUsd;
+    }
+
     public Refused refused() {
         return refused;
     }
@@ -298,6 +309,7 @@ public final class Day {
         refused.write(out);
         out.number(0).number(0).optional(unsettled, (item, each) -> each.write(item));
         out.number(lastLongStampMillis).number(keptLongNanoUsd).number(doubtedNanoUsd);
+        out.tagged(CHARGED_EARLIER, chargedEarlierNanoUsd);
     }
 
     static Day read(WireReader in, Sums sums) {
@@ -334,6 +346,7 @@ public final class Day {
             day.keptLongNanoUsd = in.amount();
             day.addDoubted(in.more() ? in.amount() : 0);
         }
+        day.chargedEarlierNanoUsd = in.tagged(CHARGED_EARLIER);
         return day;
     }
 }

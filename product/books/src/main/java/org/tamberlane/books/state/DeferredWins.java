@@ -60,9 +60,7 @@ public final class DeferredWins extends Page {
      * @param unheldNanoUsd what it would be charged from free money
      */
     boolean defer(NoticeFields notice, CampaignBook book, int epochDay, long unheldNanoUsd) {
-        if (concluded != null
-                && concluded.epochDay == epochDay
-                && !book.membership.isContested(epochDay, unheldNanoUsd)) {
+        if (isConcluding(epochDay) && !book.membership.isContested(epochDay, unheldNanoUsd)) {
             return false;
         }
         if (wins.size() < MOST_WINS
@@ -75,6 +73,11 @@ public final class DeferredWins extends Page {
             add(new Win(notice.notice(), epochDay, newest));
         }
         return true;
+    }
+
+    /** Whether a round has decided the win that is on offer, for this day's budgets. */
+    boolean isConcluding(int epochDay) {
+        return concluded != null && concluded.epochDay == epochDay;
     }
 
     /** Offers the books each win that this round allowed for in all its groups. */

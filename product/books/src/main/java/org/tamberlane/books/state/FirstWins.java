@@ -15,6 +15,7 @@ final class FirstWins {
     private final LossTrust trust;
     private final Charges charges;
     private final RefusedBills refusedBills;
+    private final FinalDays finalDays;
     private final WinTotals totals;
 
     FirstWins(
@@ -24,7 +25,9 @@ final class FirstWins {
             LossTrust trust,
             Charges charges,
             RefusedBills refusedBills,
+            FinalDays finalDays,
             WinTotals totals) {
+        this.finalDays = finalDays;
         this.timeline = timeline;
         this.known = known;
         this.lost = lost;
@@ -35,7 +38,7 @@ final class FirstWins {
     }
 
     /**
-     * A final day can't change, so its win is written off today. Nor is one charged that a {@link Finding} left in doubt.
+     * A final day can't change, so its win goes on today's line. One that a {@link Finding} left in doubt is not charged.
      *
      * @param ofBid null if that day is final
      */
@@ -46,9 +49,15 @@ final class FirstWins {
             timeline.sources.won(notice.source());
         }
         book.beforeChange();
-        RecordedWin win = ofBid != null && surelyNew
-                ? charges.charge(notice, lost.contains(notice), book, day)
-                : RecordedWin.of(notice, day.epochDay(), 0, Timing.AFTER_WINDOW);
+        RecordedWin win;
+        if (ofBid != null && surelyNew) {
+            win = charges.charge(notice, lost.contains(notice), book, day);
+        } else {
+            long price = RecordedWin.priceNanoUsd(notice);
+            boolean isPaid = surelyNew && finalDays.charge(book, notice.day(), price);
+            win = RecordedWin.of(notice, day.epochDay(), isPaid ? price : 0, Timing.AFTER_WINDOW);
+            day.chargedEarlierNanoUsd += win.chargedNanoUsd();
+        }
         if (notice.stampMillis() < timeline.oldestStampMillis() || wasRefused || win.isCorrectable()) {
             known.put(notice, WinState.of(win, win.timing() == Timing.IN_WINDOW, !surelyNew));
         }

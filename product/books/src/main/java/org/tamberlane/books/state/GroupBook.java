@@ -224,9 +224,9 @@ public final class GroupBook extends Page {
     }
 
     /** Whether a past day is known to have left this much of the share. */
-    boolean hasUnspent(int epochDay, long nanoUsd) {
+    boolean hasUnspent(int epochDay, long nanoUsd, boolean countsWriteOffs) {
         return budgetNanoUsd(epochDay) == UNLIMITED
-                || (epochDay >= today() - KEPT_DAYS && nanoUsd <= leftNanoUsd(epochDay, true));
+                || (epochDay >= today() - KEPT_DAYS && nanoUsd <= leftNanoUsd(epochDay, countsWriteOffs));
     }
 
     /** Whether a round could be due, which is far cheaper to tell than the {@link #balance}. */

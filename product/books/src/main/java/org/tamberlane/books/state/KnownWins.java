@@ -18,6 +18,8 @@ import org.tamberlane.escrow.wire.WireWriter;
  * archive at the horizon. One that a further notice could change, or that came past the horizon, has a note there.
  */
 final class KnownWins {
+    static final long NOT_REFUSED = -1;
+
     private final Timeline timeline;
     private final BidSet won;
 
@@ -89,6 +91,33 @@ final class KnownWins {
 
     void putRefused(NoticeFields bid, RecordedWin win) {
         note(bid, new WinState(win, false, false).write(note.clear().number(WinState.AS_REFUSED)));
+    }
+
+    /**
+     * The UTC day on which the bid's win was counted as refused, or {@link #NOT_REFUSED}.
+     *
+     * @param isOurs whether these books have its epoch and campaign
+     */
+    long dayOfRefusal(NoticeFields bid, boolean isOurs) {
+        WireReader last = archive.noteOn(minuteOfRefusal(bid, isOurs), keyOfRefusal(bid));
+        return last == null ? NOT_REFUSED : last.difference();
+    }
+
+    void putDayOfRefusal(NoticeFields bid, boolean isOurs, long utcDay) {
+        archive.note(
+                minuteOfRefusal(bid, isOurs),
+                keyOfRefusal(bid),
+                note.clear().difference(utcDay).toBytes());
+    }
+
+    /** Other books' stamps say nothing of our time, and would make the archive expire our own wins of that day early. */
+    private static long minuteOfRefusal(NoticeFields bid, boolean isOurs) {
+        return isOurs ? bid.stampMillis() / BidSet.MINUTE_MILLIS : 0;
+    }
+
+    /** No bid has a negative thread, so it is no win's key. Other books use the same lease numbers, but another epoch. */
+    private static BidKey keyOfRefusal(NoticeFields bid) {
+        return new BidKey(bid.lease() ^ bid.epoch(), ~bid.thread(), bid.number());
     }
 
     /** As {@link #put}, for a win that was on record. */

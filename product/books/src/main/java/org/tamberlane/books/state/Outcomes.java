@@ -32,6 +32,7 @@ final class Outcomes {
     private final FirstWins firstWins;
     private final UnarchivedWins unarchived;
     private final RefusedBills refusedBills;
+    private final FinalDays finalDays;
     private final Timeline timeline;
     private final CampaignTable campaigns;
     private final Charges charges;
@@ -45,11 +46,12 @@ final class Outcomes {
         this.campaigns = campaigns;
         this.charges = charges;
         this.claimants = claimants;
+        finalDays = new FinalDays(timeline, history);
         totals = new WinTotals(timeline);
-        refused = new RefusedNotices(timeline, totals);
-        corrections = new Corrections(timeline, known, lost, charges, totals);
+        refused = new RefusedNotices(timeline, known, totals);
+        corrections = new Corrections(timeline, known, lost, charges, finalDays, totals);
         restoreWriteOffs = new RestoreWriteOffs(timeline, history, campaigns, known, totals);
-        firstWins = new FirstWins(timeline, known, lost, trust, charges, refusedBills, totals);
+        firstWins = new FirstWins(timeline, known, lost, trust, charges, refusedBills, finalDays, totals);
         unarchived = new UnarchivedWins(timeline, won, lost, correctable, recent, charges, totals);
     }
 
@@ -95,7 +97,7 @@ final class Outcomes {
         boolean dayIsOver =
                 day == null && !(Windows.isLong(notice.generation()) && timeline.restoreWait.hasReleased(notice));
         boolean tooOld = pastHorizon || dayIsOver || timeline.restoreWait.isPastHorizon(notice);
-        boolean isRefused = tooOld && !isOwedRecord(notice);
+        boolean isRefused = tooOld && !isOwedRecord(notice) && !(book != null && isRepeat(notice));
         if (book != null && campaigns.groups.defersWins() && defers(notice, book, day, isRefused)) {
             return Receipt.DEFERRED;
         }
@@ -104,9 +106,12 @@ final class Outcomes {
             if (book != null) {
                 refusedBills.add(notice, book, day);
             }
-            return Receipt.GONE;
+            return book != null && timeline.format() >= Format.REFUSED_WINS ? Receipt.GONE : Receipt.REFUSED;
         }
         if (notice.isForwarded()) {
+            refused.withdrawArrival(notice, book);
+        }
+        if (refusedBills.concerns(notice)) {
             refused.withdraw(notice, book);
         }
         if (!winsLast()) {
@@ -122,6 +127,23 @@ final class Outcomes {
     /** Whether the notice has joined the {@link DeferredWins}, as it would add to a bill that the other shards don't allow for. */
     private boolean defers(NoticeFields notice, CampaignBook book, @Nullable Day ofBid, boolean isRefused) {
         int epochDay = (ofBid == null ? book.today() : ofBid).epochDay();
+        if (ofBid == null && !isRefused && !campaigns.groups.deferred().isConcluding(epochDay)) {
+            // Its final day pays if it can, perhaps with other shards' shares. Only what is left over counts today.
+            long price = Math.min(unheldNanoUsd(notice, null, false), RecordedWin.priceNanoUsd(notice));
+            if (finalDays.ownBudgetsCover(book, notice.day(), price)) {
+                if (defersOn(notice.day(), notice, book, null, false)) {
+                    return true;
+                }
+                if (notice.kind() != Notice.Kind.UNPRICED_WIN && FinalDays.groupsCover(book, notice.day(), price)) {
+                    return false;
+                }
+            }
+        }
+        return defersOn(epochDay, notice, book, ofBid, isRefused);
+    }
+
+    private boolean defersOn(
+            int epochDay, NoticeFields notice, CampaignBook book, @Nullable Day ofBid, boolean isRefused) {
         if (book.membership.sharesCover(epochDay, DeferredWins.countedNanoUsd(notice))) {
             return false;
         }
@@ -208,6 +230,11 @@ final class Outcomes {
 
     private boolean winsLast() {
         return timeline.format() >= Format.LASTING_WINS;
+    }
+
+    /** Whether its win is on record, so that its age does not matter. */
+    private boolean isRepeat(NoticeFields notice) {
+        return timeline.format() >= Format.REFUSED_WINS && known.get(notice) != null;
     }
 
     /** Whether a bidder took the win before the horizon, as far as it knew, and has kept it since. */

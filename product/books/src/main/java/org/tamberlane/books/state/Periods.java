@@ -124,7 +124,7 @@ final class Periods {
                 }
             }
             while (!accountsBySecondClosing.isEmpty()
-                    && accountsBySecondClosing.firstLongKey() <= timeline.ledgerMillis()) {
+                    && accountsBySecondClosing.firstLongKey() <= timeline.secondClosedMillis()) {
                 close(accountsBySecondClosing.remove(accountsBySecondClosing.firstLongKey()));
             }
         }
@@ -150,7 +150,7 @@ final class Periods {
     private void awaitSecondClosing(IntArrayList due, long period) {
         for (int i = 0; i < due.size() && period >= timeline.firstOpenPeriod(); i++) {
             long closingMillis = timeline.shortenings.closingMillis(accounts.generation(due.getInt(i)), period);
-            if (closingMillis > timeline.ledgerMillis()) {
+            if (closingMillis > timeline.secondClosedMillis()) {
                 accountsBySecondClosing
                         .computeIfAbsent(closingMillis, _ -> new IntArrayList())
                         .add(due.getInt(i));

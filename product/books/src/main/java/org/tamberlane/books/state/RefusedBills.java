@@ -80,7 +80,8 @@ final class RefusedBills {
         return before != null;
     }
 
-    private boolean concerns(NoticeFields notice) {
+    /** Whether its bid is old enough to have been refused. */
+    boolean concerns(NoticeFields notice) {
         return (notice.stampMillis() < timeline.oldestStampMillis() || timeline.restoreWait.countsRefusalOf(notice))
                 && timeline.format() >= Format.REFUSED_BILLS;
     }

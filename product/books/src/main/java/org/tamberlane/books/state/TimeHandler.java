@@ -137,7 +137,7 @@ final class TimeHandler {
 
     private void configure(BooksSettings changed, boolean bidsAreOpen) {
         long windowMillis = timeline.settings().winWindowMillis();
-        timeline.configure(changed, bidsAreOpen || timeline.shortenings.awaitClosing(timeline.ledgerMillis()));
+        timeline.configure(changed, bidsAreOpen || timeline.shortenings.awaitClosing(timeline.secondClosedMillis()));
         if (timeline.settings().winWindowMillis() < windowMillis && timeline.format() >= Format.LONG_BIDS_KEEP_WINDOW) {
             long lastBidMillis = Math.max(timeline.stampMillis(), timeline.windowFromMillis() - 1);
             timeline.shortenings.add(windowMillis, lastBidMillis, lastLongPeriod(lastBidMillis));
@@ -173,6 +173,7 @@ final class TimeHandler {
         }
         ClosedPeriods before = timeline.closedPeriods();
         long period = Timeline.periodOf(timeline.ledgerMillis());
+        long secondClosedMillis = timeline.secondClosedMillis();
         timeline.advance(millis, leases.watermarks, awaitsBroker);
         leases.expireOverdue(claimants.silent);
         boolean claimsMayHaveEnded = claimants.forgetExpired(millis);
@@ -180,7 +181,7 @@ final class TimeHandler {
         LongList closings = timeline.closedPeriods().endsOfRunsSince(before);
         closings.forEach(claimants::noteClosing);
         LongList secondClosings =
-                timeline.shortenings.closingsBetween(timeline.ledgerMillis() - millis, timeline.ledgerMillis());
+                timeline.shortenings.closingsBetween(secondClosedMillis, timeline.secondClosedMillis());
         secondClosings.forEach(claimants::noteSecondClosing);
         boolean periodBegan = Timeline.periodOf(timeline.ledgerMillis()) != period;
         boolean reviewsClaims = periodBegan || !closings.isEmpty() || !secondClosings.isEmpty() || claimsMayHaveEnded;

@@ -79,7 +79,11 @@ final class WinArchive {
     /** The bid's last note. */
     @Nullable
     WireReader noteOn(NoticeFields bid) {
-        long minute = bid.stampMillis() / BidSet.MINUTE_MILLIS;
+        return noteOn(bid.stampMillis() / BidSet.MINUTE_MILLIS, BidKey.of(bid));
+    }
+
+    @Nullable
+    WireReader noteOn(long minute, BidKey bid) {
         SectionKey key = notesKey(bid.lease(), bid.thread(), bid.number());
         Minute inMemory = unstored.get(minute);
         Section section = inMemory == null ? null : inMemory.sections.get(key);

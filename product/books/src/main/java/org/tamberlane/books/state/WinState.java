@@ -6,6 +6,7 @@ import org.tamberlane.books.wins.Stated;
 import org.tamberlane.books.wins.WinRow.Timing;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.message.StatedPrice;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -35,6 +36,7 @@ record WinState(@Nullable RecordedWin win, boolean keeps, boolean doubtful) {
     private static final int UNPRICED = 16;
     private static final int TIMING_SHIFT = 5;
     private static final int STATED = 256;
+    private static final int PRICED = 512;
     private static final Timing[] TIMINGS = Timing.values();
 
     static WinState of(RecordedWin win, boolean keeps, boolean doubtful) {
@@ -78,13 +80,17 @@ record WinState(@Nullable RecordedWin win, boolean keeps, boolean doubtful) {
                 | (allCharged ? 0 : NOT_ALL_CHARGED)
                 | (win.lacksMultiplier() ? LACKS_MULTIPLIER : 0)
                 | (win.unpriced() ? UNPRICED : 0)
-                | (win.stated().isAnything() ? STATED : 0)
+                | (win.stated().hasFigures() ? STATED : 0)
+                | (win.stated().price().exists() ? PRICED : 0)
                 | (win.timing().ordinal() << TIMING_SHIFT);
         out.number(IN_FULL + bits).number(win.day()).money(win.costNanoUsd());
         if (!allCharged) {
             out.money(win.chargedNanoUsd()).money(win.aboveBidNanoUsd());
         }
-        return win.stated().isAnything() ? win.stated().write(out) : out;
+        if (win.stated().hasFigures()) {
+            win.stated().writeFigures(out);
+        }
+        return win.stated().price().exists() ? win.stated().price().write(out) : out;
     }
 
     /** Null for a bid that is not on record. */
@@ -116,9 +122,14 @@ record WinState(@Nullable RecordedWin win, boolean keeps, boolean doubtful) {
                 cost,
                 allCharged ? cost : in.money(),
                 allCharged ? 0 : in.money(),
-                TIMINGS[(bits & ~STATED) >> TIMING_SHIFT],
+                TIMINGS[(bits & ~(STATED | PRICED)) >> TIMING_SHIFT],
                 (bits & UNPRICED) == 0 ? priced : Notice.Kind.UNPRICED_WIN,
-                (bits & STATED) == 0 ? Stated.NOTHING : Stated.read(in));
+                readStated(bits, in));
         return new WinState(win, (bits & KEEPS) != 0, (bits & DOUBTFUL) != 0);
+    }
+
+    private static Stated readStated(int bits, WireReader in) {
+        Stated figures = (bits & STATED) == 0 ? Stated.NOTHING : Stated.readFigures(in);
+        return (bits & PRICED) == 0 ? figures : figures.at(StatedPrice.read(in));
     }
 }

@@ -90,7 +90,11 @@ final class WinTotals {
             return;
         }
         Totals change = after.totals().minus(before.totals());
-        Totals more = unpaid ? change.newWriteOffs() : change;
+        Totals more = change;
+        if (unpaid) {
+            more = change.newWriteOffs().plus(new Totals(Math.max(0, change.chargedNanoUsd()), 0, 0, 0, 0, 0));
+            day.chargedEarlierNanoUsd += timeline.format() >= Format.FINAL_DAYS_PAY ? change.chargedNanoUsd() : 0;
+        }
         String exchange = countedUnder(notice, day);
         if (!more.equals(change)) {
             day.credits.add(exchange, more.minus(change));

@@ -3,10 +3,13 @@ package org.tamberlane.books.wins;
 import java.math.BigInteger;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.books.wins.WinRow.Timing;
+import org.tamberlane.campaign.Conversion;
 import org.tamberlane.campaign.Rates;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.message.StatedPrice;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -26,6 +29,7 @@ public record RecordedWin(
         Notice.Kind basis,
         Stated stated) {
     private static final Timing[] TIMINGS = Timing.values();
+    private static final Tag<StatedPrice> PRICE = StatedPrice.tag(1);
 
     public RecordedWin(
             int day, long costNanoUsd, long chargedNanoUsd, long aboveBidNanoUsd, Timing timing, Notice.Kind basis) {
@@ -86,33 +90,56 @@ public record RecordedWin(
             return notice;
         }
         if (stated.millionths() > 0 && notice.statedMillionths() <= 0) {
-            return multiplied(notice, notice.kind(), notice.costNanoUsd(), notice.billedNanos(), stated.millionths());
+            return multiplied(
+                    notice,
+                    notice.kind(),
+                    notice.costNanoUsd(),
+                    notice.billedNanos(),
+                    notice.price(),
+                    stated.millionths());
         }
         boolean addsNoPrice = notice.kind() == Notice.Kind.UNPRICED_WIN || notice.costNanoUsd() == 0;
-        if (addsNoPrice && lacksMultiplier() && getsMultiplierFrom(notice)) {
-            return multiplied(notice, basis, costNanoUsd, stated.billedNanos(), notice.statedMillionths());
+        if (addsNoPrice && hasPrice() && getsMultiplierFrom(notice)) {
+            NoticeFields joined = multiplied(
+                    notice, basis, costNanoUsd, stated.billedNanos(), stated.price(), notice.statedMillionths());
+            boolean isLowerDoubt = unpriced() && notice.costNanoUsd() < joined.costNanoUsd();
+            return isLowerDoubt ? notice : joined;
         }
         return notice;
     }
 
-    /** The amounts are for the number of impressions that was reserved. */
+    /**
+     * The notice with a price that came without a multiplier, and a multiplier. Without a {@link StatedPrice} it scales the
+     * amounts, which are for the number of impressions that was reserved, and so rounds them a second time.
+     */
     private static NoticeFields multiplied(
-            NoticeFields notice, Notice.Kind kind, long nanoUsd, long billedNanos, long millionths) {
+            NoticeFields notice, Notice.Kind kind, long nanoUsd, long billedNanos, StatedPrice price, long millionths) {
         var whole = new NoticeFields(notice);
         whole.copy(notice);
         long reserved = notice.quantityMillionths();
-        return whole.setOutcome(
-                        kind, Rates.scaleUp(nanoUsd, millionths, reserved), notice.bidTimeMillis(), notice.timeMillis())
-                .setBilled(Rates.scaleUp(billedNanos, millionths, reserved))
-                .setStated(millionths);
+        long cost = Rates.scaleUp(nanoUsd, millionths, reserved);
+        long billed = Rates.scaleUp(billedNanos, millionths, reserved);
+        if (price.exists()) {
+            cost = Conversion.costNanos(price.cpmNanos(), millionths, price.ratePicoUsd());
+            billed = billedNanos == 0 ? 0 : Conversion.billNanos(price.cpmNanos(), millionths);
+        }
+        return whole.setOutcome(kind, cost, notice.bidTimeMillis(), notice.timeMillis())
+                .setBilled(billed)
+                .setStated(millionths)
+                .setPrice(price.cpmNanos(), price.ratePicoUsd());
+    }
+
+    /** Whether its cost is known to come from a price, be that doubted. */
+    private boolean hasPrice() {
+        return lacksMultiplier() || stated.price().exists();
     }
 
     private boolean getsMultiplierFrom(NoticeFields notice) {
-        // Another cost may hold a multiplier that was not kept, from before the upgrade.
+        // Any other cost may hold a multiplier that was not kept, from before format 8.
         boolean isAtWholeBid = unpriced()
                 && costNanoUsd == notice.reservedNanoUsd()
                 && notice.statedMillionths() != notice.quantityMillionths();
-        return (lacksMultiplier() || isAtWholeBid) && stated.millionths() == 0 && notice.statedMillionths() > 0;
+        return (hasPrice() || isAtWholeBid) && stated.millionths() == 0 && notice.statedMillionths() > 0;
     }
 
     /** Whether a notice says more of its cost. A price does so after a zero, even if neither has a multiplier. */
@@ -162,9 +189,10 @@ public record RecordedWin(
     public static void write(WireWriter out, RecordedWin win) {
         out.number(win.day).number(win.costNanoUsd).number(win.chargedNanoUsd).number(win.aboveBidNanoUsd);
         out.choice(win.timing).flag(win.unpriced()).flag(win.lacksMultiplier());
-        if (out.fills() || win.stated.isAnything()) {
-            win.stated.write(out);
+        if (out.fills() || win.stated.hasFigures()) {
+            win.stated.writeFigures(out);
         }
+        out.tagged(PRICE, win.stated.price());
     }
 
     public static RecordedWin read(WireReader in) {
@@ -175,7 +203,7 @@ public record RecordedWin(
                 in.amount(),
                 in.choice(TIMINGS),
                 readBasis(in),
-                in.more() ? Stated.read(in) : Stated.NOTHING);
+                (in.more() ? Stated.readFigures(in) : Stated.NOTHING).at(in.tagged(PRICE)));
     }
 
     private static Notice.Kind readBasis(WireReader in) {

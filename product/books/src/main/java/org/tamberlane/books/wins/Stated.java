@@ -2,6 +2,8 @@ package org.tamberlane.books.wins;
 
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.message.StatedPrice;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -10,25 +12,33 @@ import org.tamberlane.escrow.wire.WireWriter;
  *
  * @param millionths its multiplier
  * @param billedNanos its bill in a foreign currency
+ * @param price from {@link Format#STATED_PRICES} on. With it, a multiplier of zero means that the notice had none
  */
-public record Stated(long millionths, long billedNanos) {
-    public static final Stated NOTHING = new Stated(0, 0);
+public record Stated(long millionths, long billedNanos, StatedPrice price) {
+    public static final Stated NOTHING = new Stated(0, 0, StatedPrice.NONE);
 
     public static Stated by(NoticeFields notice) {
-        return notice.statedMillionths() == 0 || notice.kind() == Notice.Kind.WIN
-                ? NOTHING
-                : new Stated(Math.max(0, notice.statedMillionths()), notice.billedNanos());
+        if (notice.kind() == Notice.Kind.WIN
+                || (notice.statedMillionths() == 0 && !notice.price().exists())) {
+            return NOTHING;
+        }
+        return new Stated(Math.max(0, notice.statedMillionths()), notice.billedNanos(), notice.price());
     }
 
-    public boolean isAnything() {
+    public boolean hasFigures() {
         return millionths != 0 || billedNanos != 0;
     }
 
-    public WireWriter write(WireWriter out) {
+    /** Leaves out the price, which each record stores in its own way. */
+    public WireWriter writeFigures(WireWriter out) {
         return out.number(millionths).number(billedNanos);
     }
 
-    public static Stated read(WireReader in) {
-        return new Stated(in.amount(), in.amount());
+    public static Stated readFigures(WireReader in) {
+        return new Stated(in.amount(), in.amount(), StatedPrice.NONE);
+    }
+
+    public Stated at(StatedPrice other) {
+        return new Stated(millionths, billedNanos, other);
     }
 }

@@ -1,6 +1,7 @@
 package org.tamberlane.escrow.message;
 
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -12,6 +13,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param billedNanos for a {@link ForeignBid}, what the exchange bills in its own currency
  * @param statedMillionths the multiplier that the exchange stated, or {@link #NO_MULTIPLIER}. It is zero where the books
  *     have no use for it, and before {@link Format#STATED_MULTIPLIERS}.
+ * @param price absent unless the notice has a price and lacks the multiplier that its bid asked for, and before {@link Format#STATED_PRICES}
  */
 public record Notice(
         Kind kind,
@@ -20,10 +22,12 @@ public record Notice(
         long timeMillis,
         TakenBy takenBy,
         long billedNanos,
-        long statedMillionths) {
+        long statedMillionths,
+        StatedPrice price) {
     public static final long NO_MULTIPLIER = -1;
 
     private static final Kind[] KINDS = Kind.values();
+    private static final Tag<StatedPrice> PRICE = StatedPrice.tag(1);
 
     public Notice(Kind kind, Bid bid, long costNanoUsd, long timeMillis) {
         this(kind, bid, costNanoUsd, timeMillis, TakenBy.NONE);
@@ -37,13 +41,24 @@ public record Notice(
         this(kind, bid, costNanoUsd, timeMillis, takenBy, billedNanos, 0);
     }
 
+    public Notice(
+            Kind kind,
+            Bid bid,
+            long costNanoUsd,
+            long timeMillis,
+            TakenBy takenBy,
+            long billedNanos,
+            long statedMillionths) {
+        this(kind, bid, costNanoUsd, timeMillis, takenBy, billedNanos, statedMillionths, StatedPrice.NONE);
+    }
+
     public Notice in(TakenBy newTakenBy) {
-        return new Notice(kind, bid, costNanoUsd, timeMillis, newTakenBy, billedNanos, statedMillionths);
+        return new Notice(kind, bid, costNanoUsd, timeMillis, newTakenBy, billedNanos, statedMillionths, price);
     }
 
     public enum Kind {
         WIN,
-        /** A win whose price was empty, unexpanded or unreadable. Its cost is the amount reserved. */
+        /** A win whose price was missing or unreadable, which costs its bid, or one whose price is doubted, which costs that. */
         UNPRICED_WIN,
         FINAL_LOSS,
         /** A win with a readable price, but not the multiplier that its bid asked for. It costs the number reserved. A believable price of zero counts as one too, as the real price may follow. */
@@ -73,6 +88,7 @@ public record Notice(
         if (out.fills() || notice.statedMillionths() != 0) {
             out.number(notice.statedMillionths());
         }
+        out.tagged(PRICE, notice.price());
     }
 
     public static Notice read(WireReader in) {
@@ -83,6 +99,7 @@ public record Notice(
                 in.number(),
                 in.more() ? new TakenBy(in.amount(), in.amount(), in.flag()) : TakenBy.NONE,
                 in.more() ? in.amount() : 0,
-                in.more() ? in.number() : 0);
+                in.more() ? in.number() : 0,
+                in.tagged(PRICE));
     }
 }

@@ -46,7 +46,12 @@ public class NoticeFields {
 
     static final int MOST_OTHER_USERS = 3;
     static final int STATED = OTHER_USERS + MOST_OTHER_USERS;
-    static final int NUMBERS = STATED + 1;
+
+    // Of a StatedPrice.
+    static final int STATED_CPM = STATED + 1;
+    static final int STATED_RATE = STATED + 2;
+
+    static final int NUMBERS = STATED_RATE + 1;
 
     // These are packed in ways of their own.
     static final int CAMPAIGN = NUMBERS;
@@ -121,6 +126,7 @@ public class NoticeFields {
         return setOutcome(notice.kind(), notice.costNanoUsd(), bid.timeMillis(), notice.timeMillis())
                 .setBilled(notice.billedNanos())
                 .setStated(notice.statedMillionths())
+                .setPrice(notice.price().cpmNanos(), notice.price().ratePicoUsd())
                 .setTakenBy(notice.takenBy());
     }
 
@@ -153,6 +159,7 @@ public class NoticeFields {
         numbers[KIND] = kind.ordinal();
         numbers[BILLED] = 0;
         numbers[STATED] = 0;
+        setPrice(0, 0);
         costNanoUsd = newCostNanoUsd;
         numbers[OTHER_COST] = costNanoUsd == usualCostNanoUsd() ? 0 : 1;
         set(BidField.TIME, bidTimeMillis);
@@ -176,6 +183,17 @@ public class NoticeFields {
     public final NoticeFields setStated(long millionths) {
         numbers[STATED] = millionths;
         return this;
+    }
+
+    /** See {@link Notice#price}. Call it after {@link #setOutcome}. */
+    public final NoticeFields setPrice(long cpmNanos, long ratePicoUsd) {
+        numbers[STATED_CPM] = cpmNanos;
+        numbers[STATED_RATE] = ratePicoUsd;
+        return this;
+    }
+
+    public final StatedPrice price() {
+        return StatedPrice.of(numbers[STATED_CPM], numbers[STATED_RATE]);
     }
 
     public final long statedMillionths() {
@@ -251,7 +269,8 @@ public class NoticeFields {
                 timeMillis(),
                 new TakenBy(taker(), takenStampMillis(), isForwarded()),
                 numbers[BILLED],
-                numbers[STATED]);
+                numbers[STATED],
+                price());
     }
 
     private List<Long> otherUsers() {
@@ -265,6 +284,9 @@ public class NoticeFields {
 
     /** The oldest format whose readers drop none of it. */
     public final int leastFormat() {
+        if ((numbers[STATED_CPM] | numbers[STATED_RATE]) != 0) {
+            return Format.STATED_PRICES;
+        }
         if (numbers[STATED] != 0) {
             return Format.STATED_MULTIPLIERS;
         }

@@ -4,8 +4,13 @@ package org.tamberlane.escrow.message;
 public enum Receipt {
     /** On a quorum's disks, now or before. */
     SAVED,
-    /** Past the horizon. */
-    GONE,
+    /**
+     * These books lack the bid's epoch or campaign. They may be the wrong ones, so a spooled win is kept for others. Before
+     * format 9 this also stands for {@link #GONE}.
+     */
+    REFUSED,
     /** Not on record yet, since other shards must first allow for it in a group's budget. Send it again. */
-    DEFERRED
+    DEFERRED,
+    /** Past the horizon, and not on record. No books would take it. */
+    GONE
 }

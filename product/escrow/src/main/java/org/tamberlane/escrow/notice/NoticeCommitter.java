@@ -259,15 +259,15 @@ public final class NoticeCommitter {
         return tickNanos - crowdedUntilNanos < 0;
     }
 
-    /** A receipt does not say whose books gave it, so a refused win is kept: they may be the wrong ones. */
+    /** A win whose bid the books lack is kept, since they may be the wrong ones. */
     private void settle(PendingWins.Batch batch, List<Receipt> receipts, long nowNanos) {
-        if (!receipts.contains(Receipt.GONE)) {
+        if (!receipts.contains(Receipt.REFUSED)) {
             finish(batch, receipts, nowNanos);
             return;
         }
         List<Notice> sent = batch.wins.unpack();
         List<Notice> refused = IntStream.range(0, sent.size())
-                .filter(place -> receipts.get(place) == Receipt.GONE)
+                .filter(place -> receipts.get(place) == Receipt.REFUSED)
                 .mapToObj(sent::get)
                 .toList();
         var _ = pending.keepRefused(refused).whenComplete((_, failure) -> {

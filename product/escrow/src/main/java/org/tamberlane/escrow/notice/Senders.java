@@ -25,7 +25,7 @@ final class Senders {
         for (int i = 0; i < receipts.size(); i++) {
             switch (receipts.get(i)) {
                 case SAVED -> senders[i].answer(tickets[i], NoticeOutcome.SAVED);
-                case GONE -> senders[i].answer(tickets[i], NoticeOutcome.GONE);
+                case GONE, REFUSED -> senders[i].answer(tickets[i], NoticeOutcome.GONE);
                 case DEFERRED -> add(senders[i], tickets[i]);
             }
         }

@@ -4,6 +4,7 @@ import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.message.StatedPrice;
 
 /** What a token says: a notice's {@link BidField}s, and a least price. With an outcome, it is the notice. One thread fills it again and again. */
 public final class Token extends NoticeFields {
@@ -15,6 +16,12 @@ public final class Token extends NoticeFields {
 
     /** How the bid's URL asks for the price, as the bidder numbers that, or zero if the token does not say. */
     public int priceTerms;
+
+    /**
+     * Whether its notices carry their {@link StatedPrice}. The bid decides that, since the bidder that takes a notice may not
+     * have heard the shard's format.
+     */
+    public boolean statesPrice;
 
     public static Token of(Bid bid, long leastCpmNanoUsd) {
         var token = new Token();
@@ -44,5 +51,6 @@ public final class Token extends NoticeFields {
         leastCpmNanoUsd = 0;
         ratePicoUsd = 0;
         priceTerms = 0;
+        statesPrice = false;
     }
 }

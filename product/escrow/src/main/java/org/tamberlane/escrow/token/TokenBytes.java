@@ -50,6 +50,9 @@ final class TokenBytes {
             return at;
         }
         at = put(token.priceTerms, at);
+        if (token.statesPrice) {
+            return put(1, put(token.ratePicoUsd, at));
+        }
         return token.ratePicoUsd == 0 ? at : put(token.ratePicoUsd, at);
     }
 
@@ -70,6 +73,7 @@ final class TokenBytes {
         token.leastCpmNanoUsd = position < end ? number() : 0;
         token.priceTerms = position < end ? (int) number() : 0;
         token.ratePicoUsd = position < end ? number() : 0;
+        token.statesPrice = position < end && number() != 0;
     }
 
     int put(long value, int at) {

@@ -67,6 +67,10 @@ public final class Permit {
         return format >= Format.OTHER_USERS;
     }
 
+    public boolean hasStatedPrices() {
+        return format >= Format.STATED_PRICES;
+    }
+
     /** Reads the memory that {@link #reserve} needs, so that its cache misses can overlap the caller's. Returns any number. */
     public long fetch(int campaign) {
         int row = slices.rowOf(campaign, Windows.ORDINARY);

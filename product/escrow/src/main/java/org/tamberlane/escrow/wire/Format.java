@@ -278,6 +278,18 @@ public final class Format {
 
     // Format 9: wins and prices
 
+    /** A win that is on record is never refused, a refused bid counts once, and a receipt tells the wrong books from a late notice. */
+    public static final int REFUSED_WINS = 9;
+
+    /** A notice that lacks its multiplier has its price and rate, so the books round a joined cost once. */
+    public static final int STATED_PRICES = 9;
+
+    /** What a final day left of its budgets pays for its wins that come later. */
+    public static final int FINAL_DAYS_PAY = 9;
+
+    /** A period's second closing waits for a silent broker, as its first does. */
+    public static final int SECOND_GRACE = 9;
+
     // Format 9: writes
 
     /** A name, the labels and the end time are parts of their own. Names loosen nothing, and only a later end does. */

@@ -69,7 +69,7 @@ class PackedMessagesTest {
         List<Message> drawn = drawMessages(new Random(1));
         assertThat(Wire.encode(drawn.getFirst(), Format.RECORDS))
                 .as("notices with fields that it would drop")
-                .startsWith(Format.OTHER_USERS);
+                .startsWith(Format.STATED_PRICES);
         for (Message message :
                 List.of(new NoticeMessage.Notices(0, 1, List.of(usual(new Random(1), true))), drawn.getLast())) {
             assertThat(Wire.encode(message, Format.RECORDS)).startsWith(Format.RECORDS);

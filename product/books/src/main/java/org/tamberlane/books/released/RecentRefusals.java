@@ -1,4 +1,4 @@
-package org.tamberlane.books.state;
+package org.tamberlane.books.released;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
@@ -7,22 +7,22 @@ import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
 /**
- * The latest arrivals that were counted as refused, each with its UTC day. Bidders, brokers and spools repeat a notice
+ * The latest arrivals that were counted as refused before format 9, each with its UTC day. Bidders, brokers and spools repeat a notice
  * with its taker and time unchanged, which tells their copies from the exchange's own repeats.
  */
-final class RecentRefusals {
-    static final long UNKNOWN = -1;
+public final class RecentRefusals {
+    public static final long UNKNOWN = -1;
 
     private static final int MOST = 32_768;
 
     private final Long2LongLinkedOpenHashMap dayByArrival = new Long2LongLinkedOpenHashMap();
 
-    RecentRefusals() {
+    public RecentRefusals() {
         dayByArrival.defaultReturnValue(UNKNOWN);
     }
 
     /** Returns whether it is new. */
-    boolean add(NoticeFields notice, long utcDay) {
+    public boolean add(NoticeFields notice, long utcDay) {
         boolean isNew = dayByArrival.putIfAbsent(arrivalOf(notice), utcDay) == UNKNOWN;
         if (dayByArrival.size() > MOST) {
             dayByArrival.removeFirstLong();
@@ -31,17 +31,17 @@ final class RecentRefusals {
     }
 
     /** Returns the day on which it was counted, or {@link #UNKNOWN}. */
-    long remove(NoticeFields notice) {
+    public long remove(NoticeFields notice) {
         return dayByArrival.isEmpty() ? UNKNOWN : dayByArrival.remove(arrivalOf(notice));
     }
 
-    void write(WireWriter out) {
+    public void write(WireWriter out) {
         out.list(
                 dayByArrival.long2LongEntrySet(),
                 (item, each) -> item.number(each.getLongKey()).number(each.getLongValue()));
     }
 
-    void read(WireReader in) {
+    public void read(WireReader in) {
         for (int left = in.index(); left > 0; left--) {
             dayByArrival.put(in.amount(), in.amount());
         }

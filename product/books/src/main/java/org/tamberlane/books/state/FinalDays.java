@@ -1,0 +1,54 @@
+package org.tamberlane.books.state;
+
+import java.time.LocalDate;
+import org.tamberlane.books.command.GroupBalance;
+import org.tamberlane.books.history.FinalDay;
+import org.tamberlane.books.history.History;
+import org.tamberlane.escrow.wire.Format;
+
+/**
+ * Pays for a win that comes after its day is final, from what that day's budgets left. The day's own line can't change, so a
+ * later line shows the charge, and {@link LaterCharges} remembers whose budget has paid it.
+ */
+final class FinalDays {
+    private final Timeline timeline;
+    private final History history;
+
+    FinalDays(Timeline timeline, History history) {
+        this.timeline = timeline;
+        this.history = history;
+    }
+
+    /** Returns false, and charges nothing, unless the day is final and every budget over it is known to have that much left. */
+    boolean charge(CampaignBook book, int epochDay, long nanoUsd) {
+        if (!ownBudgetsCover(book, epochDay, nanoUsd) || !groupsCover(book, epochDay, nanoUsd)) {
+            return false;
+        }
+        book.budget.chargeFinal(epochDay, nanoUsd);
+        return true;
+    }
+
+    boolean ownBudgetsCover(CampaignBook book, int epochDay, long nanoUsd) {
+        return timeline.format() >= Format.FINAL_DAYS_PAY
+                && nanoUsd > 0
+                && nanoUsd <= book.terms.totalNanoUsd() - book.budget.lifetimeCommittedNanoUsd()
+                && book.budget.later.knows(epochDay)
+                && nanoUsd <= leftAtEndNanoUsd(book, epochDay) - book.budget.later.nanoUsd(epochDay);
+    }
+
+    static boolean groupsCover(CampaignBook book, int epochDay, long nanoUsd) {
+        return nanoUsd <= book.membership.uncommittedNanoUsd(GroupBalance.LIFETIME)
+                && book.groups().stream().allMatch(group -> group.hasUnspent(epochDay, nanoUsd, false));
+    }
+
+    /** It is far below zero unless the campaign has had that day, and that is final and within the history. */
+    private long leftAtEndNanoUsd(CampaignBook book, int epochDay) {
+        long unknown = -Day.MOST_WRITE_OFFS_NANO_USD;
+        Day day = book.day(epochDay);
+        if (day != null) {
+            return day.isFinal(timeline.oldestStampMillis()) ? day.budgetNanoUsd() - day.chargedNanoUsd() : unknown;
+        }
+        FinalDay stored = book.records.recall(history, LocalDate.ofEpochDay(epochDay));
+        return stored == null ? unknown : stored.budgetNanoUsd() - stored.ownChargedNanoUsd();
+    }
+}
