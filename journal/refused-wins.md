@@ -30,10 +30,12 @@ Notes on other books' bids are filed under minute zero. Their stamps may lie far
 
 **The old value of the receipt keeps its meaning for a bidder.** It is now named `REFUSED`, and a spooled win that gets it is kept. The new value is `GONE`, which is dropped. Making the new value the one for other books would have needed a test of the format in the bidder, and the wrong books may be at another format than the right ones.
 
+**Hashes leave a `*.refused` file 30 days after the bid,** which is the longest cap, by the books' time. Never writing them would have been simpler, but wins that return after a mistaken `ledger init` would then count for no cap. A file is rewritten only when it is offered again, so a running bidder now does that daily too.
+
 ## Cost
 
 One more note of about 7 bytes for each refused bid, and one more look-up for each win that goes on record past the horizon. We timed neither. `RecentRefusals` remains, in `books.released`, for replaying older entries. A bid of other books counts again once the history has expired its note, after 91 days.
 
 ## Tests
 
-`RefusedNoticesTest` has a case for each of the first four faults, and `NoticeCommitterTest` shows that a win which is `GONE` is not kept. The simulator now requires that no win on record is refused, and compares each campaign's count with its model after every entry. The record checkers hold the count between the bids that surely were refused and those that may have been.
+`RefusedNoticesTest` has a case for each of the first four faults, and `NoticeCommitterTest` shows that a win which is `GONE` is not kept. `RefusedWinsTest` follows a hash through its days. The simulator now requires that no win on record is refused, and compares each campaign's count with its model after every entry. The record checkers hold the count between the bids that surely were refused and those that may have been.

@@ -12,7 +12,6 @@ import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.token.Tokens;
-import org.tamberlane.escrow.wire.Format;
 
 /** A Jazzer target: no URL throws, none but our own tokens settle anything, and no price gives a negative cost. */
 public final class NoticeFuzzer {
@@ -44,7 +43,7 @@ public final class NoticeFuzzer {
 
     private static void check(String url) {
         Target target = Target.parse(url);
-        if (URLS.read(target, 0, _ -> Format.NEWEST) == null) {
+        if (URLS.read(target, 0) == null) {
             Notice notice = URLS.notice().notice();
             boolean isLoss = notice.kind() == Notice.Kind.FINAL_LOSS;
             assertThat(isLoss ? List.of(LOSS_TOKEN) : WIN_TOKENS).contains(target.name());

@@ -23,7 +23,6 @@ import org.tamberlane.escrow.message.KeyPins;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.token.Tokens;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.setup.Credentials;
 
@@ -172,11 +171,11 @@ class KeyCheckTest {
         rotate(open("other"));
         byte[] token = settingsOf(FleetConfig.read(file)).newTokens().sign(Tokens.Purpose.WIN, new Token());
         Target win = Target.parse("/win/" + new String(token, ISO_8859_1) + "?price=1");
-        assertThat(urls.read(win, 0, _ -> Format.NEWEST)).isEqualTo(NoticeOutcome.NOT_OURS);
+        assertThat(urls.read(win, 0)).isEqualTo(NoticeOutcome.NOT_OURS);
 
         hasPermit.set(false);
 
-        assertThat(urls.read(win, 0, _ -> Format.NEWEST)).isEqualTo(NoticeOutcome.UNSAVED);
+        assertThat(urls.read(win, 0)).isEqualTo(NoticeOutcome.UNSAVED);
     }
 
     @Test

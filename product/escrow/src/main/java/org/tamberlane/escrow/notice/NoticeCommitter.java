@@ -6,6 +6,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.tamberlane.escrow.message.BidField;
+import org.tamberlane.escrow.message.BooksTime;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
@@ -61,6 +63,9 @@ public final class NoticeCommitter {
     private static final long WIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final long LOSS_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(75);
 
+    /** No frequency cap counts an older win. */
+    private static final long USERS_KEPT_MILLIS = TimeUnit.DAYS.toMillis(30);
+
     /** Six bytes in a batch. */
     private static final long TAKERS = 1L << 41;
 
@@ -90,6 +95,7 @@ public final class NoticeCommitter {
     private int mostListed = Claims.MOST_LISTED;
     private boolean hurried;
     private long tickNanos;
+    private BooksTime booksTime = BooksTime.UNKNOWN;
 
     public NoticeCommitter(int shard, SpoolDisk disk, Outbox outbox, RandomGenerator random, long nowNanos) {
         long firstId = random.nextLong(1L << 48);
@@ -141,6 +147,7 @@ public final class NoticeCommitter {
     /** {@code stampMillis} is the newest that the bidder has heard, and {@code terms} came with it. */
     public void tick(String broker, long stampMillis, LedgerTerms terms, long nowNanos) {
         tickNanos = nowNanos;
+        booksTime = terms.time();
         throttle.sawStamp(stampMillis, nowNanos);
         bidShare = throttle.update(wins.size(), !pending.isEmpty(), nowNanos);
         boolean overdue = wins.hasWaited(ClaimSender.OVERDUE_NANOS, nowNanos) || pending.needsClaims();
@@ -269,6 +276,7 @@ public final class NoticeCommitter {
         List<Notice> refused = IntStream.range(0, sent.size())
                 .filter(place -> receipts.get(place) == Receipt.REFUSED)
                 .mapToObj(sent::get)
+                .map(this::withoutExpiredUsers)
                 .toList();
         var _ = pending.keepRefused(refused).whenComplete((_, failure) -> {
             if (failure == null) {
@@ -278,6 +286,17 @@ public final class NoticeCommitter {
                 forwarder.sendLater(batch.wins, List.of(batch), tickNanos);
             }
         });
+    }
+
+    /** No erasure reaches a refused win, so it keeps its users' hashes only while a cap could need them. */
+    private Notice withoutExpiredUsers(Notice win) {
+        if (!booksTime.isKnown() || booksTime.millis() - win.bid().timeMillis() <= USERS_KEPT_MILLIS) {
+            return win;
+        }
+        var fields = new NoticeFields().set(win);
+        fields.set(BidField.USER, 0);
+        BidField.OTHER_USERS.forEach(field -> fields.set(field, 0));
+        return fields.notice();
     }
 
     private void finish(PendingWins.Batch batch, List<Receipt> receipts, long nowNanos) {

@@ -32,7 +32,7 @@ public interface SpoolDisk {
     /** All that was read of it is on record. One that could be read only in part is kept, and may be mended. */
     void remove(long segment);
 
-    /** Keeps wins that the ledger has refused, for {@link #nextMended} to give after the next start. Completes once they are durable. */
+    /** Keeps wins that the ledger has refused, for {@link #nextMended} to give after a day or the next start. Completes once they are durable. */
     default CompletableFuture<Void> keepRefused(List<Notice> wins) {
         return CompletableFuture.completedFuture(null);
     }

@@ -42,8 +42,7 @@ final class Segments {
             if (name.endsWith(SEGMENT) || Segment.isSetAside(file)) {
                 inherit(file);
             } else if (name.endsWith(REFUSED)) {
-                refused.add(-1L - refused.size());
-                byNumber.put(refused.getLast(), Segment.inherit(folder, file));
+                var _ = addRefused(Segment.inherit(folder, file));
             } else if (name.endsWith(PAGE)) {
                 pages.add(file);
             } else if (name.endsWith(COPY) || name.endsWith(SUMS)) {
@@ -84,6 +83,13 @@ final class Segments {
 
     int inherited() {
         return inherited;
+    }
+
+    /** Returns its number. One thread at a time may call it. */
+    long addRefused(Segment segment) {
+        refused.add(-1L - refused.size());
+        byNumber.put(refused.getLast(), segment);
+        return refused.getLast();
     }
 
     List<Long> refused() {

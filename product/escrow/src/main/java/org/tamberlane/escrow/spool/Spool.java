@@ -31,6 +31,9 @@ public final class Spool implements SpoolDisk, AutoCloseable {
 
     private static final long LONGEST_REREAD_MILLIS = 300_000;
 
+    /** Each offer lets the users' hashes of refused wins expire, even at a bidder that never restarts. */
+    private static final long OFFER_REFUSED_MILLIS = 86_400_000;
+
     private final SpoolFolder folder;
     private final Segments segments;
     private final RefusedWins refused;
@@ -49,7 +52,7 @@ public final class Spool implements SpoolDisk, AutoCloseable {
         this.threads = threads;
         folder = new SpoolFolder(shard, dataDir, files, log);
         segments = new Segments(folder);
-        refused = new RefusedWins(folder, random);
+        refused = new RefusedWins(folder, random, this::offerAgainLater);
         recent = new RecentPages(folder, threads);
         mended.addAll(segments.refused());
     }
@@ -152,6 +155,15 @@ public final class Spool implements SpoolDisk, AutoCloseable {
                 return null;
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    private void offerAgainLater(Segment ofRefused) {
+        threads.run(Job.REMOVE, OFFER_REFUSED_MILLIS, () -> {
+            refused.close(ofRefused);
+            if (ofRefused.length() > 0) {
+                mended.add(segments.addRefused(ofRefused));
             }
         });
     }

@@ -217,7 +217,7 @@ class SegmentsTest {
 
     @Test
     void refusedWinsOutlastASectorAndAreGivenUpWithTheirFile() throws IOException {
-        new RefusedWins(folder(new DiskFiles()), new SplittableRandom(1)).keep(List.of(win(1)));
+        new RefusedWins(folder(new DiskFiles()), new SplittableRandom(1), _ -> {}).keep(List.of(win(1)));
         Path file = new DiskFiles().list(dataDir.resolve("notices-0")).getFirst();
         Files.write(file, new byte[Math.toIntExact(Files.size(file))]);
 
