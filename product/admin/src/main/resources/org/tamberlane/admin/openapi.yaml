@@ -52,6 +52,10 @@ paths:
         - $ref: "#/components/parameters/dry_run"
         - $ref: "#/components/parameters/progress"
         - $ref: "#/components/parameters/refuse_steep_raises"
+        - name: refuse_overtaken
+          in: query
+          description: Answer 412 if a row would change a campaign in which anything that the row names was set since the Tamberlane-Fence
+          schema: {type: boolean}
         - $ref: "#/components/parameters/Idempotency-Key"
         - $ref: "#/components/parameters/Tamberlane-Fence"
         - {name: If-None-Match, in: header, description: "* lets each row only create; any other condition gets 400", schema: {type: string}}

@@ -90,8 +90,10 @@ class ConsoleStatesTest extends BrowserTest {
         assertThat(text("main .pill")).isEqualTo("spent");
         assertThat(text("main")).doesNotContain("$100.00", "Share of budget");
 
-        api.call("PATCH", ORDER, ENDED).expect(200);
         click("#nav-orders");
+        awaitText("tbody .pill", "spent");
+
+        api.call("PATCH", ORDER, ENDED).expect(200);
         awaitText("tbody .pill", "ended");
         press("spring");
         awaitText("main", "Charged on all days");

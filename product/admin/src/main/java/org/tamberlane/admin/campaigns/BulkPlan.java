@@ -34,9 +34,10 @@ import org.tamberlane.campaign.json.Json;
 /**
  * Checks every row of a bulk edit against the stored campaigns, and changes nothing.
  *
+ * @param refusesOvertaken whether the fence keeps a row from changing anything that was set since, and not only from loosening it
  * @param takeHeap is told of the plan's size as it grows, and may wait or refuse
  */
-record BulkPlan(Shards shards, Writer writer, Edit.Mode mode, LongConsumer takeHeap) {
+record BulkPlan(Shards shards, Writer writer, Edit.Mode mode, boolean refusesOvertaken, LongConsumer takeHeap) {
 
     private static final int MAX_LISTED_FAULTS = 1_000;
 
@@ -174,17 +175,26 @@ record BulkPlan(Shards shards, Writer writer, Edit.Mode mode, LongConsumer takeH
     private Planned plan(Row row, Edit edit, @Nullable PackedCampaign before, Round round) {
         // A huge row has that turn already.
         Change change = isHuge(before) && !isHuge(row)
-                ? HeavyWork.HUGE_ROWS.get(() -> edit.against(before, shards, round.format))
-                : edit.against(before, shards, round.format);
+                ? HeavyWork.HUGE_ROWS.get(() -> changeOf(edit, before, round))
+                : changeOf(edit, before, round);
         ModelRoutes.requireModel(shards, change, true);
         Shard shard = shards.of(change.after().id());
         writer.requireUnfenced(shard, Joinings.requireAllowed(shard, change));
+        if (refusesOvertaken) {
+            writer.requireAsPreviewed(shard, change);
+        }
         long extraBytes = change.copiedBytes() - row.bytes();
         if (extraBytes <= 0 || round.keptBytes.addAndGet(extraBytes) <= MAX_KEPT_BYTES) {
             return new Planned(row, change, null);
         }
         HeavyWork turns = isHuge(row) || isHuge(before) ? HeavyWork.HUGE_ROWS : HeavyWork.BULK_EDITS;
-        return new Planned(row, change, () -> turns.get(() -> editOf(row).against(before, shards, round.format)));
+        return new Planned(row, change, () -> turns.get(() -> changeOf(editOf(row), before, round)));
+    }
+
+    private Change changeOf(Edit edit, @Nullable PackedCampaign before, Round round) {
+        Change change = edit.against(before, shards, round.format);
+        // A write that comes between this check and the commit then sends the row back to be checked again.
+        return refusesOvertaken ? change.pinning(change.named()) : change;
     }
 
     private Edit editOf(Row row) {

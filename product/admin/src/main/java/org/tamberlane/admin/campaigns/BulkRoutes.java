@@ -22,6 +22,7 @@ import org.tamberlane.admin.http.Reply;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.admin.http.VersionCondition;
+import org.tamberlane.admin.shard.Position;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.admin.shard.UnavailableException;
@@ -65,6 +66,7 @@ public final class BulkRoutes {
                                 "/v1/campaigns",
                                 call -> admit(call, Edit.Mode.MERGE),
                                 "dry_run",
+                                "refuse_overtaken",
                                 "progress",
                                 "refuse_steep_raises")
                         .scoped());
@@ -73,6 +75,10 @@ public final class BulkRoutes {
     /** A file stays in memory until it is committed: as text, and as a plan. */
     private void admit(Call call, Edit.Mode mode) throws IOException {
         requireOnlyCreation(call.write().version());
+        boolean refusesOvertaken = call.query().flag("refuse_overtaken");
+        if (refusesOvertaken && !call.write().hasNamedFence()) {
+            throw Problem.invalid("refuse_overtaken", "needs a " + Position.FENCE_HEADER + " from before the dry run");
+        }
         InputStream body = call.body(CampaignFile.MAX_MIB);
         long fileBytes = call.declaredBytes().orElse((long) CampaignFile.MAX_MIB << 20);
         boolean isKeyed = call.write().isKeyed();
@@ -94,7 +100,7 @@ public final class BulkRoutes {
             // Before a larger file is read, so that a refusal is quick.
             shards.catchUpOrRefuse(call.seen());
             call.ticket().moveTo(Lane.BULK, 2 * fileBytes + Math.min(fileBytes / 2, CampaignFile.MAX_ROWS) * ROW_BYTES);
-            write(call, body, new BulkPlan(shards, writer, mode, call.ticket()::take), fileBytes);
+            write(call, body, new BulkPlan(shards, writer, mode, refusesOvertaken, call.ticket()::take), fileBytes);
         }
     }
 

@@ -1,5 +1,6 @@
 package org.tamberlane.admin.campaigns;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -8,6 +9,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.ConditionalWrite;
+import org.tamberlane.admin.http.Problem;
+import org.tamberlane.admin.shard.Position;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.Books;
@@ -87,6 +90,20 @@ record Writer(Shards shards, Call call, Map<Shard, BulkGate> gates, boolean refu
             throw Edit.withCurrent(ConditionalWrite.behindItsFence(), change.before());
         }
         return change;
+    }
+
+    /** For a caller who has shown this change to a user: throws if any part that it names was set since the fence. */
+    void requireAsPreviewed(Shard shard, Change change) {
+        EditPosition position = call.write().fenceAt(shard);
+        if (change.kind() != Change.Kind.NONE
+                && !Collections.disjoint(change.named(), shard.read(books -> setSince(books, change, position)))) {
+            throw Edit.withCurrent(
+                    new Problem(
+                                    Problem.Status.STALE,
+                                    "another write has set what this one would change, since its fence")
+                            .about(Position.FENCE_HEADER),
+                    change.before());
+        }
     }
 
     /** None if the campaign has changed since the plan, whose values would then be judged by another version's marks. */

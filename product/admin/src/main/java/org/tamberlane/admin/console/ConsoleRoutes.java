@@ -24,6 +24,7 @@ public final class ConsoleRoutes {
             "preview",
             "patches",
             "consequences",
+            "difference",
             "settings",
             "history",
             "groups",

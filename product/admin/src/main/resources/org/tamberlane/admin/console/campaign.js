@@ -81,7 +81,10 @@ export function campaignPage(root, id) {
       funnelCard(funnel, campaign.pacing, zone),
     );
   }
-  return { refreshes: [{ about: "this campaign", part: body, everyMillis: 2000, run: refresh }] };
+  return {
+    refreshes: [{ about: "this campaign", part: body, everyMillis: 2000, run: refresh }],
+    hasUnsavedEdits: controls.hasUnsavedEdits,
+  };
 }
 
 /** @type {(funnel: any) => HTMLElement[]} */

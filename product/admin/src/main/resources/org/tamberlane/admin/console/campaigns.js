@@ -1,7 +1,7 @@
 /** The list of campaigns. The server searches and sorts, so the page holds only the rows that it shows. */
 import { call, isReader } from "./api.js";
 import { bar } from "./charts.js";
-import { el, figure, fill, link, set, statusPill } from "./dom.js";
+import { cell, el, figure, fill, link, set, statusPill } from "./dom.js";
 import { count, dollars } from "./format.js";
 
 const PAGE_ROWS = 50;
@@ -162,6 +162,6 @@ function row(campaign) {
       el("span.muted", campaign.pacing),
       ...[campaign.bid_cpm, campaign.budget, campaign.charged, campaign.held].map(dollars),
       bar(parts, Number(campaign.budget)),
-    ].map((cell) => el("td", cell)),
+    ].map(cell),
   );
 }

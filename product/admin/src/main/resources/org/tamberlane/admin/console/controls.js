@@ -13,7 +13,7 @@ const SET_AGAIN = "this campaign was edited after this page had read it. Check i
 const BUTTONS = { active: "Pause", paused: "Resume", archived: "Reactivate" };
 const MADE = { active: "resumed", paused: "paused", archived: "archived" };
 
-/** @type {(id: string, path: string, show: (campaign: any) => void) => {element: HTMLElement, outcome: HTMLElement, follow: (campaign: any) => void}} */
+/** @type {(id: string, path: string, show: (campaign: any) => void) => {element: HTMLElement, outcome: HTMLElement, follow: (campaign: any) => void, hasUnsavedEdits: () => boolean}} */
 export function campaignControls(id, path, show) {
   const { element: outcome, say: announce } = banner(id);
   const pause = set(el("button"), { id: "pause" });
@@ -200,5 +200,7 @@ export function campaignControls(id, path, show) {
       send("status", "active", saveStatus, `still be ${campaign.status}`);
     }
   };
-  return { element, outcome, follow };
+  const hasUnsavedEdits = () =>
+    !sending && replacing !== null && Number(budget.value) !== Number(campaign.daily_budget);
+  return { element, outcome, follow, hasUnsavedEdits };
 }

@@ -47,6 +47,30 @@ export const statusPill = (status, halt) => (status === "active" && halt ? pill(
 /** To the page with that path. @type {(text: string, ...path: string[]) => HTMLElement} */
 export const link = (text, ...path) => set(el("a", text), { href: `#/${path.map(encodeURIComponent).join("/")}` });
 
+/** A longer text wraps, and nothing is ever cut off. A shorter one, such as an amount, stays on one line. */
+export const ONE_LINE_CHARS = 28;
+
+/** @type {(content: Child) => HTMLElement} */
+export function cell(content) {
+  const element = el("td", content);
+  element.classList.toggle("long", element.textContent.length > ONE_LINE_CHARS);
+  return element;
+}
+
+/** A double click's second half. */
+const DOUBLE_CLICK = { millis: 500, pixels: 8 };
+
+/** For a click that removes its own button, so that its repeat does not hit what slides under the pointer. @type {(click: MouseEvent) => void} */
+export function ignoreRepeatOf(click) {
+  const ignore = (/** @type {MouseEvent} */ next) => {
+    if (next.detail > 0 && Math.hypot(next.x - click.x, next.y - click.y) <= DOUBLE_CLICK.pixels) {
+      next.preventDefault();
+      next.stopPropagation();
+    }
+  };
+  addEventListener("click", ignore, { capture: true, signal: AbortSignal.timeout(DOUBLE_CLICK.millis) });
+}
+
 /** @type {(headings: string[], rows: Child[][]) => HTMLElement} */
 export const table = (headings, rows) =>
   el(
@@ -54,6 +78,6 @@ export const table = (headings, rows) =>
     el(
       "table.plain",
       el("thead", el("tr", ...headings.map((text) => el("th", text)))),
-      el("tbody", ...rows.map((row) => el("tr", ...row.map((cell) => el("td", cell))))),
+      el("tbody", ...rows.map((row) => el("tr", ...row.map(cell)))),
     ),
   );

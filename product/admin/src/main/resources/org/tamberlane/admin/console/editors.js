@@ -1,6 +1,6 @@
 /** The parts of a form. Each gives back the very value that it got, unless the user has changed it. */
 import { parseJson } from "./api.js";
-import { el, fill, set } from "./dom.js";
+import { el, fill, ignoreRepeatOf, set } from "./dom.js";
 import { instantOf, localTime, sameClockTime } from "./zones.js";
 
 /** @typedef {{element: HTMLElement, read: () => any}} Editor `read` gives undefined for an empty field, and throws if it is wrong. */
@@ -181,7 +181,8 @@ export const rows = (kind, blanks) => (value) => {
   function add(item) {
     const editor = kind(item);
     const row = el("div.item");
-    const remove = button("Remove", () => {
+    const remove = button("Remove", (click) => {
+      ignoreRepeatOf(click);
       editors.delete(editor);
       row.remove();
       noteInput();
@@ -224,5 +225,5 @@ export const keyed = (keyLabel, member, blanks) => (object) => {
   return { element, read: readObject };
 };
 
-/** One that does not submit its form. @type {(label: string, onclick: () => void) => HTMLElement} */
+/** One that does not submit its form. @type {(label: string, onclick: (click: MouseEvent) => void) => HTMLElement} */
 export const button = (label, onclick) => Object.assign(el("button", label), { type: "button", onclick });

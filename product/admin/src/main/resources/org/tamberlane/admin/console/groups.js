@@ -37,6 +37,14 @@ export function groupsPage(root, collection, report) {
     const mine = starts;
     const query = new URLSearchParams({ limit: PAGE_ROWS, ...(mine.length > 1 && { after: mine.at(-1) }) });
     const page = await call(`${collection}?${query}`);
+    const spends = await Promise.all(
+      page[collection].map(
+        (/** @type {any} */ group) =>
+          group.status === "active" &&
+          (group.daily_budget || group.total_budget) &&
+          call(`${collection}/${encodeURIComponent(group.id)}/spend`),
+      ),
+    );
     /** @type {(label: string, next: string[]) => HTMLElement} */
     const turn = (label, next) =>
       button(label, () => {
@@ -57,11 +65,11 @@ export function groupsPage(root, collection, report) {
         "div.card",
         table(
           ["Id", "Name", "Advertiser", "Status", "Daily budget", "Total budget"],
-          page[collection].map((/** @type {any} */ group) => [
+          page[collection].map((/** @type {any} */ group, /** @type {number} */ i) => [
             link(group.id, collection, group.id),
             group.name ?? "",
             group.advertiser ?? group.id,
-            stateOf(group),
+            stateOf(group, spends[i]),
             limit(group.daily_budget),
             limit(group.total_budget),
           ]),

@@ -1,6 +1,7 @@
 /** A campaign's past days, and who changed what. */
 import { call, callLines } from "./api.js";
 import { dayChart } from "./charts.js";
+import { difference } from "./difference.js";
 import { el, fill, link, table } from "./dom.js";
 import { count, daysBefore, dollars, percent } from "./format.js";
 import { localTime } from "./zones.js";
@@ -78,8 +79,7 @@ export function historyPage(root, id) {
             localTime(change.time, campaign.time_zone).replace("T", " "),
             change.actor,
             change.field,
-            change.previous ?? "",
-            change.value ?? "",
+            ...difference(String(change.previous ?? ""), String(change.value ?? "")),
           ]),
         ),
       ),

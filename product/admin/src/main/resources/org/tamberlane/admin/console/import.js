@@ -1,5 +1,6 @@
 /** Imports a spreadsheet or JSON Lines, once the user has seen what it would change. */
 import { call, positionOf } from "./api.js";
+import { difference } from "./difference.js";
 import { el, fill, set, table } from "./dom.js";
 import { button } from "./editors.js";
 import { count } from "./format.js";
@@ -15,8 +16,8 @@ const shown = (value) => (typeof value === "string" ? value : value === null ? "
 const summary = ({ created, updated, unchanged }) =>
   `${count(created)} created, ${count(updated)} changed, ${count(unchanged)} unchanged`;
 
-/** A page at a time. @type {(headings: string[], rows: string[][]) => HTMLElement} */
-function pagedTable(headings, rows) {
+/** A page at a time. @type {(headings: string[], rows: string[][], cellsOf?: (row: string[]) => any[]) => HTMLElement} */
+function pagedTable(headings, rows, cellsOf = (row) => row) {
   const element = el("div.stack");
   /** @type {(from: number) => HTMLElement} */
   function turnTo(from) {
@@ -33,7 +34,7 @@ function pagedTable(headings, rows) {
         { disabled: to === rows.length },
       ),
     );
-    return fill(element, rows.length > SHOWN_ROWS && pager, table(headings, rows.slice(from, to)));
+    return fill(element, rows.length > SHOWN_ROWS && pager, table(headings, rows.slice(from, to).map(cellsOf)));
   }
   return turnTo(0);
 }
@@ -109,14 +110,20 @@ export function importPage(root) {
         set(apply, { id: "save", class: "primary" }),
       ),
       countsByField(tally.changes),
-      pagedTable(["Campaign", "Field", "From", "To"], tally.changes.flatMap(rowsOf)),
+      pagedTable(["Campaign", "Field", "From", "To"], tally.changes.flatMap(rowsOf), ([id, field, from, to]) => [
+        id,
+        field,
+        ...difference(from, to),
+      ]),
     );
 
     async function send() {
       const mine = latest;
       fill(review);
       try {
-        return `Imported: ${summary(await call(`campaigns?refuse_steep_raises=${!steep}`, request))}.`;
+        // A fence alone would let the file lower what a colleague has raised since the preview.
+        const query = `refuse_overtaken=true&refuse_steep_raises=${!steep}`;
+        return `Imported: ${summary(await call(`campaigns?${query}`, request))}.`;
       } catch (error) {
         apply.replaceWith(button("Check it again", () => showCheckOf(body)));
         if (mine === latest) fill(review, faultsOf(error), preview);

@@ -15,7 +15,7 @@ import { settingsPage } from "./settings.js";
  * whatever it has marked as a `claim` about the present is hidden.
  * @typedef {{about: string, part: HTMLElement, everyMillis: number, run: () => Promise<void>}} Refresh
  */
-/** @typedef {{refreshes: Refresh[], hasUnsavedEdits?: () => boolean}} Page */
+/** @typedef {{refreshes: Refresh[], hasUnsavedEdits?: () => boolean, isSaving?: () => boolean}} Page */
 
 const OVERDUE_MILLIS = 3000;
 const COLLECTIONS = ["campaigns", "orders", "advertisers"];
@@ -31,6 +31,17 @@ let visit = 0;
 /** @type {Page | undefined} */
 let page;
 
+/** The address of that page. */
+let shownHash = "";
+
+/** Pages that were left during a save, by address. A save may be refused, and its form then has the only copy of the edits. @type {Map<string, {page: Page, content: Element[]}>} */
+const leftPages = new Map();
+
+/** @type {(left: {page: Page}) => boolean} */
+const isUnfinished = ({ page }) => page.isSaving() || page.hasUnsavedEdits();
+
+const hasAnyUnsavedEdits = () => page?.hasUnsavedEdits?.() || [...leftPages.values()].some(isUnfinished);
+
 const mayLeave = () => !page?.hasUnsavedEdits?.() || confirm("Leave this page? Your changes are not saved.");
 
 /** What is wrong now, by the work that found it. @type {Map<unknown, string>} */
@@ -44,13 +55,18 @@ function show() {
   visit++;
   troubles.clear();
   showTrouble(undefined, undefined);
+  if (page?.isSaving?.()) {
+    leftPages.set(shownHash, { page, content: [...main.children] });
+  }
   page = undefined;
+  shownHash = location.hash;
   main.replaceChildren();
   keepUnsettledInView();
   signInForm.hidden = isSignedIn();
   document.querySelector("nav").hidden = !isSignedIn();
   if (!isSignedIn()) {
     document.getElementById("notices").replaceChildren();
+    leftPages.clear();
     tokenField.focus();
     return;
   }
@@ -59,7 +75,14 @@ function show() {
     document.getElementById(`nav-${{ new: id, import: "campaigns" }[section] ?? section}`) ??
     document.getElementById("nav-fleet");
   for (const tab of document.querySelectorAll("nav a")) tab.ariaCurrent = tab === current ? "page" : null;
-  page = pageAt(section, id, view);
+  const left = leftPages.get(shownHash);
+  leftPages.delete(shownHash);
+  if (left && isUnfinished(left)) {
+    main.replaceChildren(...left.content);
+    page = left.page;
+  } else {
+    page = pageAt(section, id, view);
+  }
   page.refreshes.forEach(keepFresh);
 }
 
@@ -169,5 +192,5 @@ document.getElementById("sign-out").onclick = () => {
   }
 };
 addEventListener("hashchange", (event) => (mayLeave() ? show() : history.pushState(null, "", event.oldURL)));
-addEventListener("beforeunload", (event) => page?.hasUnsavedEdits?.() && event.preventDefault());
+addEventListener("beforeunload", (event) => hasAnyUnsavedEdits() && event.preventDefault());
 show();

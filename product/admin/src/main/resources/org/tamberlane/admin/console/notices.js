@@ -1,6 +1,6 @@
 /** Says what came of an edit: on its own page, or once the user has left that, on every page until it is dismissed. */
 import { isSignedIn } from "./api.js";
-import { el, fill, set } from "./dom.js";
+import { el, fill, ignoreRepeatOf, set } from "./dom.js";
 
 /** What was last said of each edit whose fate is not known, as a way to say it again. @type {Map<HTMLElement, () => void>} */
 const unsettled = new Map();
@@ -14,7 +14,12 @@ export function keepUnsettledInView() {
 export function banner(subject) {
   const element = set(el("p"), { id: "outcome", role: "status", hidden: "" });
   const notice = el("div");
-  const dismiss = Object.assign(el("button.quiet", "Dismiss"), { onclick: () => notice.remove() });
+  const dismiss = Object.assign(el("button.quiet", "Dismiss"), {
+    onclick: (/** @type {MouseEvent} */ click) => {
+      ignoreRepeatOf(click);
+      notice.remove();
+    },
+  });
 
   function say(/** @type {string} */ tone, /** @type {string} */ text, isUnsettled = false) {
     Object.assign(element, { className: `banner ${tone}`, textContent: text, hidden: false });

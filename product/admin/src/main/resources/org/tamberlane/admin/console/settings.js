@@ -200,5 +200,9 @@ export function settingsPage(root, collection, id) {
     if (!editor) show(await call(pathOf(id)));
     if (id) await warn();
   }
-  return { refreshes: [{ about: `this ${noun}`, part: form, everyMillis: 2000, run }], hasUnsavedEdits };
+  return {
+    refreshes: [{ about: `this ${noun}`, part: form, everyMillis: 2000, run }],
+    hasUnsavedEdits,
+    isSaving: () => fields.disabled,
+  };
 }

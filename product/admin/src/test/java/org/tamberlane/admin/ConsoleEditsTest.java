@@ -1,0 +1,151 @@
+package org.tamberlane.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.admin.TestApi.campaign;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.interactions.Actions;
+
+/** The console saves what its user saw and chose, and loses nothing that they typed. */
+@Tag("slow")
+class ConsoleEditsTest extends BrowserTest {
+    /** The cells of which some text is clipped, or lies beside the window. */
+    private static final String CUT_CELLS = """
+            return [...document.querySelectorAll('td')]
+                .filter(td => td.scrollWidth > td.clientWidth || td.getBoundingClientRect().right > innerWidth)
+                .map(td => td.textContent)""";
+
+    @TempDir
+    Path files;
+
+    @Test
+    void anImportOverwritesNothingThatItsPreviewDidNotShow() throws IOException {
+        api.put(campaign("shoes"));
+        preview("budgets.csv", "id,daily_budget\nsale,120\nshoes,100\n");
+        awaitText("main", "1 changed, 1 unchanged");
+        api.patch("sale", "{\"daily_budget\": 900}");
+        api.patch("shoes", "{\"daily_budget\": 700}");
+
+        press("Import");
+        awaitText("#outcome", "2 rows are stale");
+        assertThat(text("tbody")).contains("sale someone else edited", "shoes someone else edited");
+        assertThat(api.get("/v1/campaigns/sale").text("daily_budget")).isEqualTo("900.00");
+        assertThat(api.get("/v1/campaigns/shoes").text("daily_budget")).isEqualTo("700.00");
+
+        press("Check it again");
+        awaitText("main", "shoes daily_budget 700.00 100.00");
+        press("Import");
+        awaitText("#outcome", "2 changed");
+    }
+
+    @Test
+    void norWhatIsSavedWhileItIsOnItsWayToTheLog() throws IOException {
+        preview("budgets.csv", "id,daily_budget\nsale,120\n");
+        awaitText("main", "1 changed");
+        api.shardOf("sale").beforeSubmit = _ -> {
+            api.shardOf("sale").beforeSubmit = _ -> {};
+            api.patch("sale", "{\"daily_budget\": 900}").expect(200);
+        };
+
+        press("Import");
+        awaitText("#outcome", "1 row is stale");
+        assertThat(api.get("/v1/campaigns/sale").text("daily_budget")).isEqualTo("900.00");
+    }
+
+    @Test
+    void everyAmountAndDifferenceOfAPreviewCanBeRead() throws IOException {
+        browser.manage().window().setSize(new Dimension(1280, 800));
+        String sites = "\"a-long-name-of-a-site-%d.example\"".repeat(6).replace("\"\"", "\",\"");
+        String targeting = "{\"id\":\"sale\",\"targeting\":{\"properties\":[" + sites + "]}}";
+        api.patch("sale", targeting.formatted(1, 2, 3, 4, 5, 6)).expect(200);
+        var created = campaign("new")
+                .put("advertiser", "An Advertiser ".repeat(9).strip())
+                .put("daily_budget", 5_000_000);
+
+        preview("rows.jsonl", targeting.formatted(1, 2, 3, 4, 5, 7) + "\n" + created + "\n");
+        awaitText("tbody", "daily_budget 5000000.00");
+        assertThat((List<?>) browser.executeScript(CUT_CELLS)).isEmpty();
+        assertThat(browser.findElements(By.tagName("mark")))
+                .extracting(WebElement::getText)
+                .containsExactly("6", "7");
+
+        press("Import");
+        awaitText("#outcome", "1 created");
+        open("read", "campaigns/sale/history");
+        awaitText(".changes mark", "6");
+        assertThat((List<?>) browser.executeScript(CUT_CELLS)).isEmpty();
+    }
+
+    @Test
+    void aFormThatIsLeftDuringItsSaveKeepsTheEditsIfThatIsRefused() {
+        open("write", "campaigns/sale/settings");
+        type("daily_budget", "150");
+        api.patch("sale", "{\"daily_budget\": 3}");
+        browser.executeScript("document.getElementById('save').click(); location.hash = '#/campaigns'");
+        awaitText("#notices", "Not saved");
+
+        browser.navigate().back();
+        assertThat(control("[name=daily_budget]").getDomProperty("value")).isEqualTo("150");
+    }
+
+    @Test
+    void aUserWhoReturnsDuringASlowSaveSeesWhatIsSaved() {
+        open("write", "campaigns/sale/settings");
+        type("daily_budget", "50");
+        var majority = new CompletableFuture<Boolean>();
+        api.shardOf("sale").beforeSubmit = _ -> majority.join();
+        try {
+            click("#save");
+            click("#nav-campaigns");
+            awaitText("main h1", "Campaigns");
+            browser.navigate().back();
+            awaitText("main h1", "settings");
+        } finally {
+            majority.complete(true);
+        }
+        awaitText("#outcome", "Saved.");
+        assertThat(control("[name=daily_budget]").getDomProperty("value")).isEqualTo("50.00");
+    }
+
+    @Test
+    void aDoubleClickRemovesOneRow() {
+        api.patch("sale", """
+                {"frequency_caps": [{"impressions": 1, "per": "1h"}, {"impressions": 2, "per": "2h"}, {"impressions": 3, "per": "3h"}]}""").expect(200);
+        open("write", "campaigns/sale/settings");
+        WebElement remove = control("[name=frequency_caps] .item > button");
+        browser.executeScript("arguments[0].scrollIntoView({block: 'center'})", remove);
+        new Actions(browser)
+                .moveToElement(remove)
+                .click()
+                .pause(Duration.ofMillis(50))
+                .click()
+                .perform();
+        assertThat(browser.findElements(By.cssSelector("[name=frequency_caps] .item")))
+                .hasSize(2);
+    }
+
+    @Test
+    void aTypedBudgetIsNotLeftWithoutAQuestion() {
+        open("write", "campaigns/sale");
+        control("#budget").sendKeys(Keys.chord(Keys.CONTROL, "a"), "5");
+        click("#nav-campaigns");
+        accept("Leave this page? Your changes are not saved.");
+    }
+
+    private void preview(String name, String rows) throws IOException {
+        open("write", "import");
+        control("#file").sendKeys(Files.writeString(files.resolve(name), rows).toString());
+    }
+}
