@@ -20,6 +20,7 @@ class QuickSeedsTest {
         "BILLING_WINDOWS, 6",
         "GAPS, 8",
         "RESTORES, 4",
+        "SPOOLS, 4",
         "MALFORMED, 4",
         "WRONG_DATE, 2",
         "ODD_MIDNIGHT, 2"

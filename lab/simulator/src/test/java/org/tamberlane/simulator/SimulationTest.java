@@ -56,6 +56,7 @@ class SimulationTest {
     @CsvSource({
         "GAPS, 200, FAULTS",
         "RESTORES, 50, WINS_REFUSED",
+        "SPOOLS, 100, BAD_SECTORS",
         "LOST_ARCHIVE, 6, WINS_PAST_HORIZON",
         "MALFORMED, 100, FAULTS",
         "WRONG_DATE, 50, WINS",

@@ -4,7 +4,8 @@ import java.util.function.Function;
 
 /** The kinds of run, each with its share of the seeds. */
 public enum Scenario {
-    FAULTS(612, FaultScript::new),
+    FAULTS(604, FaultScript::new),
+    SPOOLS(8, SpoolScript::new),
     CHANGED_LONG_WINDOWS(4, FaultScript::withChangesUnderLongBids),
     GROUPS(75, setup -> new GroupScript(setup, false)),
     LATE_BILLS(5, setup -> new GroupScript(setup, true)),

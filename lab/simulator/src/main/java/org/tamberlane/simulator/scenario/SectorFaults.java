@@ -35,8 +35,8 @@ final class SectorFaults implements Observer {
             for (int left = dice.count(0, 3); left > 0; left--) {
                 count(disk.loseSector(dice.chance(0.5)), bidder + " loses a sector");
             }
-            if (dice.chance(0.2)) {
-                long millis = dice.spread(1_000, 40_000);
+            if (dice.chance(0.3)) {
+                long millis = dice.between(1_000, 40_000);
                 count(disk.hideSector(), bidder + " can read a sector in neither copy for " + millis + " ms");
                 world.scheduler().after(millis, disk::mendSectors);
             }

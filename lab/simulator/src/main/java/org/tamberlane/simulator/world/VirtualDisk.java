@@ -108,7 +108,9 @@ public final class VirtualDisk {
     }
 
     private static boolean isSegment(String name) {
-        return name.endsWith(".spool") || name.endsWith(".refused") || name.matches(".*-\\d+\\.damaged");
+        return name.endsWith(".spool")
+                || name.endsWith(".refused")
+                || (name.endsWith(".damaged") && !name.endsWith(".spool.damaged"));
     }
 
     /**
@@ -214,9 +216,14 @@ public final class VirtualDisk {
         }
     }
 
+    /** As at the end of a drain. */
+    void closeSpool() {
+        Objects.requireNonNull(spool).close();
+    }
+
     void endProcess() {
         if (threads != null && !threads.isClosed()) {
-            threads.close();
+            threads.kill();
             threads.underWay().forEach(files::cutShort);
             if (random.nextBoolean()) {
                 files.losePower();

@@ -6,6 +6,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ final class VirtualFiles implements SpoolFiles {
 
     private final Scheduler scheduler;
     private final SplittableRandom random;
-    private final Map<Path, VirtualFile> byName = new HashMap<>();
+    private final Map<Path, VirtualFile> byName = new TreeMap<>();
     private final Map<Path, VirtualFile> bySyncedName = new HashMap<>();
     private final List<NameChange> unsyncedNames = new ArrayList<>();
     private Path folder = Path.of("");
@@ -67,7 +68,7 @@ final class VirtualFiles implements SpoolFiles {
 
     /** In the order of their names. */
     Map<Path, VirtualFile> all() {
-        return new TreeMap<>(byName);
+        return Collections.unmodifiableMap(byName);
     }
 
     /** Whether a loss of power would leave the file under some name. */

@@ -16,6 +16,7 @@ final class VirtualSpoolThreads implements SpoolThreads {
     /** The first of each is under way. */
     private final Map<Job, ArrayDeque<Runnable>> tasksByJob = new EnumMap<>(Job.class);
 
+    private Runnable firstWrite = () -> {};
     private boolean firstWriteIsDue;
     private boolean closed;
 
@@ -71,27 +72,36 @@ final class VirtualSpoolThreads implements SpoolThreads {
     /** Its writes go to the kernel's cache, so a slow disk does not hold them up. */
     @Override
     public Runnable startFirstWriter(Runnable step) {
+        firstWrite = step;
         return () -> {
             if (!firstWriteIsDue) {
                 firstWriteIsDue = true;
-                writeFirst(0, step);
+                writeFirst(0);
             }
         };
     }
 
-    private void writeFirst(long afterMillis, Runnable step) {
+    private void writeFirst(long afterMillis) {
         bidder.runAfter(afterMillis, () -> {
             if (isStalled(Job.APPEND)) {
-                writeFirst(STALL_POLL_MILLIS, step);
+                writeFirst(STALL_POLL_MILLIS);
             } else {
                 firstWriteIsDue = false;
-                step.run();
+                firstWrite.run();
             }
         });
     }
 
+    /** The last writes and removals of pages are still made. */
     @Override
     public void close() {
+        if (!isStalled(Job.APPEND)) {
+            firstWrite.run();
+        }
+        closed = true;
+    }
+
+    void kill() {
         closed = true;
     }
 

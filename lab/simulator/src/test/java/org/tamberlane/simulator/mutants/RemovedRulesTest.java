@@ -54,6 +54,7 @@ class RemovedRulesTest {
                         CurrencyMutants.all(),
                         LeaseMutants.all(),
                         NoticeMutants.all(),
+                        SpoolMutants.all(),
                         QuorumMutants.all(),
                         BooksMutants.all(),
                         FenceMutants.all(),
