@@ -12,7 +12,7 @@
 
 **Cost.** After a raise past what is kept, a user who had more wins than that gets no bid for up to `per`, though the new cap may allow one.
 
-**Still open:** a `per` that grows past the time for which wins were kept, and a joining, which `users_joined_order_misses_earlier_wins` shows. A rebuild mends both.
+**Fixed later** by [a second feed](second-feed.md): a `per` that grows past the time for which wins were kept, and a joining.
 
 | Weighed on paper | Why it was not done |
 |---|---|

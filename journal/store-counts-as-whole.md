@@ -1,6 +1,6 @@
 # Three ways in which a store counted as whole
 
-All three were known and left open. A fourth, a cap that grows, has its own entry.
+All three were known and left open. A fourth, a cap that grows, has [its own entry](second-feed.md).
 
 ## Another program's key hid a lost profile
 

@@ -16,7 +16,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.auction.privacy.PrivacyTerms;
 import org.tamberlane.auction.request.User;
 import org.tamberlane.campaign.FrequencyCap;
+import org.tamberlane.campaign.Offer;
+import org.tamberlane.campaign.PartialCaps;
 import org.tamberlane.campaign.Profile;
+import org.tamberlane.campaign.UserRules;
 
 class ProfileRulesTest {
     private static final String ANN = "'device':{'ifa':'ann'}";
@@ -30,6 +33,8 @@ class ProfileRulesTest {
     private int idOfOtherSpelling;
     private boolean mayLackErasures;
     private long booksMillis;
+    private PartialCaps partial = PartialCaps.NONE;
+    private boolean hasCatalog = true;
 
     @BeforeEach
     void useStore() {
@@ -45,12 +50,26 @@ class ProfileRulesTest {
             public long audienceOf(long list) {
                 return list;
             }
+
+            @Override
+            public boolean isPartial(long capKey) {
+                return partial.keys().contains(capKey);
+            }
+
+            @Override
+            public boolean knowsOf(long growth) {
+                return partial.knowsOf(growth);
+            }
         };
         market.auctioneer.useProfiles((ids, _, user) -> {
             askedIds.add(ids.stream().map(Object::toString).collect(Collectors.joining("+")));
             if (!ids.getFirst().is("0")) {
                 user.identify(7, status);
-                user.setSeal(audiences, booksMillis, mayLackErasures);
+                user.setSeal(
+                        hasCatalog ? audiences : null,
+                        booksMillis,
+                        mayLackErasures,
+                        !partial.keys().isEmpty());
                 user.addProfile(0, Arrays.copyOf(profile.array(), profile.position()));
                 user.addProfile(idOfOtherSpelling, Arrays.copyOf(ofOtherSpelling.array(), ofOtherSpelling.position()));
             }
@@ -202,6 +221,29 @@ class ProfileRulesTest {
         assertThat(answer(ANN)).isEqualTo("other");
         booksMillis = market.now.plusSeconds(400).toEpochMilli();
         assertThat(answer(ANN)).isEqualTo("c");
+    }
+
+    @Test
+    void aGrownCapWaitsUntilTheStoreHasHeardOfItAndHasItsOlderWins() {
+        Offer offer = Market.offer("grown", "3", TWICE, Market.BANNER);
+        UserRules rules = offer.targeting().users().afterGrowth(PartialCaps.mark(5, 1, 2));
+        market.put(List.of(offer.withDetails(offer.targeting().withUsers(rules), offer.creatives())))
+                .add("c", "2", TWICE, Market.BANNER);
+        assertThat(answer(ANN)).isEqualTo("c");
+        partial = new PartialCaps(List.of(9L, 4L), List.of());
+        assertThat(answer(ANN)).isEqualTo("c");
+
+        partial = new PartialCaps(List.of(9L, 5L), List.of(FrequencyCap.key("", "grown")));
+        assertThat(answer(ANN)).isEqualTo("c");
+        hasCatalog = false;
+        assertThat(answer(ANN))
+                .as("while it can't be told which caps lack wins")
+                .isEqualTo("plain");
+
+        partial = new PartialCaps(List.of(9L, 5L), List.of());
+        assertThat(answer(ANN)).isEqualTo("c");
+        hasCatalog = true;
+        assertThat(answer(ANN)).isEqualTo("grown");
     }
 
     @Test

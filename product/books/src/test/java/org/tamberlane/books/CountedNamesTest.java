@@ -2,6 +2,7 @@ package org.tamberlane.books;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +19,7 @@ import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.Naming;
+import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.wire.Format;
 
@@ -34,12 +36,12 @@ class CountedNamesTest {
     @ValueSource(ints = {Format.GROUPS, Format.COUNTED_SIZES})
     void aFullShardRefusesThem(int format) {
         var story = new Story(1, format);
-        // The fillers share their offers, which are never decoded.
-        byte[] offer = new byte[1 << 20];
+        // The fillers share their offers, whose padding is never read.
+        byte[] offer = Arrays.copyOf(CampaignCodec.encode(Story.campaign(1).offer()), 1 << 20);
         List<CampaignWrite> fillers = IntStream.range(0, 1_024)
                 .mapToObj(i -> new PackedCampaign(
                         Story.campaign("c" + i, 1, null, "UTC", null, null),
-                        i > 0 ? offer : new byte[offer.length - 1_000]))
+                        i > 0 ? offer : Arrays.copyOf(offer, offer.length - 1_000)))
                 .map(filler -> new CampaignWrite(filler, CampaignWrite.ABSENT))
                 .toList();
         story.books.apply(new LogEntry(format, List.of(new EditCommand.Edit("dana", fillers))), _ -> {});

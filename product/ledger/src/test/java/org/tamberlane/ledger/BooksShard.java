@@ -15,7 +15,7 @@ import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.campaign.GroupId;
 
 /** Real books that apply each command at once. */
-final class BooksShard implements Shard {
+public final class BooksShard implements Shard {
     private final Books books = new Books();
     private final List<WinRow> wins = new ArrayList<>();
     Consumer<Command> beforeSubmit = _ -> {};

@@ -44,8 +44,16 @@ final class Changes {
     private final long levelMillis;
 
     private record Entry(long head, long tail) {
-        Entry afterDroppedWins() {
-            return new Entry(Profile.afterDroppedWins(head), tail);
+        /** It is kept for as long as either would be, and says so if either follows dropped wins. */
+        Entry merged(Entry other) {
+            long longer =
+                    Profile.head(Profile.key(head), Math.max(Profile.keptHours(head), Profile.keptHours(other.head)));
+            boolean followsDropped = Profile.followsDroppedWins(head) || Profile.followsDroppedWins(other.head);
+            return new Entry(followsDropped ? Profile.afterDroppedWins(longer) : longer, tail);
+        }
+
+        Entry standingFor(Entry dropped) {
+            return new Entry(Profile.afterDroppedWins(head), tail).merged(dropped);
         }
     }
 
@@ -151,6 +159,7 @@ final class Changes {
                     && entries.get(i + 1).tail == entry.tail
                     && Profile.key(entries.get(i + 1).head) == key;
             if (isRepeated) {
+                entries.set(i + 1, entries.get(i + 1).merged(entry));
                 continue;
             }
             if (Profile.keptHours(entry.head) == 0
@@ -159,7 +168,7 @@ final class Changes {
                 needed.add(entry);
             } else { // A cap that is widened later must know that this one is missing.
                 int oldest = Objects.requireNonNull(placeOfOldestByKey.get(key));
-                needed.set(oldest, needed.get(oldest).afterDroppedWins());
+                needed.set(oldest, needed.get(oldest).standingFor(entry));
             }
         }
         List<Entry> kept = needed.size() < Profile.MOST_ENTRIES ? needed : shortened(needed);
@@ -188,8 +197,8 @@ final class Changes {
         for (int size = newestFirst.size(); size >= Profile.MOST_ENTRIES && !longestFirst.isEmpty(); size--) {
             Deque<Entry> wins = longestFirst.remove();
             if (wins.size() > 1) {
-                wins.removeLast();
-                wins.add(wins.removeLast().afterDroppedWins());
+                Entry dropped = wins.removeLast();
+                wins.add(wins.removeLast().standingFor(dropped));
                 longestFirst.add(wins);
             } else if (size > Profile.MOST_ENTRIES) {
                 wins.clear(); // This leaves no mark, so the profile stays too long to pass a rule.

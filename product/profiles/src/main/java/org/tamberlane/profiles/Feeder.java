@@ -81,7 +81,9 @@ final class Feeder {
                     askedNanos);
             throw e;
         }
-        boolean hasMore = !batch.hasAllWins() || !inForce.equals(ofLedger);
+        boolean hasMore = !batch.hasAllWins()
+                || !inForce.equals(ofLedger)
+                || !inForce.partial().keys().isEmpty();
         if (renews || !hasMore) {
             renewAtNanos = System.nanoTime() + (hasMore ? RENEWAL.toNanos() : 0);
         }
@@ -112,7 +114,12 @@ final class Feeder {
                 batch.next().serial(),
                 batch.next().epoch() == progress.epoch() ? inForce.at(batch.wallMillis()) : Catalog.EMPTY);
         var seal = new Seal(
-                batch.fingerprint(), catalog.digest(), batch.wallMillis(), batch.mayLackErasures(), System.nanoTime());
+                batch.fingerprint(),
+                catalog.digest(),
+                batch.wallMillis(),
+                batch.mayLackErasures(),
+                System.nanoTime(),
+                !catalog.partial().keys().isEmpty());
         // Even a write that fails may bring it into force.
         if (!hasWritten || !catalog.equals(inForce)) {
             last.write(catalog);

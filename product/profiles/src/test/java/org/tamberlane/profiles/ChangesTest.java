@@ -9,10 +9,12 @@ import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.Erasure;
 import org.tamberlane.books.command.Members;
 import org.tamberlane.books.users.Audience;
+import org.tamberlane.campaign.PartialCaps;
 import org.tamberlane.campaign.Profile;
 import org.tamberlane.profiles.feed.Batch;
 import org.tamberlane.profiles.feed.Catalog;
 import org.tamberlane.profiles.feed.Progress;
+import org.tamberlane.profiles.feed.SecondFeed;
 
 class ChangesTest {
     private static final long USER = 7;
@@ -48,6 +50,35 @@ class ChangesTest {
         assertThat(Profile.headAt(profile, Profile.ENTRY_BYTES)).isEqualTo(Profile.head(CAP, 24));
         assertThat(Profile.headAt(profile, 2 * Profile.ENTRY_BYTES))
                 .isEqualTo(Profile.afterDroppedWins(Profile.head(CAP, 24)));
+    }
+
+    @Test
+    void theMarkOfDroppedWinsLastsAsLongAsAnyThatItStandsFor() {
+        feed(List.of(), List.of(), win(1, 0, 24), win(2, 0, 24), win(3, 0, 24), win(4, 0, 48));
+        assertThat(Profile.headAt(profile, 2 * Profile.ENTRY_BYTES))
+                .isEqualTo(Profile.afterDroppedWins(Profile.head(CAP, 48)));
+        feed(List.of(), List.of(), win(3, 0, 168));
+        assertThat(Profile.headAt(profile, 2 * Profile.ENTRY_BYTES))
+                .isEqualTo(Profile.afterDroppedWins(Profile.head(CAP, 168)));
+    }
+
+    @Test
+    void aStoreGoesOnWithASecondFeedFromWhatAllItsBucketsHave() {
+        Progress early = during(new SecondFeed(1, 3, 40));
+        assertThat(Progress.decode(early.encode())).isEqualTo(early);
+        assertThat(during(new SecondFeed(1, 3, 90)).least(early)).isEqualTo(early);
+        assertThat(during(SecondFeed.after(3)).least(early)).isEqualTo(during(SecondFeed.after(1)));
+        assertThat(early.least(during(SecondFeed.NONE)).secondFeed(1)).isEqualTo(SecondFeed.NONE);
+    }
+
+    @Test
+    void aCatalogKeepsItsPartialCapsWhileListsLoad() {
+        var partial = new PartialCaps(List.of(0L, 2L), List.of(CAP));
+        for (long ends : new long[] {0, NOW}) {
+            var catalog = new Catalog(List.of(new Catalog.Item(1, 10, 3, ends)), partial);
+            assertThat(Catalog.decode(catalog.encode())).isEqualTo(catalog);
+            assertThat(catalog.loadedBefore(1, Catalog.EMPTY).partial()).isEqualTo(partial);
+        }
     }
 
     @Test
@@ -167,6 +198,10 @@ class ChangesTest {
     private static Batch.Impression win(long minutesAgo, int serial, int keptHours) {
         return new Batch.Impression(
                 USER, Profile.head(CAP, keptHours), Profile.tail(NOW - minutesAgo * 60_000, serial), 3, 0);
+    }
+
+    private static Progress during(SecondFeed feed) {
+        return new Progress(1, List.of(7L, 100L), 0, 0, 0, List.of(SecondFeed.NONE, feed));
     }
 
     private static Members page(long list, long minutesAgo) {

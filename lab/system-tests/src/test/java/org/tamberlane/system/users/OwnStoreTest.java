@@ -29,6 +29,7 @@ class OwnStoreTest {
             shop.win("brief", 1, "ann");
             capACampaign(shop);
             capGroups(shop);
+            joinAnOrder(shop);
             targetAndBlock(shop);
             loseTheStore(shop);
             shop.awaitBid("brief", 1, "brief", "ann");
@@ -72,6 +73,24 @@ class OwnStoreTest {
         shop.win("brand-c", 1, "ann");
         Thread.sleep(Shop.PROMISE);
         shop.assertTellsApart("brand-c", 0, "bob", "ann");
+    }
+
+    /** The user is capped before the edit and after it, so no moment between may let a bid through. */
+    private static void joinAnOrder(Shop shop) throws Exception {
+        shop.succeed(
+                "PUT",
+                "/v1/orders/fall",
+                "{'advertiser': 'of-late', 'frequency_caps': [{'impressions': 1, 'per': '7d'}]}");
+        shop.put("late-sibling", 5, "'order': 'fall', 'targeting': {'properties': ['late-sibling.example']}");
+        shop.putCapped("late", 1, "24h");
+        shop.win("late", 0, "ann");
+        Thread.sleep(Shop.PROMISE);
+        shop.succeed("PATCH", "/v1/campaigns/late", "{'order': 'fall', 'frequency_caps': []}");
+        for (long end = System.nanoTime() + Shop.PROMISE.toNanos(); end - System.nanoTime() > 0; ) {
+            shop.assertRefused(0, "late", "ann");
+        }
+        shop.assertTellsApart("late", 0, "bob", "ann");
+        shop.assertTellsApart("late-sibling", 1, "bob", "ann");
     }
 
     private static void targetAndBlock(Shop shop) throws Exception {

@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.text.Text;
+import org.tamberlane.campaign.PartialCaps;
 import org.tamberlane.campaign.Profile;
 
 /** Who a request is for, and what the region's store has on them. Nothing is worked out until a campaign asks. */
@@ -39,12 +40,17 @@ public final class User {
         void find(List<Text> ids, boolean ofDevice, User user);
     }
 
-    /** The audiences that are in force. */
+    /** The store's catalog: the audiences that are in force, and the caps that lack wins. */
     public interface Audiences {
         boolean has(long audience);
 
         /** Zero if the list is not in force. */
         long audienceOf(long list);
+
+        boolean isPartial(long capKey);
+
+        /** See {@link PartialCaps#knowsOf}. */
+        boolean knowsOf(long growth);
     }
 
     public enum Status {
@@ -87,6 +93,7 @@ public final class User {
     private @Nullable Ids ids;
     private boolean resolved;
     private boolean mayBeErased;
+    private boolean hasPartialCaps;
     private Status status = Status.NO_ID;
     private long hash;
     private long profileMillis;
@@ -121,8 +128,10 @@ public final class User {
      * @param inForce null if they can't be told
      * @param booksMillis the ledger's time as the store has it, or zero
      * @param mayLackErasures then the lists still block, but no campaign may target them
+     * @param somePartial whether the catalog names any cap that lacks wins
      */
-    public void setSeal(@Nullable Audiences inForce, long booksMillis, boolean mayLackErasures) {
+    public void setSeal(@Nullable Audiences inForce, long booksMillis, boolean mayLackErasures, boolean somePartial) {
+        hasPartialCaps = somePartial;
         mayBeErased = mayLackErasures;
         profileMillis = booksMillis;
         audiences = inForce;
@@ -168,6 +177,16 @@ public final class User {
 
     public boolean mayBeTargeted() {
         return showsAudiences() && !mayBeErased;
+    }
+
+    /** Whether older wins under a cap's key may still be on their way to the store. */
+    public boolean mayLackWins(long capKey) {
+        return hasPartialCaps && (audiences == null || audiences.isPartial(capKey));
+    }
+
+    /** Whether {@link #mayLackWins} allows for this growth of a cap. */
+    public boolean allowsFor(long growth) {
+        return audiences != null && audiences.knowsOf(growth);
     }
 
     private boolean showsAudiences() {
@@ -233,7 +252,7 @@ public final class User {
 
     private void resolve() {
         status = Status.NO_ID;
-        setSeal(null, 0, false);
+        setSeal(null, 0, false, false);
         found.clear();
         idOfFound.clear();
         erasedUntilMillis.clear();

@@ -134,7 +134,7 @@ public final class Audience {
             to = Clauses.end(words, clause);
             boolean holds = switch (Clauses.code(words[clause])) {
                 case DEALS -> true; // Matched along with their terms, for each creative.
-                case Seats.CODE, ProfileRules.CODE -> true;
+                case Seats.CODE, ProfileRules.CODE, ProfileRules.GROWTH -> true;
                 case AUDIENCES -> context.user.memberships().containsAny(words, from, to);
                 case PROPERTIES -> context.properties.containsAny(words, from, to);
                 case SEGMENTS -> context.segments.ids.containsAny(words, from, to);

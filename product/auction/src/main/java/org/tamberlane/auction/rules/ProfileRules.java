@@ -26,10 +26,14 @@ public final class ProfileRules {
 
     static final int CODE = 60;
 
+    /** Of the clause that has {@link UserRules#growth}, if that is set. */
+    static final int GROWTH = 61;
+
     // The operand has these flags, and above them the number of caps.
     private static final int BIDS_ON_UNKNOWN = 1;
     private static final int HAS_AUDIENCES = 2;
-    private static final int FLAG_BITS = 2;
+    private static final int HAS_GROWN = 4;
+    private static final int FLAG_BITS = 3;
 
     // Exclusion keys. Each cap and each blocked audience has one too.
     private static final long NEEDS_STORE = Profile.keyOf(" store");
@@ -51,6 +55,12 @@ public final class ProfileRules {
             rules.audiences().forEach(id -> out.add(Profile.keyOf(id)));
             out.closeSorted(audiences);
         }
+        if (rules.growth() != 0) {
+            flags |= HAS_GROWN;
+            int growth = out.open(GROWTH, 0);
+            out.add(rules.growth());
+            out.close(growth);
+        }
         int clause = out.open(CODE, rules.caps().size() << FLAG_BITS | flags);
         for (FrequencyCap cap : rules.caps()) {
             out.add(cap.key(offer.id()));
@@ -71,7 +81,7 @@ public final class ProfileRules {
                 (Clauses.operand(words[clause]) & BIDS_ON_UNKNOWN) != 0 ? Verdict.PASSES : Verdict.UNKNOWN_USER;
             case NOT_ASKED -> Verdict.NEEDS_PROFILE;
             case UNAVAILABLE -> Verdict.NO_PROFILE;
-            case KNOWN -> judgeKnown(words, clause, opportunity.request.context.user, opportunity.wallMillis);
+            case KNOWN -> judgeKnown(words, row, clause, opportunity.request.context.user, opportunity.wallMillis);
         };
     }
 
@@ -83,6 +93,9 @@ public final class ProfileRules {
         }
         int clause = CampaignRules.find(CODE, words, row);
         int rule = firstBroken(words, clause, user, opportunity.wallMillis);
+        if (rule < 0) { // No other campaign has that growth.
+            return HashCommon.murmurHash3(growthOf(words, row));
+        }
         return rule == clause ? TARGETS : keyOf(words, clause, rule);
     }
 
@@ -113,15 +126,19 @@ public final class ProfileRules {
         }
     }
 
-    private static Verdict judgeKnown(long[] words, int clause, User user, long wallMillis) {
+    private static Verdict judgeKnown(long[] words, int row, int clause, User user, long wallMillis) {
         int rule = firstBroken(words, clause, user, wallMillis);
         if (rule < 0) {
+            // A bidder may get a grown cap before the store's seal says that it lacks wins.
+            if ((Clauses.operand(words[clause]) & HAS_GROWN) != 0 && !user.allowsFor(growthOf(words, row))) {
+                return Verdict.NO_PROFILE;
+            }
             return capsEnd(words, clause) > clause + 1 ? Verdict.COUNTS : Verdict.PASSES;
         }
         if (rule >= capsEnd(words, clause)) {
             return user.shows(words[rule]) ? Verdict.BLOCKED : Verdict.NO_PROFILE;
         }
-        return rule == clause ? Verdict.NO_PROFILE : Verdict.CAPPED;
+        return rule == clause || user.mayLackWins(words[rule]) ? Verdict.NO_PROFILE : Verdict.CAPPED;
     }
 
     /** The place of a rule that the user does not pass, or -1. The clause's own stands for its audiences. */
@@ -135,12 +152,18 @@ public final class ProfileRules {
             }
         }
         for (int cap = clause + 1; cap < capsEnd(words, clause); cap += 2) {
-            if (user.impressions(words[cap], user.profileMillis(wallMillis) - 1_000L * Clauses.low(words[cap + 1]))
-                    >= Clauses.high(words[cap + 1])) {
+            if (user.mayLackWins(words[cap])
+                    || user.impressions(
+                                    words[cap], user.profileMillis(wallMillis) - 1_000L * Clauses.low(words[cap + 1]))
+                            >= Clauses.high(words[cap + 1])) {
                 return cap;
             }
         }
         return -1;
+    }
+
+    private static long growthOf(long[] words, int row) {
+        return words[CampaignRules.find(GROWTH, words, row) + 1];
     }
 
     private static int capsEnd(long[] words, int clause) {

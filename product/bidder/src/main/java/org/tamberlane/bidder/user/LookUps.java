@@ -201,7 +201,10 @@ public final class LookUps implements User.Profiles {
             user.addProfile(idOfSought.getInt(place - question.starts[resumedPlace]), question.profiles[place]);
         }
         user.setSeal(
-                store.audiencesUnder(Objects.requireNonNull(common)), common.wallMillis(), common.mayLackErasures());
+                store.audiencesUnder(Objects.requireNonNull(common)),
+                common.wallMillis(),
+                common.mayLackErasures(),
+                common.hasPartialCaps());
         return User.Status.KNOWN;
     }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.auction.request.User;
+import org.tamberlane.campaign.PartialCaps;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.BidderConfig;
@@ -64,10 +65,20 @@ public final class StoreConnection {
     private record Place(
             String node, Address address, @Nullable StoreConfig store) {}
 
-    private record Lists(long digest, Long2LongOpenHashMap audienceByList, LongOpenHashSet audiences)
+    private record Lists(
+            long digest,
+            Long2LongOpenHashMap audienceByList,
+            LongOpenHashSet audiences,
+            PartialCaps partial,
+            LongOpenHashSet partialKeys)
             implements User.Audiences {
         static Lists of(Catalog catalog) {
-            var lists = new Lists(catalog.digest(), new Long2LongOpenHashMap(), new LongOpenHashSet());
+            var lists = new Lists(
+                    catalog.digest(),
+                    new Long2LongOpenHashMap(),
+                    new LongOpenHashSet(),
+                    catalog.partial(),
+                    new LongOpenHashSet(catalog.partial().keys()));
             for (Catalog.Item item : catalog.items()) {
                 lists.audienceByList.put(item.list(), item.audience());
                 lists.audiences.add(item.audience());
@@ -83,6 +94,16 @@ public final class StoreConnection {
         @Override
         public long audienceOf(long list) {
             return audienceByList.get(list);
+        }
+
+        @Override
+        public boolean isPartial(long capKey) {
+            return partialKeys.contains(capKey);
+        }
+
+        @Override
+        public boolean knowsOf(long growth) {
+            return partial.knowsOf(growth);
         }
     }
 

@@ -21,11 +21,14 @@ import org.tamberlane.books.report.OrderOfDays;
 import org.tamberlane.books.report.Refused;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Counters;
 import org.tamberlane.campaign.FrequencyCap;
 import org.tamberlane.campaign.GroupId;
+import org.tamberlane.campaign.PartialCaps;
 import org.tamberlane.campaign.UserRules;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.codec.PackedCampaign;
+import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.LargeWant;
 import org.tamberlane.escrow.message.Listing;
@@ -59,6 +62,12 @@ public final class CampaignBook extends Page {
     Listing listing;
     long refusedNotices;
     boolean deleted;
+
+    /** Whether the win log may have a win of it that names a user. Until then no cap can miss one. */
+    boolean hasNamedWins;
+
+    /** Oldest first. */
+    List<CapGrowths.Growth> capGrowths = List.of();
 
     /** The wall time that its listing was last brought up to. */
     long listedWallMillis;
@@ -147,6 +156,11 @@ public final class CampaignBook extends Page {
         for (GroupBook each : groups()) {
             offer = each.group().concernsBidders() ? CampaignCodec.within(offer, each.group()) : offer;
         }
+        if (!capGrowths.isEmpty()) {
+            int shards = Math.max(1, timeline.settings().shards());
+            long mark = PartialCaps.mark(capGrowths.getLast().number(), Terms.shardOf(id, shards), shards);
+            offer = CampaignCodec.withUserRules(offer, rules -> rules.afterGrowth(mark));
+        }
         return new Definition(definition.sequence(), number(), offer, terms.advertiser());
     }
 
@@ -157,6 +171,20 @@ public final class CampaignBook extends Page {
             rules = rules.within(each.group());
         }
         return rules.caps();
+    }
+
+    /** It costs as much as {@link #caps}. */
+    public Counters counters() {
+        GroupId advertiser = GroupId.advertiser(terms.advertiser());
+        String order = terms.order();
+        return Counters.of(id, order == null ? List.of(advertiser) : List.of(GroupId.order(order), advertiser), caps());
+    }
+
+    void noteNamedWin() {
+        if (!hasNamedWins && timeline.format() >= Format.CAP_GROWTHS) {
+            beforeChange();
+            hasNamedWins = true;
+        }
     }
 
     public OrderOfDays orderOfDays() {

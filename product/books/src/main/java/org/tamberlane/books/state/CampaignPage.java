@@ -1,5 +1,6 @@
 package org.tamberlane.books.state;
 
+import java.util.List;
 import java.util.Objects;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.Listing;
@@ -11,6 +12,9 @@ import org.tamberlane.escrow.wire.WireWriter;
 final class CampaignPage {
     private static final CampaignBook.Skip NO_SKIP = new CampaignBook.Skip(Integer.MAX_VALUE, 0);
     private static final Tag<LaterCharges> LATER_CHARGES = LaterCharges.tag(1);
+    private static final Tag<Boolean> HAS_NAMED_WINS = Tag.ofFlag(2);
+    private static final Tag<List<CapGrowths.Growth>> CAP_GROWTHS =
+            Tag.ofList(3, CapGrowths.Growth::write, CapGrowths.Growth::read);
 
     private CampaignPage() {}
 
@@ -38,6 +42,7 @@ final class CampaignPage {
         out.flag(book.deleted).number(book.firstDayInOrder);
         out.number(skip.afterEpochDay()).number(skip.budgetNanoUsd());
         out.tagged(LATER_CHARGES, budget.later);
+        out.tagged(HAS_NAMED_WINS, book.hasNamedWins).tagged(CAP_GROWTHS, book.capGrowths);
     }
 
     static CampaignBook read(WireReader in, Timeline timeline, Zones zones, Accounts table, Leases leases) {
@@ -75,6 +80,8 @@ final class CampaignPage {
         CampaignBook.Skip skip = in.more() ? new CampaignBook.Skip(in.index(), in.amount()) : NO_SKIP;
         book.skip = skip.equals(NO_SKIP) ? null : skip;
         book.budget.later = in.tagged(LATER_CHARGES);
+        book.hasNamedWins = in.tagged(HAS_NAMED_WINS);
+        book.capGrowths = in.tagged(CAP_GROWTHS);
         return book;
     }
 }

@@ -53,6 +53,7 @@ final class CampaignTable {
     final CampaignNumbers numbers = new CampaignNumbers();
     final MonthlyTotals months = new MonthlyTotals();
     final Zones zones = new Zones();
+    final CapGrowths capGrowths = new CapGrowths();
     final GroupTable groups;
     final Feed<Listing> listings = new Feed<>();
 
@@ -143,7 +144,11 @@ final class CampaignTable {
             return new WriteOutcome(WriteOutcome.Kind.ADVERTISER_CHANGED, version);
         }
         timeline.restoreWait.noteLimits(book);
+        boolean keepsCaps = Objects.equals(terms.order(), book.terms.order())
+                && CampaignCodec.sameDetails(offer, book.definition.offer());
+        Runnable noteGrowth = capGrowths.watch(keepsCaps ? List.of() : List.of(book));
         update(actor, book, terms, offer);
+        noteGrowth.run();
         return new WriteOutcome(WriteOutcome.Kind.UPDATED, terms.version());
     }
 
@@ -484,6 +489,7 @@ final class CampaignTable {
         byNumber.add(book);
         deletedCount += book.isDeleted() ? 1 : 0;
         groups.add(book);
+        capGrowths.load(book);
         book.budget.copyToSums();
         offerBytes += book.definition.offer().length;
         namingBytes += book.isDeleted() ? 0 : book.terms.naming().bytes();

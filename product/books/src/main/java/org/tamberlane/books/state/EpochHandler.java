@@ -93,7 +93,11 @@ final class EpochHandler {
                 userEdits.markAll();
             }
             boolean hardensGroups = timeline.format() < Format.HARD_GROUPS && format >= Format.HARD_GROUPS;
+            boolean startsCapGrowths = timeline.format() < Format.CAP_GROWTHS && format >= Format.CAP_GROWTHS;
             timeline.setFormat(format);
+            if (startsCapGrowths) { // Earlier formats did not note which campaigns have such wins.
+                campaigns.all().stream().filter(book -> !book.caps().isEmpty()).forEach(CampaignBook::noteNamedWin);
+            }
             userEdits.followWallTime();
             campaigns.all().forEach(book -> book.budget.copyToSums());
             if (hardensGroups) {

@@ -141,8 +141,10 @@ final class GroupHandler {
         boolean redefines = book == null ? group.concernsBidders() : !group.sameForBidders(book.group());
         List<CampaignBook> members = groups.membersOf(group.id());
         members.forEach(member -> campaigns.calendar.visitIfDue(member.number()));
+        Runnable noteGrowth = campaigns.capGrowths.watch(redefines ? members : List.of());
         groups.store(group, shared, keepsDates && timeline.format() >= Format.ENDED_DATES);
         members.forEach(member -> campaigns.followGroups(member, redefines));
+        noteGrowth.run();
     }
 
     private Result open(GroupCommand.Yield round) {

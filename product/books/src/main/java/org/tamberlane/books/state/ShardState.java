@@ -170,6 +170,10 @@ public final class ShardState {
         return campaigns.byId();
     }
 
+    public CapGrowths capGrowths() {
+        return campaigns.capGrowths;
+    }
+
     public GroupTable groups() {
         return campaigns.groups;
     }

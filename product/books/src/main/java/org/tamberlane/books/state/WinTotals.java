@@ -35,6 +35,9 @@ final class WinTotals {
 
     /** A win that is charged in time and in full changes only three numbers. */
     void logWin(NoticeFields notice, RecordedWin win, CampaignBook book, Day day, WinSink winLog) {
+        if (notice.get(BidField.USER) != UserHasher.NO_USER) {
+            book.noteNamedWin();
+        }
         String exchange = countedUnder(notice, day);
         if (win.timing() == Timing.IN_WINDOW && win.chargedNanoUsd() == win.costNanoUsd()) {
             rows++;

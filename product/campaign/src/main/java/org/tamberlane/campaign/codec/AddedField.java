@@ -22,7 +22,9 @@ enum AddedField {
     PREVIEW_URL(45, 7),
     SEATS(46, 7),
     FULL_CRID(47, 7),
-    USERS(60, 7);
+    USERS(60, 7),
+    // No write sets this one, so none need be searched for it. The books add it for bidders, from format 9 on.
+    CAP_GROWTH(61, 7);
 
     static final int NEWEST_FORMAT =
             Stream.of(values()).mapToInt(field -> field.format).max().orElseThrow();

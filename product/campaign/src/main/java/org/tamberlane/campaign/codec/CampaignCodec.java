@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Factor;
 import org.tamberlane.campaign.Group;
@@ -161,15 +162,16 @@ public final class CampaignCodec {
     /** The same offer, encoded, with what one of its groups adds for bidders. */
     public static byte[] within(byte[] offer, Group group) {
         byte[] inFlight = replaceOutline(offer, decodeOutline(offer).within(group.startTime(), group.endTime()));
-        if (group.caps().isEmpty()) {
-            return inFlight;
-        }
-        ByteSource in = atUserRules(inFlight);
-        var out = new ByteSink(inFlight.length + USUAL_SETTINGS_BYTES);
-        out.putEncoded(Arrays.copyOf(inFlight, in.position()), 0);
+        return group.caps().isEmpty() ? inFlight : withUserRules(inFlight, rules -> rules.within(group));
+    }
+
+    public static byte[] withUserRules(byte[] offer, UnaryOperator<UserRules> change) {
+        ByteSource in = atUserRules(offer);
+        var out = new ByteSink(offer.length + USUAL_SETTINGS_BYTES);
+        out.putEncoded(Arrays.copyOf(offer, in.position()), 0);
         UserRules rules = in.getAdded(AddedField.USERS, UserRules.NONE, UserRulesCodec::get);
-        out.putAdded(AddedField.USERS, rules.within(group), UserRules.NONE, UserRulesCodec::put);
-        out.putEncoded(inFlight, in.position());
+        out.putAdded(AddedField.USERS, change.apply(rules), UserRules.NONE, UserRulesCodec::put);
+        out.putEncoded(offer, in.position());
         return out.toBytes();
     }
 

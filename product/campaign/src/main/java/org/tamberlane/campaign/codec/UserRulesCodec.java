@@ -13,10 +13,16 @@ final class UserRulesCodec {
         out.putTexts(rules.blockedAudiences());
         putCaps(out, rules.caps());
         out.putByte(rules.unknownUsers().ordinal());
+        out.putAdded(AddedField.CAP_GROWTH, rules.growth(), 0L, ByteSink::putLong);
     }
 
     static UserRules get(ByteSource in) {
-        return new UserRules(in.getTexts(), in.getTexts(), getCaps(in), in.getEnum(UserRules.Unknown.values()));
+        return new UserRules(
+                in.getTexts(),
+                in.getTexts(),
+                getCaps(in),
+                in.getEnum(UserRules.Unknown.values()),
+                in.getAdded(AddedField.CAP_GROWTH, 0L, ByteSource::getLong));
     }
 
     static void putCaps(ByteSink out, List<FrequencyCap> caps) {

@@ -319,6 +319,9 @@ public final class Format {
 
     // Format 9: stores
 
+    /** The books number each growth of a cap past the wins that stores kept for it, so that those are fed again. */
+    public static final int CAP_GROWTHS = 9;
+
     // Format 9: keys
 
     // Format 9: backups

@@ -1,5 +1,6 @@
 package org.tamberlane.ledger.users;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,35 +11,59 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.books.state.CapGrowths.Growth;
 import org.tamberlane.books.wins.WinRow;
-import org.tamberlane.campaign.Campaign;
-import org.tamberlane.campaign.GroupId;
+import org.tamberlane.campaign.Counters;
 import org.tamberlane.campaign.Profile;
-import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.escrow.message.Bid;
-import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.token.UserHasher;
-import org.tamberlane.ledger.shard.HostedShard;
 import org.tamberlane.profiles.feed.Batch;
+import org.tamberlane.profiles.feed.SecondFeed;
 
 /** Reads from one shard's win log what counts against frequency caps, by the caps that each campaign has now. */
 final class CappedWins {
     /** About a tenth of a second's work. */
     private static final int MOST_ROWS = 200_000;
 
-    private final HostedShard shard;
+    /** A second feed gets this part of a batch, over all shards, since the other campaigns' next seal waits for it. */
+    private static final int SECOND_FEEDS_PART = 2;
+
+    private final Shard shard;
+    private final Boundaries boundaries;
+    private final int shards;
     private final Map<Integer, Known> countersByCampaign = new ConcurrentHashMap<>();
 
+    /** The win log's index by time. */
+    interface Boundaries {
+        /** A row before which all are older. */
+        long rowBefore(long wallMillis) throws IOException;
+    }
+
     /** Joining an order that has no cap makes no new revision. */
-    private record Known(long revision, List<GroupId> groups, Counters counters) {}
+    private record Known(long revision, @Nullable String order, Counters counters) {}
 
     /** @param users all those that its bid names */
     record Win(List<Long> users, long bidMillis, boolean isBeforeTurn, Batch.Impression impression) {}
 
-    record Read(List<Win> wins, long nextRow, boolean reachedEnd) {}
+    /**
+     * @param reachedEnd of the log, in the first feed
+     * @param growths how many the shard had before any row was read
+     * @param partialKeys the keys that still lack wins after these
+     */
+    record Read(
+            List<Win> wins,
+            long nextRow,
+            boolean reachedEnd,
+            SecondFeed second,
+            long growths,
+            List<Long> partialKeys) {}
+
+    private record Scan(List<Win> wins, long nextRow, boolean reachedEnd) {}
 
     /** Ends a scan. */
     private static final class Enough extends RuntimeException {
@@ -47,23 +72,70 @@ final class CappedWins {
         }
     }
 
-    CappedWins(HostedShard shard) {
+    CappedWins(Shard shard, Boundaries boundaries, int shards) {
         this.shard = shard;
+        this.boundaries = boundaries;
+        this.shards = shards;
+    }
+
+    /** For a store that starts from nothing. Call it before {@link #firstRow}, which then allows for those growths. */
+    SecondFeed noSecondFeed() {
+        return SecondFeed.after(shard.read(books -> books.state().capGrowths().count()));
     }
 
     /** No earlier row is young enough for any cap. */
     long firstRow() throws IOException {
-        int hours = IntStream.range(
-                        0, shard.read(books -> books.state().campaigns().size()))
+        return firstRowOf(
+                IntStream.range(0, shard.read(books -> books.state().campaigns().size())));
+    }
+
+    /** The next wins of the first feed, and of the second if a cap has grown since the store had all. */
+    Read read(long fromRow, SecondFeed from, int mostWins) throws IOException {
+        // This look comes first, so every row from here on is filed by caps that have these growths.
+        List<Growth> grown = shard.read(books -> books.state().capGrowths().after(from.fed()));
+        long growths = grown.isEmpty() ? from.fed() : grown.getLast().number();
+        Scan first = scan(fromRow, Long.MAX_VALUE, _ -> true, MOST_ROWS, mostWins);
+        if (grown.isEmpty()) {
+            return new Read(first.wins, first.nextRow, first.reachedEnd, from, growths, List.of());
+        }
+        long target = from.isUnderWay() ? from.target() : growths;
+        var campaigns = new IntOpenHashSet();
+        grown.stream().filter(growth -> growth.number() <= target).forEach(growth -> campaigns.add(growth.campaign()));
+        int part = SECOND_FEEDS_PART * shards;
+        Scan again = campaigns.isEmpty() // All have grown once more, and wait for the next pass.
+                ? new Scan(List.of(), 0, true)
+                : scan(
+                        from.isUnderWay() ? from.row() : firstRowOf(campaigns.intStream()),
+                        fromRow,
+                        campaigns::contains,
+                        MOST_ROWS / part,
+                        Math.ceilDiv(mostWins, part));
+        SecondFeed next =
+                again.reachedEnd ? SecondFeed.after(target) : new SecondFeed(from.fed(), target, again.nextRow);
+        return new Read(
+                Stream.concat(again.wins.stream(), first.wins.stream()).toList(),
+                first.nextRow,
+                first.reachedEnd,
+                next,
+                growths,
+                grown.stream()
+                        .filter(growth -> growth.number() > next.fed())
+                        .map(Growth::key)
+                        .toList());
+    }
+
+    private long firstRowOf(IntStream campaigns) throws IOException {
+        int hours = campaigns
                 .map(campaign -> countersOf(campaign).cappedHours())
                 .max()
                 .orElse(0);
         // Blocks are dated by this time. It stands still in an outage, which only makes a rebuild read more.
         long reachedMillis = shard.read(books -> books.state().timeline().reachedWallMillis());
-        return shard.books().winLog().segments().boundaryBefore(reachedMillis - TimeUnit.HOURS.toMillis(hours + 1L));
+        return boundaries.rowBefore(reachedMillis - TimeUnit.HOURS.toMillis(hours + 1L));
     }
 
-    Read read(long fromRow, int mostWins) throws IOException {
+    private Scan scan(long fromRow, long endRow, IntPredicate campaigns, int mostRows, int mostWins)
+            throws IOException {
         long epoch = shard.read(books -> books.state().epochs().getLast().tag());
         long turnMillis = shard.read(books -> books.state().users().turnLedgerMillis());
         var scan = new Shard.WinVisitor() {
@@ -71,15 +143,18 @@ final class CappedWins {
             final List<Win> wins = new ArrayList<>();
             long nextRow = fromRow;
             int rows;
+            boolean reachedEnd = true;
 
             @Override
             public void visit(long row, WinRow win) {
-                if (rows++ == MOST_ROWS || wins.size() >= mostWins) {
+                if (row >= endRow || rows++ == mostRows || wins.size() >= mostWins) {
+                    reachedEnd = row >= endRow;
                     throw new Enough();
                 }
                 nextRow = row + 1;
                 Bid bid = win.bid();
                 if (bid.user() != UserHasher.NO_USER
+                        && campaigns.test(bid.campaign())
                         && !win.isCorrection()
                         && win.timing() != WinRow.Timing.UNVERIFIED) {
                     List<Long> users = Stream.concat(Stream.of(bid.user()), bid.otherUsers().stream())
@@ -96,10 +171,10 @@ final class CappedWins {
         };
         try {
             shard.scanWins(fromRow, scan);
-            return new Read(scan.wins, scan.nextRow, true);
         } catch (Enough _) {
-            return new Read(scan.wins, scan.nextRow, false);
+            // The visitor has noted why.
         }
+        return new Scan(scan.wins, scan.nextRow, scan.reachedEnd);
     }
 
     private static void file(
@@ -124,34 +199,16 @@ final class CappedWins {
         }
     }
 
-    /** Publishing may copy a large offer while the books wait, so that is done once for each revision. */
+    /** The books wait while a large offer is stepped over, so that is done once for each revision. */
     private Counters countersOf(int campaign) {
-        Known known = countersByCampaign.getOrDefault(campaign, new Known(-1, List.of(), new Counters(List.of(), 0)));
+        Known known = countersByCampaign.getOrDefault(campaign, new Known(-1, null, new Counters(List.of(), 0)));
         Known latest = shard.read(books -> Optional.ofNullable(books.state().campaign(campaign))
                         .filter(book -> book.listing().revision() != known.revision
-                                || !groupsOf(book.packed().outline()).equals(known.groups))
-                        .map(book -> Map.entry(book.published(), book.packed().outline())))
-                .map(found -> decode(found.getKey(), found.getValue()))
+                                || !Objects.equals(book.terms().order(), known.order))
+                        .map(book -> new Known(
+                                book.listing().revision(), book.terms().order(), book.counters())))
                 .orElse(known);
         countersByCampaign.put(campaign, latest);
         return latest.counters;
-    }
-
-    private static List<GroupId> groupsOf(Campaign outline) {
-        return Stream.concat(
-                        Stream.ofNullable(outline.order()).map(GroupId::order),
-                        Stream.of(GroupId.advertiser(outline.advertiser())))
-                .toList();
-    }
-
-    private static Known decode(Definition definition, Campaign outline) {
-        List<GroupId> groups = groupsOf(outline);
-        return new Known(
-                definition.sequence(),
-                groups,
-                Counters.of(
-                        outline.id(),
-                        groups,
-                        CampaignCodec.decodeUserRules(definition.offer()).caps()));
     }
 }

@@ -22,6 +22,7 @@ import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.books.users.Audience;
 import org.tamberlane.books.users.Erasures;
 import org.tamberlane.books.users.UserBook;
+import org.tamberlane.campaign.PartialCaps;
 import org.tamberlane.escrow.flow.Lane;
 import org.tamberlane.escrow.token.UserHasher;
 import org.tamberlane.escrow.wire.Format;
@@ -36,6 +37,7 @@ import org.tamberlane.profiles.feed.Ask;
 import org.tamberlane.profiles.feed.Batch;
 import org.tamberlane.profiles.feed.Catalog;
 import org.tamberlane.profiles.feed.Progress;
+import org.tamberlane.profiles.feed.SecondFeed;
 
 /** Answers profiles nodes from this node's replicas. It keeps no place for them, so they can turn to any other at any time. */
 public final class UserFeed {
@@ -57,7 +59,10 @@ public final class UserFeed {
 
     public UserFeed(List<HostedShard> shards, Supplier<FleetConfig> fleet, StoreBoard board) {
         this.shards = new Shards(List.copyOf(shards));
-        this.wins = shards.stream().map(CappedWins::new).toList();
+        this.wins = shards.stream()
+                .map(shard -> new CappedWins(
+                        shard, millis -> shard.books().winLog().segments().boundaryBefore(millis), shards.size()))
+                .toList();
         this.fleet = fleet;
         this.board = board;
     }
@@ -161,7 +166,8 @@ public final class UserFeed {
                 first.read(books -> books.state().users().erasures().count()) - from.erasures() > Erasures.PAGE_SIZE;
         List<CappedWins.Read> reads = new ArrayList<>();
         for (CappedWins ofShard : wins) {
-            reads.add(ofShard.read(from.winRows().get(reads.size()), isOnlyErasures ? 0 : MOST_WINS));
+            reads.add(ofShard.read(
+                    from.winRows().get(reads.size()), from.secondFeed(reads.size()), isOnlyErasures ? 0 : MOST_WINS));
         }
         // Another shard's win that is later than this replica may follow an erasure which it has yet to hear of.
         long firstMillis =
@@ -220,11 +226,12 @@ public final class UserFeed {
     }
 
     private Progress start(long epoch) throws IOException {
+        List<SecondFeed> feeds = wins.stream().map(CappedWins::noSecondFeed).toList();
         List<Long> rows = new ArrayList<>();
         for (CappedWins ofShard : wins) {
             rows.add(ofShard.firstRow());
         }
-        return new Progress(epoch, rows, 0, 0, 0);
+        return new Progress(epoch, rows, 0, 0, 0, feeds);
     }
 
     /** In one look at the books, so that no win or member in it is older than an erasure in it. */
@@ -268,10 +275,21 @@ public final class UserFeed {
                 reads.stream().map(CappedWins.Read::nextRow).toList(),
                 from.erasures() + erasures.size(),
                 serial,
-                page);
-        var catalog = new Catalog(audiences.stream()
-                .map(each -> new Catalog.Item(each.key(), each.listInForce(), each.serial(), each.endsWallMillis()))
-                .toList());
+                page,
+                reads.stream().map(CappedWins.Read::second).toList());
+        var partial = new PartialCaps(
+                reads.stream().map(CappedWins.Read::growths).toList(),
+                reads.stream()
+                        .flatMap(read -> read.partialKeys().stream())
+                        .distinct()
+                        .sorted()
+                        .toList());
+        var catalog = new Catalog(
+                audiences.stream()
+                        .map(each ->
+                                new Catalog.Item(each.key(), each.listInForce(), each.serial(), each.endsWallMillis()))
+                        .toList(),
+                partial);
         List<Batch.Impression> impressions = new ArrayList<>();
         Set<Batch.ErasedEntry> erased = new LinkedHashSet<>();
         reads.stream().flatMap(read -> read.wins().stream()).forEach(win -> {

@@ -7,12 +7,25 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.tamberlane.books.users.Audience;
+import org.tamberlane.campaign.PartialCaps;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
-/** Which list each audience has. */
-public record Catalog(List<Item> items) {
+/** Which list each audience has, and which caps lack wins. */
+public record Catalog(List<Item> items, PartialCaps partial) {
     public static final Catalog EMPTY = new Catalog(List.of());
+
+    private static final Tag<PartialCaps> PARTIAL = new Tag<>(
+            1,
+            PartialCaps.NONE,
+            (out, partial) -> out.list(partial.growths(), WireWriter::number).list(partial.keys(), WireWriter::number),
+            in -> new PartialCaps(in.list(WireReader::amount), in.list(WireReader::number)));
+
+    public Catalog(List<Item> items) {
+        this(items, PartialCaps.NONE);
+    }
 
     /**
      * @param audience the key of its id
@@ -36,10 +49,12 @@ public record Catalog(List<Item> items) {
     /** This one's lists as far as they are loaded, and for the other audiences what the older one had. */
     public Catalog loadedBefore(long serial, Catalog older) {
         Map<Long, Item> olderItems = older.items.stream().collect(Collectors.toMap(Item::audience, item -> item));
-        return new Catalog(items.stream()
-                .map(item -> item.isLoadedBefore(serial) ? item : olderItems.getOrDefault(item.audience, item))
-                .filter(item -> item.isLoadedBefore(serial))
-                .toList());
+        return new Catalog(
+                items.stream()
+                        .map(item -> item.isLoadedBefore(serial) ? item : olderItems.getOrDefault(item.audience, item))
+                        .filter(item -> item.isLoadedBefore(serial))
+                        .toList(),
+                partial);
     }
 
     /**
@@ -47,15 +62,18 @@ public record Catalog(List<Item> items) {
      * To call them empty would lift their blocks.
      */
     public Catalog at(long wallMillis) {
-        return new Catalog(items.stream()
-                .filter(item ->
-                        item.endsWallMillis == 0 || item.endsWallMillis > wallMillis || item.list == Audience.EXPIRED)
-                .toList());
+        return new Catalog(
+                items.stream()
+                        .filter(item -> item.endsWallMillis == 0
+                                || item.endsWallMillis > wallMillis
+                                || item.list == Audience.EXPIRED)
+                        .toList(),
+                partial);
     }
 
     public Catalog sharedWith(Catalog other) {
         return new Catalog(
-                items.stream().filter(Set.copyOf(other.items)::contains).toList());
+                items.stream().filter(Set.copyOf(other.items)::contains).toList(), partial);
     }
 
     /** It starts with the digest of the rest. */
@@ -65,11 +83,11 @@ public record Catalog(List<Item> items) {
                         items,
                         (out, item) ->
                                 out.number(item.audience).number(item.list).number(item.serial));
-        // Without them the digest is the one that a node of format 7 works out.
+        // Without them the digest is the one that stores have had since format 7.
         if (items.stream().anyMatch(item -> item.endsWallMillis != 0)) {
             items.forEach(item -> fields.number(item.endsWallMillis));
         }
-        byte[] rest = fields.toBytes();
+        byte[] rest = fields.tagged(PARTIAL, partial).toBytes();
         return ByteBuffer.allocate(Long.BYTES + rest.length)
                 .putLong(UUID.nameUUIDFromBytes(rest).getLeastSignificantBits())
                 .put(rest)
@@ -77,13 +95,14 @@ public record Catalog(List<Item> items) {
     }
 
     public static Catalog decode(byte[] bytes) {
-        var fields = new WireReader(bytes, Long.BYTES, bytes.length);
+        var fields = new WireReader(bytes, Long.BYTES, bytes.length).inFormat(Format.NEWEST);
         List<Item> items = fields.list(in -> new Item(in.number(), in.number(), in.amount()));
         return new Catalog(
-                fields.atEnd()
+                !fields.more()
                         ? items
                         : items.stream()
                                 .map(item -> new Item(item.audience, item.list, item.serial, fields.amount()))
-                                .toList());
+                                .toList(),
+                fields.tagged(PARTIAL));
     }
 }

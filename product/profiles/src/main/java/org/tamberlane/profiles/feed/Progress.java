@@ -2,6 +2,8 @@ package org.tamberlane.profiles.feed;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -12,11 +14,27 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param winRows the next row of each shard's win log
  * @param serial the lists before this one are loaded
  * @param page the next one of the list with that serial
+ * @param secondFeeds one for each shard, or empty while no cap has ever grown
  */
-public record Progress(long epoch, List<Long> winRows, long erasures, long serial, int page) {
+public record Progress(
+        long epoch, List<Long> winRows, long erasures, long serial, int page, List<SecondFeed> secondFeeds) {
     public static final Progress NONE = new Progress(0, List.of(), 0, 0, 0);
 
-    /** For a question that wants only the erasures that follow. A ledger node of format 7 sends wins too. */
+    private static final Tag<List<SecondFeed>> SECOND_FEEDS = Tag.ofList(1, SecondFeed::write, SecondFeed::read);
+
+    public Progress {
+        secondFeeds = secondFeeds.stream().allMatch(SecondFeed.NONE::equals) ? List.of() : secondFeeds;
+    }
+
+    public Progress(long epoch, List<Long> winRows, long erasures, long serial, int page) {
+        this(epoch, winRows, erasures, serial, page, List.of());
+    }
+
+    public SecondFeed secondFeed(int shard) {
+        return secondFeeds.isEmpty() ? SecondFeed.NONE : secondFeeds.get(shard);
+    }
+
+    /** For a question that wants only the erasures that follow. */
     public Progress forErasures(long count) {
         return new Progress(epoch, winRows, count, Long.MAX_VALUE, 0);
     }
@@ -34,15 +52,43 @@ public record Progress(long epoch, List<Long> winRows, long erasures, long seria
         List<Long> rows = IntStream.range(0, winRows.size())
                 .mapToObj(shard -> Math.min(winRows.get(shard), other.winRows.get(shard)))
                 .toList();
-        return new Progress(epoch, rows, Math.min(erasures, other.erasures), ofLists.serial, ofLists.page);
+        List<SecondFeed> feeds = IntStream.range(0, winRows.size())
+                .mapToObj(shard -> secondFeed(shard).least(other.secondFeed(shard)))
+                .toList();
+        return new Progress(epoch, rows, Math.min(erasures, other.erasures), ofLists.serial, ofLists.page, feeds);
+    }
+
+    /** As a store has it. Without the flags, 0.3.0-beta.3 would count its profiles again. */
+    public byte[] encode() {
+        return writeUntagged(new WireWriter())
+                .flag(true)
+                .flag(true)
+                .tagged(SECOND_FEEDS, secondFeeds)
+                .toBytes();
+    }
+
+    public static Progress decode(byte[] bytes) {
+        return read(new WireReader(bytes).inFormat(Format.NEWEST));
     }
 
     public static void write(WireWriter out, Progress progress) {
-        out.number(progress.epoch).list(progress.winRows, WireWriter::number);
-        out.number(progress.erasures).number(progress.serial).number(progress.page);
+        progress.writeUntagged(out).tagged(SECOND_FEEDS, progress.secondFeeds);
     }
 
     public static Progress read(WireReader in) {
-        return new Progress(in.number(), in.list(WireReader::amount), in.amount(), in.amount(), in.index());
+        var first = new Progress(in.number(), in.list(WireReader::amount), in.amount(), in.amount(), in.index());
+        while (in.more()) {
+            var _ = in.flag();
+        }
+        return new Progress(
+                first.epoch, first.winRows, first.erasures, first.serial, first.page, in.tagged(SECOND_FEEDS));
+    }
+
+    private WireWriter writeUntagged(WireWriter out) {
+        return out.number(epoch)
+                .list(winRows, WireWriter::number)
+                .number(erasures)
+                .number(serial)
+                .number(page);
     }
 }

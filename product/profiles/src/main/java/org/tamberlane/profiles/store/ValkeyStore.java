@@ -32,8 +32,6 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.escrow.wire.WireReader;
-import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.node.config.StoreConfig;
 import org.tamberlane.profiles.feed.Catalog;
 import org.tamberlane.profiles.feed.Progress;
@@ -200,7 +198,7 @@ public final class ValkeyStore implements Store {
         List<Progress> each = new ArrayList<>();
         for (Bucket bucket : buckets) {
             byte[] bytes = await(valkey.get(bucket.number, Valkey.PROGRESS));
-            each.add(bytes.length == 0 ? Progress.NONE : Progress.read(new WireReader(bytes)));
+            each.add(bytes.length == 0 ? Progress.NONE : Progress.decode(bytes));
         }
         return each.stream().reduce(Progress::least).orElseThrow();
     }
@@ -402,13 +400,11 @@ public final class ValkeyStore implements Store {
     }
 
     private CompletableFuture<?> write(Bucket bucket, State state) {
-        var progress = new WireWriter();
-        Progress.write(progress, state.progress());
         long expiryMillis = TimeUnit.NANOSECONDS.toMillis(state.sealedUntilNanos()) + bucket.clockLeadMillis;
         var keys = new ArrayList<>(
                 List.of(valkey.key(bucket.number, Valkey.PROGRESS), valkey.key(bucket.number, Valkey.SEAL)));
         var values = new ArrayList<>(List.of(
-                progress.flag(true).flag(true).toBytes(), // Without them, 0.3.0-beta.3 would count its profiles again.
+                state.progress().encode(),
                 state.seal().encode(),
                 Long.toString(expiryMillis).getBytes(US_ASCII)));
         if (bucket.number == 0 && !state.catalog().equals(written)) {

@@ -1,12 +1,10 @@
-package org.tamberlane.ledger.users;
+package org.tamberlane.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.tamberlane.campaign.FrequencyCap;
-import org.tamberlane.campaign.GroupId;
 
 class CountersTest {
     private static final List<GroupId> GROUPS = List.of(GroupId.order("spring"), GroupId.advertiser("acme"));
