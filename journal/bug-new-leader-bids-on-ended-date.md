@@ -1,6 +1,6 @@
 # A new leader bids on an ended date while the link ports are cut
 
-**Found by** an independent tester, a model. It is open. It is what remains of [the standing date](bug-cut-link-ports-stop-the-date.md), and b3ad4fd6 has it for as long as the cut lasts.
+**Found by** an independent tester, a model. It was [fixed later](bug-books-act-on-doubted-date.md). It is what remains of [the standing date](bug-cut-link-ports-stop-the-date.md), and b3ad4fd6 has it for as long as the cut lasts.
 
 **Promise.** M29, L18: a win belongs to the day of its bid.
 

@@ -70,7 +70,7 @@ The clocks in renewals stay for that, and can go when format 6 no longer has to 
 After every machine has booted, brokers and bidders included, an outage of ten minutes on right clocks and one of a second on clocks that are ten minutes ahead give the same readings. One must go on by itself, and the other must not open a day.
 Opening every later day late by the length of the outage would book real bids to the wrong date, so we believe the clocks. Days then turn up to 15 minutes early until the operator takes the time back, and `LedgerClocksDisagree` fires as soon as the clocks are corrected.
 The two give the same readings for as long as the clocks stay wrong, so a system that holds a new day back in one does so in the other, at every midnight. No system keeps both promises there.
-That argument ends once the clocks are corrected. The books could then hold each new day back until a majority's clocks have reached it. That is not built.
+That argument ends once the clocks are corrected. The books could then hold each new day back until a majority's clocks have reached it. That was [built later](bug-books-act-on-doubted-date.md#days-opened-early-after-the-clocks-were-corrected), in another form.
 Likewise a new ledger has nothing but the clock at `ledger init`.
 
 ## Brokers as witnesses

@@ -92,6 +92,12 @@ class FailedSeedsTest {
     }
 
     @Test
+    void norIsItAheadByALoneSurvivorsCount() {
+        var plan = new Simulation.Plan(Scenario.BILLING_WINDOWS, List.of(), 0);
+        assertThat(Simulation.run(plan, 50217079128495L, _ -> {}).failure()).isNull();
+    }
+
+    @Test
     void aStarvedLedgerKeepsItsPermits() {
         var plan = new Simulation.Plan(Scenario.STARVED, List.of(), 0);
         assertThat(Simulation.run(plan, 9, _ -> {}).failure()).isNull();

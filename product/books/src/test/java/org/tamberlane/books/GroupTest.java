@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.books.Story.Holder;
 import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EpochCommand;
@@ -31,6 +32,7 @@ import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.history.MemoryHistoryLog;
 import org.tamberlane.books.leader.EmbargoPlan;
@@ -437,6 +439,56 @@ class GroupTest {
                         .between(story.books.state().history(), tuesday, tuesday))
                 .map(change -> change.after().version())
                 .containsExactly(1L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2027-01-04T14:00:00Z, 2", "2027-01-05T14:00:00Z, 10"})
+    void aDailyBudgetThatIsSetWhileTheTimeIsAwaitedHoldsFromTheTrueDate(Instant confirmed, long mondaysBudget) {
+        List<Story> shards = List.of(new Story(), story);
+        shards.forEach(shard -> write(shard, group(ORDER, 10L, null), true));
+        shards.forEach(shard -> member(shard, "a", "spring"));
+        runRound(shards);
+        assertThat(story.holder("a", 0).want(3).granted).isEqualTo(3);
+        int monday = balance(story).today();
+        var booted = new ClockReading(confirmed.toEpochMilli(), 2, 0);
+        for (Story shard : shards) {
+            Story.REPLICAS.forEach(
+                    name -> shard.apply(new TimeCommand.WallTime(name, booted, 0, Story.REPLICAS, null)));
+            write(shard, group(ORDER, 2L, null), true);
+            shard.restart();
+        }
+
+        for (Story shard : shards) {
+            runRound(shards);
+            shard.apply(new TimeCommand.ConfirmTime(confirmed.toEpochMilli()));
+        }
+
+        assertThat(budgetOn(monday)).isEqualTo(mondaysBudget * DOLLAR);
+        assertThat(budgetOn(balance(story).today())).isEqualTo(2 * DOLLAR);
+        assertThat(generation("a")).isGreaterThan(mondaysBudget == 2 ? 1 : 0);
+        runRound(shards);
+        assertThat(shards.stream()
+                        .mapToLong(shard -> shard.holder("a", 0).want(10).granted)
+                        .sum())
+                .isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void aFalseDateMakesNoGroupForgetWhatADayWasBilledOrItsBudget() {
+        write(story, group(ORDER, 9L, null), false);
+        int monday = balance(story).today();
+        story.wall("2027-01-05T12:00:00Z");
+        write(story, group(ORDER, 10L, null), false);
+        Holder holder = member(story, "a", "spring").want(7);
+        Stream.generate(holder::bid).limit(7).forEach(bid -> story.win(bid, 1));
+
+        story.confirm("2028-01-04T12:00:00Z");
+        story.pass(4_000_000);
+        story.wall("2028-01-05T12:00:00Z");
+        story.confirm("2027-01-05T14:00:00Z");
+
+        assertThat(member(story, "b", "spring").want(10).granted).isEqualTo(3);
+        assertThat(budgetOn(monday)).isEqualTo(9 * DOLLAR);
     }
 
     private long budgetOn(int epochDay) {

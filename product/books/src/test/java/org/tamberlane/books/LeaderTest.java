@@ -7,9 +7,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.tamberlane.books.command.Allotment;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.LeaseCommand;
 import org.tamberlane.books.command.NoticeCommand;
@@ -241,21 +238,5 @@ class LeaderTest {
 
         leader.failed(now);
         assertThat(pollFor(10_000, false)).hasSize(1);
-    }
-
-    @ParameterizedTest(name = "at format {0}, a broker that is {1} s behind gets money: {2}")
-    @CsvSource({"6, 299, true", "6, 301, false", "7, 86400, true"})
-    void untilTheUpgradeOnlyABrokerThatSharesTheDateGetsMoney(int format, long behindSeconds, boolean getsMoney) {
-        var old = new Story(10, format);
-        var proposal = List.of(new Allotment(0, 1, 1, 1));
-        var ownLeader = new Leader(old.books, (_, _, _) -> proposal, (_, _) -> {}, now);
-        long brokersMillis = old.books.reports().wallMillis() - 1_000 * behindSeconds;
-        ownLeader.receive(
-                "broker", renewal(old.holder().lease, 1, false, Story.KEY).seenAt(brokersMillis));
-
-        assertThat(ownLeader.poll(now))
-                .filteredOn(LeaseCommand.Renew.class::isInstance)
-                .map(command -> ((LeaseCommand.Renew) command).allotments())
-                .containsExactly(getsMoney ? proposal : List.of());
     }
 }

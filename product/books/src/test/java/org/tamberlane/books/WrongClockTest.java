@@ -6,6 +6,7 @@ import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -410,6 +411,128 @@ class WrongClockTest {
         confirm();
         run(2);
         assertThat(lead()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {20, 10 * MINUTE})
+    void onceTheyAreCorrectedNoDayOpensEarly(long error) {
+        outageUntil("2027-01-04T21:00:00Z");
+        boot("abcde");
+        setErrors(error, "abcde");
+        run(HOUR + 10);
+        boot("abcde");
+        run(10);
+        story.restart();
+        outageUntil("2027-01-04T23:45:00Z");
+
+        setErrors(0, "abcde");
+        run(15 * MINUTE - 1);
+        assertThat(story.spend().day()).isEqualTo("2027-01-04");
+        run(1);
+        assertThat(story.spend().day()).isEqualTo("2027-01-05");
+        assertThat(lead()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"abcde, '', 11", "a, de, 5", "ab, '', 5"})
+    void clocksTakeBackNoMoreThanWasBelievedAndOnlyAsAMajority(String slow, String dead, long minutes) {
+        nowMillis += 10 * MINUTE * 1_000;
+        boot("abcde");
+        run(2);
+        named(dead).forEach(machine -> machine.isUp = false);
+        setErrors(-minutes * MINUTE, slow);
+        run(60);
+
+        assertThat(lead()).isZero();
+    }
+
+    @Test
+    void norWhatABrokerHasWitnessed() {
+        story.holder();
+        nowMillis += 10 * MINUTE * 1_000;
+        boot("abcde");
+        run(2);
+        tell("east", 0, 0);
+        run(2);
+        setErrors(-5 * MINUTE, "abcde");
+        run(60);
+
+        assertThat(lead()).isZero();
+    }
+
+    /** Once a bare majority is left, its own clock's next error leaves too few to hold its count back. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "abcde"})
+    void aMachineThatBootsOnAClockThatIsSecondsAheadDoesNotKeepThatLead(String booted) {
+        boot(booted);
+        setErrors(9, "a");
+        run(2);
+        setErrors(-HOUR, "a");
+        boot("bc");
+        named("de").forEach(machine -> machine.isUp = false);
+        run(8);
+
+        assertThat(awaitsTime()).isFalse();
+        assertThat(lead()).isBetween(Duration.ofSeconds(-2), Duration.ZERO);
+    }
+
+    @Test
+    void reportsThatAreASecondOldHoldBackACountThatHasFollowedItsClockAhead() {
+        machines.getFirst().errorMillis = 9_500;
+        run(3 * HOUR);
+        boot("bcde");
+        run(1);
+        nowMillis += 1_000;
+        story.apply(machines.getFirst().read());
+
+        assertThat(lead()).isBetween(Duration.ofSeconds(-2), Duration.ZERO);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "1, 20", "3, 1", "3, 20"})
+    void aBudgetThatIsSetWhileTheTimeIsAwaitedChangesNoDateThatHasEnded(long days, long dollars) {
+        outageUntil("2027-01-04T23:59:55Z");
+        run(1);
+        story.win(story.holder().want(5).bid(), 1);
+        nowMillis += days * DAY * 1_000;
+        boot("abcde");
+        run(2);
+        story.put(campaign(dollars));
+        story.put(campaign("new", dollars, null, "UTC", null, null));
+        story.restart();
+        confirm();
+
+        LocalDate today = story.spend().day();
+        assertThat(story.history().spend(LocalDate.parse("2027-01-04"), today.minusDays(1)))
+                .isNotEmpty()
+                .allMatch(day -> day.budgetNanoUsd() == 10 * Story.DOLLAR);
+        assertThat(story.books
+                        .reports()
+                        .spend("new", LocalDate.parse("2027-01-04"))
+                        .orElseThrow()
+                        .budgetNanoUsd())
+                .isZero();
+        assertThat(story.spend().budgetNanoUsd()).isEqualTo(dollars * Story.DOLLAR);
+        assertThat(story.holder("new", 0).want(30).granted).isEqualTo(dollars);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itAppliesToTheSameDayIfThatHasNotEnded(boolean isRestored) {
+        Story.Holder holder = story.holder().want(5);
+        nowMillis += HOUR * 1_000;
+        boot("abcde");
+        run(2);
+        story.put(campaign(1));
+        if (isRestored) {
+            story.apply(new EpochCommand.Restore(nowMillis, 0, 7));
+            run(1);
+        } else {
+            confirm();
+        }
+
+        assertThat(story.spend("2027-01-04").budgetNanoUsd()).isEqualTo(Story.DOLLAR);
+        assertThat(story.book().listing().generation()).isGreaterThan(holder.generation);
     }
 
     /** Expected to fail. */

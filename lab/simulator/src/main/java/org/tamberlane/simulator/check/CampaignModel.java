@@ -8,6 +8,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.state.CampaignBook;
+import org.tamberlane.books.state.Day;
+import org.tamberlane.books.state.WallClock;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.escrow.message.Bid;
 
@@ -79,6 +81,7 @@ final class CampaignModel {
     long refusedWins;
 
     private long today;
+    private boolean hasWaitingBudget;
 
     CampaignModel(int shard, Campaign campaign) {
         this.id = campaign.id();
@@ -95,16 +98,35 @@ final class CampaignModel {
                         : edited.totalBudget().nanoUsd(),
                 nowMillis);
         active.set(edited.status() == Campaign.Status.ACTIVE ? 1 : 0, nowMillis);
-        days.tailMap(today)
-                .values()
-                .forEach(day -> day.budget.set(edited.dailyBudget().nanoUsd(), nowMillis));
+        hasWaitingBudget = true;
+    }
+
+    /** A new daily budget holds from today on. It waits for as long as the ledger doubts its date. */
+    void applyDailyBudget(Books books, long nowMillis) {
+        if (hasWaitingBudget && !books.state().timeline().doubtsDate()) {
+            hasWaitingBudget = false;
+            days.tailMap(firstDayOfBudget(books))
+                    .values()
+                    .forEach(day -> day.budget.set(campaign.dailyBudget().nanoUsd(), nowMillis));
+        }
+    }
+
+    /** One entry's clock reports may set the time just before a midnight, and then pass it. Either day is right then. */
+    private long firstDayOfBudget(Books books) {
+        Day current = book(books).today();
+        boolean hasJustBegun = books.reports().wallMillis() - current.startMillis() <= WallClock.REPORT_MILLIS;
+        boolean wentToDayBefore = book(books).recentDays().stream()
+                .anyMatch(day -> day.epochDay() == today
+                        && day.budgetNanoUsd() == campaign.dailyBudget().nanoUsd());
+        return hasJustBegun && wentToDayBefore ? today : current.epochDay();
     }
 
     /** The ledger has a budget for this date, which may be tomorrow's. */
     void open(long epochDay, long nowMillis) {
+        boolean isMadeInDoubt = days.isEmpty() && hasWaitingBudget;
         days.computeIfAbsent(epochDay, _ -> {
             var day = new DayModel();
-            day.budget.set(campaign.dailyBudget().nanoUsd(), nowMillis);
+            day.budget.set(isMadeInDoubt ? 0 : campaign.dailyBudget().nanoUsd(), nowMillis);
             return day;
         });
     }

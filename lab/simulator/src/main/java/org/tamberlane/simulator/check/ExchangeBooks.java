@@ -91,6 +91,8 @@ public final class ExchangeBooks implements Observer {
         long now = world.scheduler().millis();
         bids.onCommit(shard);
         taken.excuseDisconnected();
+        // Before the wins, since clock reports come first in an entry.
+        applyDailyBudgets(shard, books, now);
         Deque<WinRow> rows = new ArrayDeque<>(wins);
         for (int i = 0; i < entry.size(); i++) {
             Result result = results.get(i);
@@ -113,6 +115,7 @@ public final class ExchangeBooks implements Observer {
         if (entry.stream()
                 .anyMatch(command -> command instanceof EditCommand.Edit || command instanceof EditCommand.Switch)) {
             edits.get(shard).compare(books);
+            applyDailyBudgets(shard, books, now);
         }
         returns.check(shard, books);
         for (CampaignModel campaign : campaigns.values()) {
@@ -211,6 +214,12 @@ public final class ExchangeBooks implements Observer {
                 .computeIfAbsent(campaign.id(), _ -> new CampaignModel(shard, campaign))
                 .edit(campaign, now);
         tally.add(Figure.EDITS, 1);
+    }
+
+    private void applyDailyBudgets(int shard, Books books, long now) {
+        campaigns.values().stream()
+                .filter(campaign -> campaign.shard == shard)
+                .forEach(campaign -> campaign.applyDailyBudget(books, now));
     }
 
     private static void checkRecent(long sinceAllowedMillis, String campaign, String rule) {

@@ -5,18 +5,26 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.BooksSettings;
+import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.GroupCommand;
+import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.report.DaySpend;
+import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.Timeline;
 import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Group;
+import org.tamberlane.campaign.GroupId;
+import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
@@ -35,11 +43,13 @@ import org.tamberlane.simulator.world.ShardLog;
  * Most of the ledger's wall clocks leap for a while, and their processes or machines may restart on them. The ledger's
  * time must not follow, nothing may be lost, a flight must go on, and the day must not bill two budgets. An outage of days
  * must then start the right day, which takes an operator only if the machines booted. So does taking back a false date.
+ * No outage may leave a bid or a new budget on the date before it, nor may clocks that were corrected open a day early.
  * Last, the machines boot beside nodes whose count of the time is wrong.
  */
 final class WrongDateScript extends Script implements Observer {
     private static final String ID = "in-flight";
     private static final String SMALL = "small";
+    private static final GroupId ORDER = GroupId.order("idle");
     private static final long SMALL_BIDS = 100;
     private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
     private static final long RECOVERY_MILLIS = 60_000;
@@ -50,6 +60,13 @@ final class WrongDateScript extends Script implements Observer {
     private final ShardLog shard = world.shards().getFirst();
     private long smallBids;
     private long bids;
+    private long dailyDollars = 1_000;
+
+    /** The daily budget under which each date before an outage ended, for {@link #ID} and {@link #ORDER} alike. */
+    private final SortedMap<LocalDate, Long> endedNanoUsdByDay = new TreeMap<>();
+
+    /** No day may begin before its true time, and no bid may name one that has ended. */
+    private boolean checksDates;
 
     /** How far the ledger's time may be ahead of the truth. */
     private long allowedLeadMillis = TimeChecks.WALL_SKEW_MILLIS;
@@ -73,17 +90,7 @@ final class WrongDateScript extends Script implements Observer {
 
     @Override
     void play() {
-        Campaign usual = campaign(ID, "3", "1000");
-        Offer offer = usual.offer();
-        Instant end = Instant.ofEpochMilli(NOON_MILLIS + 30 * DAY_MILLIS);
-        operator.put(new Campaign(
-                new Offer(ID, offer.bidCpm(), offer.zoneName(), null, end, offer.targeting(), List.of()),
-                usual.advertiser(),
-                usual.status(),
-                usual.dailyBudget(),
-                null,
-                usual.pacing(),
-                usual.version()));
+        putBudgets();
         scheduler.every(0, 200, () -> dice.pick(world.bidders()).bid(ID));
         operator.put(campaign(SMALL, "10", "1"));
         scheduler.every(0, 200, () -> world.bidders().getFirst().bid(SMALL));
@@ -96,8 +103,16 @@ final class WrongDateScript extends Script implements Observer {
             throw new Violation("one real day paid for %d bids, and its budget for %d", smallBids, SMALL_BIDS);
         }
 
+        checksDates = true;
         stopForDays();
         awaitTheRightDate();
+        if (dice.chance(0.5)) {
+            stopForADayWhileClocksAreUnheard();
+        } else {
+            correctClocksThatWereBelieved();
+        }
+        awaitTheRightDate();
+        checksDates = false;
 
         if (dice.chance(0.5)) {
             creep();
@@ -114,6 +129,78 @@ final class WrongDateScript extends Script implements Observer {
             bootBesideBrokersThatMissedAConfirmation();
         }
         awaitTheRightDate();
+    }
+
+    /** Gives the campaign and the order today's {@link #dailyDollars}. */
+    private void putBudgets() {
+        Campaign usual = campaign(ID, "3", Long.toString(dailyDollars));
+        Offer offer = usual.offer();
+        Instant end = Instant.ofEpochMilli(NOON_MILLIS + 30 * DAY_MILLIS);
+        operator.put(new Campaign(
+                new Offer(ID, offer.bidCpm(), offer.zoneName(), null, end, offer.targeting(), List.of()),
+                usual.advertiser(),
+                usual.status(),
+                usual.dailyBudget(),
+                null,
+                usual.pacing(),
+                usual.version()));
+        putOrder();
+    }
+
+    private void putOrder() {
+        Group order = Group.unlimited(ORDER, "advertiser").withLimits(Campaign.Status.ACTIVE, dailyBudget(), null);
+        dice.pick(world.ledgers())
+                .submit(new GroupCommand.Write(order, Merge.Part.ALL, CampaignWrite.ANY_VERSION, false), isStored -> {
+                    if (!isStored) {
+                        scheduler.after(100, this::putOrder);
+                    }
+                });
+    }
+
+    private Money dailyBudget() {
+        return Money.parse(Long.toString(dailyDollars));
+    }
+
+    /** Every node must be down. They start, and new budgets arrive before the ledger has the time. */
+    private void restartAfterDays(long days) {
+        endedNanoUsdByDay.put(trueDate(), dailyBudget().nanoUsd());
+        world.skipWallTime(days * DAY_MILLIS);
+        world.nodes().forEach(Node::start);
+        dailyDollars += dice.chance(0.5) ? 1 : -1;
+        putBudgets();
+    }
+
+    private void stopForADayWhileClocksAreUnheard() {
+        trace("the link ports are cut, two of them earlier, and everything stops for a day");
+        world.ledgers().subList(3, 5).forEach(node -> node.muteClocks(true));
+        scheduler.runFor(6_000);
+        world.ledgers().forEach(node -> node.muteClocks(true));
+        world.nodes().forEach(Node::crash);
+        restartAfterDays(1);
+        scheduler.runFor(dice.between(5_000, 15_000));
+        world.ledgers().forEach(node -> node.muteClocks(false));
+    }
+
+    private void correctClocksThatWereBelieved() {
+        long error = dice.between(20_000, 90_000);
+        trace("before midnight all machines boot on clocks that are " + error + " ms ahead, and are then corrected");
+        world.nodes().forEach(Node::crash);
+        long midnightMillis = (world.wallMillis() / DAY_MILLIS + 1) * DAY_MILLIS;
+        world.skipWallTime(midnightMillis - error - 50_000 - world.wallMillis());
+        world.nodes().forEach(Node::start);
+        scheduler.runFor(10_000);
+
+        allowedLeadMillis = error + TimeChecks.WALL_SKEW_MILLIS;
+        world.nodes().forEach(Node::crash);
+        for (LedgerNode node : world.ledgers()) {
+            node.setWallError(error);
+            node.reboot();
+        }
+        world.nodes().forEach(Node::start);
+        scheduler.runFor(15_000);
+        world.ledgers().forEach(node -> node.setWallError(0));
+        scheduler.runFor(midnightMillis + 5_000 - world.wallMillis());
+        allowedLeadMillis = TimeChecks.WALL_SKEW_MILLIS;
     }
 
     private void bootBesideASuspendedNode() {
@@ -186,8 +273,7 @@ final class WrongDateScript extends Script implements Observer {
         if (boots) {
             world.ledgers().forEach(LedgerNode::reboot);
         }
-        world.skipWallTime(days * DAY_MILLIS);
-        world.nodes().forEach(Node::start);
+        restartAfterDays(days);
         if (boots) {
             long before = bids;
             scheduler.runFor(dice.between(10_000, 30_000));
@@ -220,6 +306,8 @@ final class WrongDateScript extends Script implements Observer {
         allowedLeadMillis = error + TimeChecks.WALL_SKEW_MILLIS;
         world.ledgers().forEach(node -> node.setWallError(error));
         confirmClocks(error);
+        dailyDollars++;
+        putBudgets();
         scheduler.runFor(dice.between(1_000, 30_000));
     }
 
@@ -230,14 +318,15 @@ final class WrongDateScript extends Script implements Observer {
     }
 
     private void awaitTheRightDate() {
-        LocalDate today = LocalDate.ofEpochDay(world.wallMillis() / DAY_MILLIS);
-
+        LocalDate today = trueDate();
         scheduler.runFor(RECOVERY_MILLIS);
         DaySpend spend = world.reports(ID).spend(ID, null).orElseThrow();
         if (!spend.day().equals(today)) {
             throw new Violation("it is %s, and the campaign is on %s", today, spend.day());
         }
         awaitBids(List.of(ID), RECOVERY_MILLIS);
+        checkBudgets(today, dailyBudget().nanoUsd());
+        endedNanoUsdByDay.forEach(this::checkBudgets);
         chargedByDay.headMap(today.plusDays(1)).forEach((day, charged) -> {
             Optional<DaySpend> report = world.reports(ID).spend(ID, day);
             if (report.isEmpty() || report.get().totals().chargedNanoUsd() != charged) {
@@ -246,8 +335,24 @@ final class WrongDateScript extends Script implements Observer {
         });
     }
 
+    private void checkBudgets(LocalDate day, long nanoUsd) {
+        long own = world.reports(ID).spend(ID, day).orElseThrow().budgetNanoUsd();
+        long orders = Objects.requireNonNull(shard.books().state().groups().get(ORDER))
+                .budgetNanoUsd((int) day.toEpochDay());
+        if (own != nanoUsd || orders != nanoUsd) {
+            throw new Violation("%s had budgets of %d, and the books show %d and %d", day, nanoUsd, own, orders);
+        }
+    }
+
+    private LocalDate trueDate() {
+        return LocalDate.ofEpochDay(world.wallMillis() / DAY_MILLIS);
+    }
+
     @Override
     public void sent(String campaign, Bid bid, long windowMillis) {
+        if (checksDates && bid.day() < trueDate().toEpochDay()) {
+            throw new Violation("a bid of %s was booked to %s", trueDate(), LocalDate.ofEpochDay(bid.day()));
+        }
         bids++;
         smallBids += campaign.equals(SMALL) ? 1 : 0;
         (campaign.equals(SMALL) ? world.bidders().getFirst() : dice.pick(world.bidders()))
@@ -264,6 +369,11 @@ final class WrongDateScript extends Script implements Observer {
                 .filter(row -> row.campaign().equals(ID))
                 .forEach(row -> chargedByDay.merge(row.day(), row.chargedNanoUsd(), Long::sum));
         tally.add(Figure.WINS, wins.size());
+        for (CampaignBook book : books.state().campaigns()) {
+            if (checksDates && book.today().startMillis() > world.wallMillis() + TimeChecks.WALL_SKEW_MILLIS) {
+                throw new Violation("%s opened early", book.today().date());
+            }
+        }
         long leadMillis = books.reports().wallMillis() - world.wallMillis();
         if (leadMillis > allowedLeadMillis) {
             throw new Violation("the ledger's wall time is %d ms ahead", leadMillis);

@@ -14,7 +14,9 @@ import org.tamberlane.escrow.message.Message;
 public final class LedgerNode extends Node {
     private final List<Replica> replicas = new ArrayList<>();
     private long wallErrorMillis;
-    private long boot = 1;
+
+    /** No two machines share one. */
+    private long boot = (long) name().hashCode() << Integer.SIZE;
 
     /** The machine's monotonic clock, less the process's. */
     private long machineOffsetMillis;
@@ -23,6 +25,7 @@ public final class LedgerNode extends Node {
     private long machineLeadMillis;
 
     private boolean busy;
+    private boolean isMuted;
     private @Nullable ShareRounds shareRounds;
     long rivalsSlowestMillis;
     private BooksSettings inFleetFile = world.layout().settings();
@@ -41,6 +44,15 @@ public final class LedgerNode extends Node {
         crash();
         boot++;
         machineLeadMillis = -world.wallMillis();
+    }
+
+    /** While it is muted, its clocks reach no leader but itself, as when the link ports are cut. */
+    public void muteClocks(boolean muted) {
+        isMuted = muted;
+    }
+
+    boolean isMuted() {
+        return isMuted;
     }
 
     /** While it is busy, some edits wait in a queue, and some name a campaign that it has yet to hear of. */

@@ -1,12 +1,17 @@
 package org.tamberlane.simulator.world;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.books.leader.DateWait;
 import org.tamberlane.books.leader.Leader;
 import org.tamberlane.books.pacing.DemandPacer;
 import org.tamberlane.escrow.message.Message;
@@ -28,6 +33,8 @@ final class Replica {
     private final World world;
     private final LedgerNode node;
     private final BooksSettings settings;
+
+    private final Deque<Runnable> heldEdits = new ArrayDeque<>();
 
     private @Nullable Leader leader;
     private long term;
@@ -69,12 +76,25 @@ final class Replica {
         if (leadersTerm > term) {
             term = leadersTerm;
             leader = null;
+            heldEdits.clear();
             nextWallTimeMillis = 0;
         }
     }
 
     void receive(String peer, Message message) {
         endpoint.receive(peer, message, node.clockNanos());
+    }
+
+    /** Appends an admin's command, once the leader lets it go. */
+    void admit(long leadersTerm, Command command, Consumer<List<Result>> onCommit) {
+        Runnable append = () -> log.append(leadersTerm, List.of(command), onCommit);
+        if (leader != null
+                && !DateWait.lets(command)
+                && (leader.holdsEditsAt(node.readClocks()) || !heldEdits.isEmpty())) {
+            heldEdits.add(append);
+        } else {
+            append.run();
+        }
     }
 
     void tick() {
@@ -92,6 +112,11 @@ final class Replica {
         Leader leading = leader;
         if (leading == null) {
             return;
+        }
+        if (!leading.holdsEditsAt(node.readClocks())) {
+            while (!heldEdits.isEmpty()) {
+                heldEdits.remove().run();
+            }
         }
         List<Command> entry = leading.poll(node.clockNanos());
         if (!entry.isEmpty()) {
@@ -125,7 +150,7 @@ final class Replica {
 
     /** Says whether there was a leader to send it to. */
     private boolean reportWallTime() {
-        LedgerNode target = leaderInReach();
+        LedgerNode target = node.isMuted() && leader == null ? null : leaderInReach();
         if (target != null) {
             Objects.requireNonNull(target.replica(log.number()).leader)
                     .report(new TimeCommand.WallTime(

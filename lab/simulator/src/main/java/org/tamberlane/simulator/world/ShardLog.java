@@ -136,7 +136,7 @@ public final class ShardLog {
         };
         world.scheduler().after(oneWayMillis, () -> {
             if (to.isRunning()) {
-                append(leadersTerm, List.of(command), answer);
+                to.replica(number).admit(leadersTerm, command, answer);
             }
         });
     }

@@ -271,7 +271,8 @@ final class LeaseMutants {
                         .in(Scenario.WRONG_DATE),
                 new Mutant(
                                 "nothing is bid until the time is known",
-                                new Edit("books/state/Leases", "timeline.wallClock.awaitsTime()", "false"))
+                                new Edit("books/state/Leases", "timeline.wallClock.awaitsTime()", "false"),
+                                new Edit("books/state/Leases", "|| timeline.doubtsDate()", ""))
                         .in(Scenario.WRONG_DATE),
                 new Mutant(
                                 "an operator can take a false date back",
@@ -282,9 +283,43 @@ final class LeaseMutants {
                                 new Edit(WALL_CLOCK, "reachedMillis == 0 ? millis : reachedMillis", "millis"))
                         .in(Scenario.WRONG_DATE),
                 new Mutant(
+                                "nothing is bid on a date that may have ended in an outage",
+                                new Edit("books/leader/Leader", "dateWait.stopsBids()", "false"))
+                        .in(Scenario.WRONG_DATE),
+                new Mutant(
+                                "edits wait while the books can't tell that their date may have ended",
+                                new Edit("books/leader/Leader", "dateWait.holdsEdits()", "false"))
+                        .in(Scenario.WRONG_DATE),
+                new Mutant(
+                                "a campaign's new daily budget waits for the date",
+                                new Edit("books/state/CampaignTable", "if (!timeline.doubtsDate())", "if (true)"))
+                        .in(Scenario.WRONG_DATE),
+                new Mutant(
+                                "a group's new daily budget waits for the date",
+                                new Edit("books/state/GroupBook", "if (!timeline.doubtsDate())", "if (true)"))
+                        .in(Scenario.WRONG_DATE),
+                new Mutant(
+                                "a budget that has waited applies once the date is known",
+                                new Edit("books/state/TimeHandler", "campaigns.applyWaitingBudgets();", ""))
+                        .in(Scenario.WRONG_DATE),
+                new Mutant(
+                                "a false date makes no group forget a day",
+                                new Edit(
+                                        "books/state/GroupBook",
+                                        "timeline.reachedWallMillis()",
+                                        "timeline.wallMillis()"))
+                        .in(Scenario.WRONG_DATE),
+                new Mutant(
+                                "corrected clocks take back what was believed on their word",
+                                new Edit(WALL_CLOCK, "doAgree ? trustedMillis : 0", "0"))
+                        .in(Scenario.WRONG_DATE),
+                new Mutant(
                         "days follow the median clock",
                         new Edit(WALL_CLOCK, "counts[(counts.length - 1) / 2]", "counts[counts.length - 1]"),
-                        new Edit(WALL_CLOCK, "times[times.length - majority()]", "times[times.length - 1]")));
+                        new Edit(
+                                WALL_CLOCK,
+                                "passedMillis = times[times.length - majority()]",
+                                "passedMillis = times[times.length - 1]")));
     }
 
     private static String resolveIf(String condition) {

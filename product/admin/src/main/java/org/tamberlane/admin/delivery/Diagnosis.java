@@ -68,7 +68,10 @@ final class Diagnosis {
                     "It has moved from another time zone, and waits until it is on the same date as the daily budget of its "
                             + group.id() + ".");
         }
-        checkMoney(situation, budgets, waits.forMidnight());
+        // Until the time is known its day may have ended, and new daily budgets wait.
+        if (!situation.awaitsTime()) {
+            checkMoney(situation, budgets, waits.forMidnight());
+        }
         check(
                 waits.forLostBids(),
                 "restored",

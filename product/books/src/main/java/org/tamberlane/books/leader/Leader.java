@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.tamberlane.books.Books;
+import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.LeaseCommand;
 import org.tamberlane.books.command.NoticeCommand;
@@ -19,7 +20,6 @@ import org.tamberlane.books.pacing.Pacer;
 import org.tamberlane.books.state.BrokerLease;
 import org.tamberlane.books.state.CommandCheck;
 import org.tamberlane.books.state.ShardState;
-import org.tamberlane.books.state.Timeline;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.DefinitionMessage;
 import org.tamberlane.escrow.message.DefinitionMessage.FetchDefinitions;
@@ -32,6 +32,7 @@ import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.Outbox;
+import org.tamberlane.escrow.message.Stops;
 
 /**
  * What a shard's leader does beside applying the log: it gathers the brokers' messages into entries, adds the steps
@@ -52,7 +53,10 @@ public final class Leader {
 
     private static final long ZONE_CHECK_NANOS = 60_000 * Terms.NANOS_PER_MILLI;
 
-    private static final long HOLDERS_SKEW_MILLIS = 300_000;
+    /** @param stopsBids it was proposed while the date was in doubt */
+    private record InFlight(List<BatchId> batches, boolean stopsBids) {
+        static final InFlight NONE = new InFlight(List.of(), false);
+    }
 
     private final ShardState state;
 
@@ -62,7 +66,8 @@ public final class Leader {
     private final Backlog backlog;
     private final NeededClaims neededClaims;
     private final EntryFlow flow;
-    private final Deque<List<BatchId>> batchesByEntryInFlight = new ArrayDeque<>();
+    private final DateWait dateWait;
+    private final Deque<InFlight> inFlight = new ArrayDeque<>();
     private final Map<String, TimeCommand.WallTime> wallTimeByReplica = new LinkedHashMap<>();
     private long lastZoneCheckNanos;
 
@@ -75,6 +80,7 @@ public final class Leader {
         this.clock = new LedgerClock(nowNanos);
         this.lastZoneCheckNanos = nowNanos - ZONE_CHECK_NANOS;
         this.flow = new EntryFlow(nowNanos);
+        this.dateWait = new DateWait(state.timeline());
     }
 
     /** Takes a broker's message. One that no broker should send is ignored. */
@@ -101,6 +107,17 @@ public final class Leader {
         if (CommandCheck.whyRefused(time, state).isEmpty()) {
             wallTimeByReplica.put(time.replica(), time);
         }
+    }
+
+    /** Must come before each {@link #poll}, with this machine's clocks. See {@link DateWait}. */
+    public void checkDate(ClockReading now) {
+        dateWait.check(now);
+    }
+
+    /** Whether admins' commands must wait, but for those that {@link DateWait#lets} go. A cut's hold does not wait for the log. */
+    public boolean holdsEditsAt(ClockReading now) {
+        checkDate(now);
+        return dateWait.holdsEdits();
     }
 
     /** Only its holder may renew a lease. That is checked here, as a renewal displaces an older one in the backlog. */
@@ -147,13 +164,14 @@ public final class Leader {
 
     /** Sends the answers among an applied entry's results. Its wins must be in the log on a quorum's disks. */
     public void applied(List<Result> results, long nowNanos) {
+        boolean stopsBids = Objects.requireNonNullElse(inFlight.peek(), InFlight.NONE).stopsBids;
         for (Result result : results) {
             if (result instanceof Result.Answer answer) {
                 outbox.send(
                         answer.peer(),
                         answer.message() instanceof NoticeMessage.Receipts receipts
                                 ? backlog.notices.complete(answer.peer(), receipts, flow.usualMillis())
-                                : withFleet(answer.message()));
+                                : asLeader(answer.message(), stopsBids));
             }
         }
         completed(nowNanos);
@@ -164,8 +182,10 @@ public final class Leader {
         completed(nowNanos);
     }
 
-    private Message withFleet(Message answer) {
-        return answer instanceof LeaseMessage.Reply reply ? reply.inFleetOf(pacer.bidders()) : answer;
+    private Message asLeader(Message answer, boolean stopsBids) {
+        return answer instanceof LeaseMessage.Reply reply
+                ? reply.inFleetOf(pacer.bidders()).stopping(stopsBids ? Stops.EVERYTHING : Stops.NONE)
+                : answer;
     }
 
     private void proposed(List<Command> entry, int items, long nowNanos) {
@@ -175,12 +195,12 @@ public final class Leader {
                 batches.add(new BatchId(batch));
             }
         }
-        batchesByEntryInFlight.add(batches);
+        inFlight.add(new InFlight(batches, dateWait.stopsBids()));
         flow.proposed(items, backlog.hasWinsOrRenewals(), nowNanos);
     }
 
     private void completed(long nowNanos) {
-        List<BatchId> batches = Objects.requireNonNullElse(batchesByEntryInFlight.poll(), List.of());
+        List<BatchId> batches = Objects.requireNonNullElse(inFlight.poll(), InFlight.NONE).batches;
         flow.completed(nowNanos);
         backlog.notices.completed(batches);
     }
@@ -197,17 +217,9 @@ public final class Leader {
 
     private LeaseCommand.Renew withGrants(LeaseCommand.Renew renew) {
         BrokerLease lease = state.lease(renew.renewal().lease());
-        if (lease == null || lease.hasEnded() || doubtsDate(renew.renewal())) {
+        if (lease == null || lease.hasEnded()) {
             return renew;
         }
         return new LeaseCommand.Renew(renew.peer(), renew.renewal(), pacer.propose(state, lease, renew.renewal()));
-    }
-
-    /** Until its upgrade a shard follows any leap of the ledger's clocks, so a broker or one of its bidders must share the date. */
-    private boolean doubtsDate(Renewal renewal) {
-        Timeline timeline = state.timeline();
-        return !timeline.isSteady()
-                && renewal.wallMillis() > 0
-                && renewal.wallMillis() < timeline.wallMillis() - HOLDERS_SKEW_MILLIS;
     }
 }

@@ -252,6 +252,27 @@ final class CampaignTable {
         byNumber.forEach(book -> followGroups(book, false));
     }
 
+    /** The date is known again, so the daily budgets that were set while it was in doubt hold from it on. */
+    void applyWaitingBudgets() {
+        for (CampaignBook book : byNumber) {
+            long daily = book.terms.dailyNanoUsd();
+            if (book.today().budgetNanoUsd() != daily) {
+                calendar.visitIfDue(book.number());
+                book.beforeChange();
+                book.days.setBudgetFromToday(daily);
+                book.today().replan(timeline.wallMillis());
+                relist(book, daily < neededOfDailyBudget(book));
+            }
+        }
+        for (GroupBook group : groups.all()) {
+            if (group.hasWaitingBudget()) {
+                group.members.forEach(member -> calendar.visitIfDue(member.number()));
+                groups.applyFromToday(group);
+                group.members.forEach(member -> followGroups(member, false));
+            }
+        }
+    }
+
     /** Opens, closes or recalls a campaign, as a change of one of its groups requires. */
     void followGroups(CampaignBook book, boolean redefines) {
         if (book.groups().isEmpty()) {
@@ -266,8 +287,8 @@ final class CampaignTable {
 
     private void create(String actor, CampaignTerms terms, byte[] offer) {
         long now = timeline.wallMillis();
-        Day day = Day.at(accounts.sums, now, zones.get(terms.zoneName()), terms.dailyNanoUsd())
-                .open();
+        long daily = timeline.doubtsDate() ? 0 : terms.dailyNanoUsd();
+        Day day = Day.at(accounts.sums, now, zones.get(terms.zoneName()), daily).open();
         day.replan(now);
         var definition = new Definition(++sequence, byNumber.size(), offer);
         var listing = new Listing(
@@ -308,8 +329,9 @@ final class CampaignTable {
                 book,
                 before.budgets(),
                 Settings.ifDifferent(before.settings(book.definition.offer()), terms.settings(offer)));
-        book.days.setBudgetFromToday(terms.dailyNanoUsd());
-        Day leased = book.days.leased();
+        if (!timeline.doubtsDate()) {
+            book.days.setBudgetFromToday(terms.dailyNanoUsd());
+        }
         if (timeline.format() < Format.PLAN_MARKS || terms.needsAnotherPlanThan(before)) {
             today.replan(timeline.wallMillis());
         }
@@ -327,16 +349,20 @@ final class CampaignTable {
         } else if (!Arrays.equals(offer, book.definition.offer())) {
             define(book, offer);
         }
+        long ofDay = neededOfDailyBudget(book);
         // Tomorrow was opened by the old zone's rules.
         boolean moved = book.days.tomorrow() != null && !terms.zoneName().equals(before.zoneName());
         if (moved) {
             book.days.closeTomorrow(timeline.bidStampMillis());
         }
-        long ofDay = Math.max(book.budget.neededNanoUsd(today), book.budget.neededNanoUsd(leased));
         boolean dailyCut = terms.dailyNanoUsd() < Math.min(before.dailyNanoUsd(), ofDay);
         boolean totalCut = terms.totalNanoUsd() < Math.min(before.totalNanoUsd(), book.budget.lifetimeNeededNanoUsd());
         relist(book, moved || dailyCut || totalCut);
         overdrawn.forEach(member -> followGroups(member, false));
+    }
+
+    private static long neededOfDailyBudget(CampaignBook book) {
+        return Math.max(book.budget.neededNanoUsd(book.today()), book.budget.neededNanoUsd(book.days.leased()));
     }
 
     private void recordChange(String actor, CampaignBook book, @Nullable Budgets before, List<Settings> others) {

@@ -320,18 +320,29 @@ public final class GroupBook extends Page {
         Map<Integer, Long> budgetsBefore = new HashMap<>();
         shareBySpan.keySet().forEach(span -> budgetsBefore.put(span, budgetNanoUsd(span)));
         group = changed;
-        dailyBudgetFrom.tailMap(fromDay).clear();
-        if (budgetNanoUsd(fromDay) != Limits.of(group).daily()) {
-            dailyBudgetFrom.put(fromDay, Limits.of(group).daily());
+        if (!timeline.doubtsDate()) {
+            setDailyBudgetFrom(fromDay);
         }
-        ended.forgetAfter(timeline.wallMillis());
-        ended.forEachFrom(fromDay, this::capBudget);
         budgetsBefore.forEach((span, before) -> {
             long cut = Math.max(0, before - budgetNanoUsd(span));
             shareBySpan.computeIfPresent(
                     span, (_, share) -> budgetNanoUsd(span) == UNLIMITED ? null : Sums.left(share, cut));
         });
         afterChange();
+    }
+
+    /** Whether its daily budget was set while the date was in doubt, and no date has it yet. */
+    boolean hasWaitingBudget() {
+        return budgetNanoUsd(GroupBalance.LIFETIME - 1) != Limits.of(group).daily();
+    }
+
+    private void setDailyBudgetFrom(int fromDay) {
+        dailyBudgetFrom.tailMap(fromDay).clear();
+        if (budgetNanoUsd(fromDay) != Limits.of(group).daily()) {
+            dailyBudgetFrom.put(fromDay, Limits.of(group).daily());
+        }
+        ended.forgetAfter(timeline.wallMillis());
+        ended.forEachFrom(fromDay, this::capBudget);
     }
 
     private void capBudget(int epochDay, long mostNanoUsd) {
@@ -585,6 +596,11 @@ public final class GroupBook extends Page {
     /** Forgets old days, and brings the sums' copies up to date. */
     private void afterChange() {
         int today = today();
+        if (timeline.format() >= Format.DOUBTED_DATES) {
+            // Today may be a false date, which an operator can yet take back.
+            today = (int)
+                    Math.min(today, zone().dateAt(timeline.reachedWallMillis()).toEpochDay());
+        }
         for (SortedMap<Integer, Long> amounts : List.of(shareBySpan, finalBillByDay)) {
             amounts.headMap(today - KEPT_DAYS).keySet().removeIf(day -> !isInUse(day));
         }

@@ -248,7 +248,12 @@ public final class GroupTable {
 
     /** The wall time has gone back, so the daily budgets in force hold from the date that it has now. */
     void goBack() {
-        byNumber.forEach(book -> book.set(book.group(), firstDayUnder(book, book.group())));
+        byNumber.forEach(this::applyFromToday);
+    }
+
+    /** Its members' days must be up to date. */
+    void applyFromToday(GroupBook book) {
+        book.set(book.group(), firstDayUnder(book, book.group()));
     }
 
     /** Returns the number of groups, whose pages the deferred wins follow. */

@@ -83,7 +83,7 @@ final class Leases {
         }
         timeline.wallClock.witness(lease.region(), renewal.counted());
         boolean awaitsTime = timeline.wallClock.awaitsTime();
-        grant(lease, awaitsTime ? List.of() : allotments);
+        grant(lease, awaitsTime || timeline.doubtsDate() ? List.of() : allotments);
         lease.newestStampMillis = Math.max(lease.newestStampMillis, timeline.bidStampMillis());
         List<Listing> page = campaigns.listings.page(renewal.listingsSeen(), Reply.MOST_LISTINGS, _ -> 1);
         return new Reply(

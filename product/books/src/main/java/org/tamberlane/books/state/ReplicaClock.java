@@ -108,6 +108,11 @@ final class ReplicaClock {
         return countedMillis + ageMillis;
     }
 
+    /** The same for its wall clock. */
+    long wallNowMillis() {
+        return last.wallMillis() + ageMillis;
+    }
+
     void age(long byMillis) {
         ageMillis += isHeard() ? byMillis : 0;
     }

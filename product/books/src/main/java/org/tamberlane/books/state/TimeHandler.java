@@ -44,12 +44,13 @@ final class TimeHandler {
     }
 
     Result apply(TimeCommand command) {
+        boolean lackedDate = lacksDate();
         switch (command) {
-            case TimeCommand.Step step -> step(step);
-            case TimeCommand.WallTime time -> hear(time);
+            case TimeCommand.Step step -> step(step, lackedDate);
+            case TimeCommand.WallTime time -> hear(time, lackedDate);
             case TimeCommand.ConfirmTime confirmed -> {
                 confirm(confirmed.wallMillis());
-                campaigns.calendar.advance(CAMPAIGNS_PER_WALL_TIME);
+                advanceCalendar(CAMPAIGNS_PER_WALL_TIME, lackedDate);
             }
             case TimeCommand.Configure configure ->
                 configure(configure.settings(), leases.all().stream().anyMatch(lease -> lease.accountCount() > 0));
@@ -81,7 +82,7 @@ final class TimeHandler {
         }
     }
 
-    private void step(TimeCommand.Step step) {
+    private void step(TimeCommand.Step step, boolean lackedDate) {
         if (timeline.format() >= Format.REVISIONS) {
             timeline.revision = Math.max(timeline.revision, step.revision());
         }
@@ -101,14 +102,14 @@ final class TimeHandler {
             boolean awaits = step.awaitsBrokers() && timeline.format() >= Format.AWAITED_BROKERS;
             advance(millis, awaits && claimants.silent.anyMayBringWins(leases.all()));
             users.expire(timeline.ledgerMillis());
-            campaigns.calendar.advance(Math.min(millis, MOST_CALENDAR_MILLIS) * Calendar.CAMPAIGNS_PER_MILLI);
+            advanceCalendar(Math.min(millis, MOST_CALENDAR_MILLIS) * Calendar.CAMPAIGNS_PER_MILLI, lackedDate);
             if (timeline.format() >= Format.RECORDS) {
                 history.age(millis, timeline.settings().historyDays());
             }
         }
     }
 
-    private void hear(TimeCommand.WallTime time) {
+    private void hear(TimeCommand.WallTime time, boolean lackedDate) {
         if (timeline.wallMillis() == 0 && timeline.format() >= Format.RECORDS) {
             timeline.epochs.found(time.wallMillis());
         }
@@ -132,7 +133,19 @@ final class TimeHandler {
                 time, timeline.format(), !campaigns.all().isEmpty())) {
             campaigns.calendar.goBack();
         }
-        campaigns.calendar.advance(CAMPAIGNS_PER_WALL_TIME);
+        advanceCalendar(CAMPAIGNS_PER_WALL_TIME, lackedDate);
+    }
+
+    /** A restore unsets the time, and its backup may have been taken while budgets waited. */
+    private boolean lacksDate() {
+        return timeline.doubtsDate() || (timeline.format() >= Format.DOUBTED_DATES && !timeline.wallClock.isSet());
+    }
+
+    private void advanceCalendar(long mostCampaigns, boolean lackedDate) {
+        if (lackedDate && !lacksDate()) {
+            campaigns.applyWaitingBudgets();
+        }
+        campaigns.calendar.advance(mostCampaigns);
     }
 
     private void configure(BooksSettings changed, boolean bidsAreOpen) {

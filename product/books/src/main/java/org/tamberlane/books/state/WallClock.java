@@ -1,6 +1,7 @@
 package org.tamberlane.books.state;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -11,6 +12,8 @@ import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.TimeCommand.WallTime.Taken;
 import org.tamberlane.books.state.ReplicaClock.State;
 import org.tamberlane.escrow.message.BooksTime;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -22,6 +25,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * <p>A replica whose machine has booted takes the time from the books, once another has brought them up to date. If a
  * majority has booted and no other is heard, the wall clocks say how long that took, unless {@link Witnesses} have counted otherwise.
  * They are believed for {@link #MOST_BELIEVED_MILLIS}. Beyond that the time stands still, and the shard {@link #awaitsTime waits}.
+ * If they were believed and are then put back, it stands still until they have caught up.
  */
 public final class WallClock {
     /** For all outages together until it has run for an hour without one, so that repeated boots can't creep. */
@@ -34,7 +38,12 @@ public final class WallClock {
     private static final long PATIENCE_MILLIS = 5_000;
 
     /** Less than the time by which a day opens before its midnight. */
-    private static final long MOST_LAG_MILLIS = 8_000;
+    public static final long MOST_LAG_MILLIS = 8_000;
+
+    /** The ledger time for which a report counts. */
+    public static final long REPORT_MILLIS = ReplicaClock.SILENT_MILLIS;
+
+    private static final Tag<Long> TRUSTED = Tag.ofLong(1);
 
     private final NavigableMap<String, ReplicaClock> byReplica = new TreeMap<>();
     private int members;
@@ -52,6 +61,9 @@ public final class WallClock {
 
     private long believedAtMillis;
 
+    /** How far ahead it may be: what only the wall clocks vouch for since the last confirmation, up to {@link #MOST_BELIEVED_MILLIS}. */
+    private long trustedMillis;
+
     /** Those that were heard since a replica lost the time. */
     private final Witnesses witnesses = new Witnesses();
 
@@ -63,8 +75,17 @@ public final class WallClock {
     /** That count, since it began to await the time, or zero. */
     private long witnessedMillis;
 
-    WallClock(BooleanSupplier needsTwoWitnesses) {
+    /** From {@link Format#HEEDED_CLOCKS} on. */
+    private final BooleanSupplier heedsClocks;
+
+    WallClock(BooleanSupplier needsTwoWitnesses, BooleanSupplier heedsClocks) {
         this.needsTwoWitnesses = needsTwoWitnesses;
+        this.heedsClocks = heedsClocks;
+    }
+
+    /** Older formats kept only what the latest run of outages had added. */
+    void startCountingTrust() {
+        trustedMillis = believedMillis;
     }
 
     BooksTime told() {
@@ -224,7 +245,8 @@ public final class WallClock {
             return;
         }
         if ((isNew || clock.state == State.TOLD) && clock.isNear(millis)) {
-            clock.countFrom(isOldReport ? reading.wallMillis() : Math.max(reading.wallMillis(), seenMillis));
+            long firstMillis = isNew ? reading.wallMillis() : firstCountOf(clock, nowMillis());
+            clock.countFrom(isOldReport ? firstMillis : Math.max(firstMillis, seenMillis));
         } else if (clock.state == State.TOLD
                 && millis - seenMillis <= (isOldReport ? ReplicaClock.LEAP_MILLIS : ReplicaClock.SILENT_MILLIS)) {
             clock.countFrom(seenMillis);
@@ -257,6 +279,7 @@ public final class WallClock {
         boolean goesBack = isPast(clocksMillis.getAsLong());
         millis = goesBack ? clocksMillis.getAsLong() : millis;
         believedMillis = 0;
+        trustedMillis = 0;
         if (needsTwoWitnesses.getAsBoolean()) {
             confirmations++;
         }
@@ -270,11 +293,43 @@ public final class WallClock {
                 .sorted()
                 .toArray();
         long countedMillis = counts.length == 0 ? millis : median(counts);
-        // A count may have begun on a clock that was a little ahead, so a majority's clocks can hold it back that much.
         long[] times = wallTimes();
         long passedMillis = times[times.length - majority()];
-        boolean isHeldBack = passedMillis < countedMillis && countedMillis - passedMillis <= ReplicaClock.LEAP_MILLIS;
+        boolean isHeldBack =
+                passedMillis < countedMillis && countedMillis - passedMillis <= mostLeadMillis(passedMillis);
         millis = Math.max(millis, isHeldBack ? passedMillis : countedMillis);
+    }
+
+    /**
+     * How far the counts can be ahead of right clocks' last reports, and so how far a majority's clocks may hold them back.
+     * A count follows a wall clock that is a little ahead, and a report may be a few seconds old. Clocks that agree may
+     * also take back what was believed on their word.
+     */
+    private long mostLeadMillis(long passedMillis) {
+        if (!heedsClocks.getAsBoolean()) {
+            return ReplicaClock.LEAP_MILLIS;
+        }
+        boolean doAgree = Arrays.stream(wallTimes())
+                        .filter(each -> Math.abs(each - passedMillis) <= ReplicaClock.LEAP_MILLIS)
+                        .count()
+                >= majority();
+        return ReplicaClock.LEAP_MILLIS + REPORT_MILLIS + (doAgree ? trustedMillis : 0);
+    }
+
+    /**
+     * Where a machine that has booted counts from: its wall clock, but no later than the others vouch for. Its count
+     * would otherwise keep that clock's lead after the clock is corrected, and may come to be the only one.
+     *
+     * @param knownMillis a time that has been reached
+     */
+    private long firstCountOf(ReplicaClock clock, long knownMillis) {
+        if (!heedsClocks.getAsBoolean() || !isSet) {
+            return clock.last.wallMillis();
+        }
+        long[] times = heard().mapToLong(ReplicaClock::wallNowMillis).sorted().toArray();
+        long vouchedMillis =
+                times.length < majority() ? knownMillis : Math.max(knownMillis, times[times.length - majority()]);
+        return clock.last.wallMillis() - Math.max(0, clock.wallNowMillis() - vouchedMillis);
     }
 
     /** One whose clock is later than the books needs two witnesses, as the first may have been suspended. */
@@ -298,6 +353,9 @@ public final class WallClock {
             millis = Math.max(millis, countedMillis);
             tellLostReplicas();
         } else if (!isRefuted || !needsTwoWitnesses.getAsBoolean()) {
+            if (heedsClocks.getAsBoolean() && countedMillis == 0) {
+                trustedMillis = Math.min(trustedMillis + Math.max(0, clocksMillis - millis), MOST_BELIEVED_MILLIS);
+            }
             believedMillis = totalMillis;
             believedAtMillis = reachedMillis;
             set(clocksMillis);
@@ -324,7 +382,7 @@ public final class WallClock {
     private void set(long clocksMillis) {
         for (ReplicaClock clock : byReplica.values()) {
             if (clock.isHeard() && clock.isNear(clocksMillis)) {
-                clock.countFrom(clock.last.wallMillis());
+                clock.countFrom(firstCountOf(clock, clocksMillis));
             } else {
                 clock.state = State.LOST;
             }
@@ -369,6 +427,14 @@ public final class WallClock {
 
     void writeWitnesses(WireWriter out) {
         witnesses.write(out.number(confirmations));
+    }
+
+    void writeTrust(WireWriter out) {
+        out.tagged(TRUSTED, trustedMillis);
+    }
+
+    void readTrust(WireReader in) {
+        trustedMillis = in.tagged(TRUSTED);
     }
 
     void read(WireReader in) {

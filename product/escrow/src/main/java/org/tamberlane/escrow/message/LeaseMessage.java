@@ -286,6 +286,23 @@ public sealed interface LeaseMessage extends Message {
             this(shard, lease, sequence, permit, leaving, stops, grants, listings, moreListings, terms, 0, false);
         }
 
+        /** With these stops too. */
+        public Reply stopping(Stops more) {
+            return new Reply(
+                    shard,
+                    lease,
+                    sequence,
+                    permit,
+                    leaving,
+                    stops.and(more),
+                    grants,
+                    listings,
+                    moreListings,
+                    terms,
+                    bidders,
+                    filling);
+        }
+
         public Reply inFleetOf(int count) {
             return new Reply(
                     shard,

@@ -303,6 +303,12 @@ public final class Format {
 
     // Format 9: time
 
+    /** Daily budgets that are set while the date is in doubt wait for it, and a false date makes no group forget a day. */
+    public static final int DOUBTED_DATES = 9;
+
+    /** A majority's wall clocks hold back a count that one clock, or their own earlier word, has put ahead. */
+    public static final int HEEDED_CLOCKS = 9;
+
     // Format 9: erasures
 
     /** An erasure has its own time for wins, apart from its place among lists, and says whether it was made or handed in. */

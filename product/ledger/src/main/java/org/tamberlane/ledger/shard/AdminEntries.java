@@ -7,17 +7,16 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
-import org.tamberlane.books.command.CommandType;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.leader.DateWait;
 import org.tamberlane.books.state.CommandCheck;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.consensus.ReplicatedLog;
@@ -38,14 +37,6 @@ final class AdminEntries {
 
     /** Of the stored campaigns that one entry copies, or writes to the history, while everything else waits. */
     private static final int MOST_TOUCHED_BYTES = 24 << 20;
-
-    /** A stop and the setting of the time must not wait for the date, and the rest have none. All others do wait. */
-    private static final Set<CommandType> NEVER_HELD = Set.of(
-            CommandType.SWITCH,
-            CommandType.COPY_TURNS,
-            CommandType.CONFIRM_TIME,
-            CommandType.REAFFIRM,
-            CommandType.PIECE);
 
     record Waiting(Command command, int bytes, CompletableFuture<Result> result) {}
 
@@ -162,7 +153,7 @@ final class AdminEntries {
             return queue.peek();
         }
         return queue.stream()
-                .filter(each -> NEVER_HELD.contains(each.command.type()))
+                .filter(each -> DateWait.lets(each.command))
                 .findFirst()
                 .orElse(null);
     }

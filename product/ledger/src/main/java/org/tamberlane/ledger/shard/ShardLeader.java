@@ -65,7 +65,7 @@ public final class ShardLeader {
 
     private final MachineClock clock = new MachineClock();
 
-    private record Office(long term, Leader leader, DateWait dateWait) {}
+    private record Office(long term, Leader leader) {}
 
     public ShardLeader(
             ShardBooks books, ReplicatedLog<List<Result>> log, LeaderOutbox brokers, DoubleConsumer commitSeconds) {
@@ -152,14 +152,10 @@ public final class ShardLeader {
             return;
         }
 
-        long booksMillis = books.withBooks(now -> now.state().timeline().wallMillis());
-        long ownMillis =
-                books.withBooks(now -> DateWait.ownMillis(now.state().timeline().wallClock(), clock.read()));
-        adminEntries.holdEdits(held.dateWait().isOn(booksMillis, ownMillis, System.nanoTime()));
+        adminEntries.holdEdits(books.withBooks(_ -> held.leader().holdsEditsAt(clock.read())));
         append(held, adminEntries.takeLarge(), List.of());
         List<Command> own = books.withBooks(_ -> nextEntry(held));
         append(held, adminEntries.takeSmall(!own.isEmpty(), System.nanoTime()), own);
-        held.dateWait().appended(own);
         nextTickNanos = adminEntries.dueNanos(nextTickNanos);
     }
 
@@ -207,6 +203,8 @@ public final class ShardLeader {
             leader.receive(next.peer(), next.message());
         }
         clockReports.take(held.term()).forEach(leader::report);
+        // Only now, as a freeze since the tick began would put fresh renewals under an old verdict.
+        leader.checkDate(clock.read());
         long nowNanos = System.nanoTime();
         List<Command> entry = leader.poll(nowNanos);
         nextTickNanos = leader.nextPollNanos(nowNanos);
@@ -235,9 +233,7 @@ public final class ShardLeader {
             }
             long nowNanos = System.nanoTime();
             office = books.withBooks(now -> new Office(
-                    term,
-                    new Leader(now, new DemandPacer(now.estimator()), Forwarding.answering(brokers), nowNanos),
-                    new DateWait(nowNanos)));
+                    term, new Leader(now, new DemandPacer(now.estimator()), Forwarding.answering(brokers), nowNanos)));
         } else if (!restoring && books.awaitsRestore()) {
             OptionalLong wallMillis =
                     restoreClock.read(clockReports.of(term), log.members().size());

@@ -1,0 +1,103 @@
+package org.tamberlane.books.leader;
+
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.tamberlane.books.command.ClockReading;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.CommandType;
+import org.tamberlane.books.state.Timeline;
+import org.tamberlane.books.state.WallClock;
+
+/**
+ * Keeps bids and edits off a date that may have ended in an outage. Ledger time leaves an outage out, so just after one
+ * the books take the old clock reports for fresh, and can't tell that they are behind. The leader can, by its own
+ * machine's count. It waits until the books agree with that, or have run for long enough to judge by themselves.
+ */
+public final class DateWait {
+    /** Every zone's midnight is a multiple of this. */
+    private static final long QUARTER_HOUR_MILLIS = Duration.ofMinutes(15).toMillis();
+
+    /** Ledger time that has dropped this much more has been through an outage. */
+    private static final long OUTAGE_MILLIS = 1_000;
+
+    /** Books that are up to date trail a count by up to a second and a report's journey. */
+    private static final long SKEW_MILLIS = 2_000;
+
+    /** After this much ledger time no report from before the outage counts, even one that was on its way. */
+    private static final long LONGEST_MILLIS = WallClock.REPORT_MILLIS + 1_000;
+
+    /** Bids that are let go now must not run into a midnight before the books can judge, or under their last permits. */
+    private static final long AHEAD_MILLIS = 10_000;
+
+    /** A stop and the setting of the time must not wait for the date, and the rest have none. */
+    private static final Set<CommandType> NEVER_HELD = Set.of(
+            CommandType.SWITCH,
+            CommandType.COPY_TURNS,
+            CommandType.CONFIRM_TIME,
+            CommandType.REAFFIRM,
+            CommandType.PIECE);
+
+    private final Timeline timeline;
+
+    /** The leader's monotonic clock less ledger time, at the last outage. A new leader assumes one. */
+    private OptionalLong droppedMillis = OptionalLong.empty();
+
+    private long untilLedgerMillis;
+    private boolean holdsEdits;
+    private boolean stopsBids;
+
+    DateWait(Timeline timeline) {
+        this.timeline = timeline;
+    }
+
+    /** Whether an admin's command goes ahead while edits are held. */
+    public static boolean lets(Command command) {
+        return NEVER_HELD.contains(command.type());
+    }
+
+    void check(ClockReading now) {
+        long dropped = now.monotonicMillis() - timeline.ledgerMillis();
+        if (droppedMillis.isEmpty() || dropped - droppedMillis.getAsLong() > OUTAGE_MILLIS) {
+            droppedMillis = OptionalLong.of(dropped);
+            untilLedgerMillis = timeline.ledgerMillis() + LONGEST_MILLIS;
+        }
+        holdsEdits = false;
+        stopsBids = false;
+        if (timeline.ledgerMillis() < untilLedgerMillis && !timeline.doubtsDate()) {
+            compareWith(ownMillis(now));
+        }
+    }
+
+    boolean holdsEdits() {
+        return holdsEdits;
+    }
+
+    boolean stopsBids() {
+        return stopsBids;
+    }
+
+    /** Empty if its machine has booted. Its wall clock says nothing then, as that may be slow by just the outage's length. */
+    private OptionalLong ownMillis(ClockReading now) {
+        WallClock clock = timeline.wallClock();
+        return clock.isSet() ? clock.countedAt(now) : OptionalLong.of(now.wallMillis());
+    }
+
+    private void compareWith(OptionalLong own) {
+        long lagMillis = own.orElse(0) - timeline.wallMillis();
+        if (own.isEmpty() || lagMillis < -SKEW_MILLIS) {
+            holdsEdits = true;
+            stopsBids = true;
+        } else if (lagMillis > SKEW_MILLIS) {
+            holdsEdits = mayPassMidnightIn(lagMillis);
+            // Under a smaller lag tomorrow has opened in time, and bidders turn to it by their own clocks.
+            stopsBids = lagMillis > WallClock.MOST_LAG_MILLIS && mayPassMidnightIn(lagMillis + AHEAD_MILLIS);
+        } else {
+            untilLedgerMillis = 0;
+        }
+    }
+
+    private boolean mayPassMidnightIn(long millis) {
+        return (timeline.wallMillis() + millis) / QUARTER_HOUR_MILLIS > timeline.wallMillis() / QUARTER_HOUR_MILLIS;
+    }
+}

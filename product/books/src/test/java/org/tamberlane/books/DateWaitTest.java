@@ -1,0 +1,158 @@
+package org.tamberlane.books;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.books.command.ClockReading;
+import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.books.leader.Leader;
+import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.message.LeaseMessage.Renewal;
+import org.tamberlane.escrow.message.LeaseMessage.Reply;
+
+/** The replica "a" leads after an outage, and the others' last reports are from before it. */
+class DateWaitTest {
+    private static final long MIDNIGHT = Instant.parse("2027-01-05T00:00:00Z").toEpochMilli();
+
+    private final Story story = new Story(10);
+    private final List<Reply> replies = new ArrayList<>();
+    private final long lease = story.holder().lease;
+    private long nowMillis;
+    private long wallErrorMillis;
+    private long boot = 1;
+    private long sequence;
+    private Leader leader = elect();
+
+    @ParameterizedTest
+    @CsvSource({"-16, -13", "-300, -60", "-3, 1"})
+    void anOutageThatLeavesTomorrowTimeToOpenStopsNoBid(long fromSecond, long toSecond) {
+        outage(fromSecond, toSecond);
+
+        assertThat(leader.holdsEditsAt(clocks())).isEqualTo(toSecond >= 0);
+        assertThat(isStopped()).isFalse();
+    }
+
+    @Test
+    void afterOneAcrossMidnightBidsAndEditsWaitUntilTheBooksHaveCrossedItToo() {
+        outage(-16, 10);
+        assertThat(leader.holdsEditsAt(clocks())).isTrue();
+        assertThat(isStopped()).isTrue();
+
+        story.wall(Instant.ofEpochMilli(nowMillis).toString());
+        assertThat(leader.holdsEditsAt(clocks())).isFalse();
+        assertThat(isStopped()).isFalse();
+    }
+
+    @Test
+    void bidsWaitTooIfItEndsJustBeforeMidnight() {
+        outage(-60, -1);
+
+        assertThat(isStopped()).isTrue();
+    }
+
+    @Test
+    void soTheyDoIfTheLeaderWasFrozenAndKeptItsOffice() {
+        outage(-16, -16);
+        assertThat(isStopped()).isFalse();
+        nowMillis += 26_000;
+
+        assertThat(leader.holdsEditsAt(clocks())).isTrue();
+        assertThat(isStopped()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void aWallClockThatIsSlowByTheOutageHidesNoMidnight(long leadersBoot) {
+        outage(-16, 10);
+        wallErrorMillis = -26_000;
+        boot = leadersBoot;
+
+        assertThat(leader.holdsEditsAt(clocks())).isTrue();
+        assertThat(isStopped()).isTrue();
+    }
+
+    @Test
+    void aWrongWallClockDelaysNothing() {
+        outage(-16, -15);
+        wallErrorMillis = 3_600_000;
+
+        assertThat(leader.holdsEditsAt(clocks())).isFalse();
+        assertThat(isStopped()).isFalse();
+    }
+
+    /** It had not been heard before the outage, so its first report shows the books no gap. */
+    @Test
+    void whileOnlyTheLeaderIsHeardNothingIsBidAndNoEditChangesTheEndedDate() {
+        outage(-20, -20);
+        story.pass(4_000);
+        List.of("b", "c", "d").forEach(replica -> story.wall(replica, "2027-01-04T23:59:44Z"));
+        nowMillis = MIDNIGHT + 10_000;
+        leader = elect();
+
+        for (int tenth = 0; tenth < 100; tenth++) {
+            story.apply(new TimeCommand.WallTime("a", clocks(), 0, Story.REPLICAS, null));
+            if (!leader.holdsEditsAt(clocks())) {
+                story.put(Story.campaign(1));
+            }
+            assertThat(isStopped()).isTrue();
+        }
+        story.wall(Instant.ofEpochMilli(nowMillis).toString());
+
+        assertThat(isStopped()).isFalse();
+        assertThat(story.spend("2027-01-04").budgetNanoUsd()).isEqualTo(10 * Story.DOLLAR);
+        assertThat(story.spend("2027-01-05").budgetNanoUsd()).isEqualTo(Story.DOLLAR);
+    }
+
+    @Test
+    void aLeaderThatCannotCountGoesByTheOthersOnceTheirOldReportsHaveRunOut() {
+        outage(-300, -300);
+        boot = 2;
+        assertThat(leader.holdsEditsAt(clocks())).isTrue();
+
+        for (int tenth = 0; tenth < 42; tenth++) {
+            List.of("b", "c", "d")
+                    .forEach(replica ->
+                            story.wall(replica, Instant.ofEpochMilli(nowMillis).toString()));
+            isStopped();
+        }
+
+        assertThat(leader.holdsEditsAt(clocks())).isFalse();
+        assertThat(isStopped()).isFalse();
+    }
+
+    /** The seconds are from midnight. */
+    private void outage(long fromSecond, long toSecond) {
+        story.wall(Instant.ofEpochMilli(MIDNIGHT).plusSeconds(fromSecond).toString());
+        nowMillis = MIDNIGHT + toSecond * 1_000;
+        leader = elect();
+    }
+
+    private Leader elect() {
+        return new Leader(story.books, (_, _, _) -> List.of(), (_, reply) -> replies.add((Reply) reply), nowNanos());
+    }
+
+    private ClockReading clocks() {
+        return new ClockReading(nowMillis + wallErrorMillis, boot, nowMillis);
+    }
+
+    private long nowNanos() {
+        return nowMillis * Terms.NANOS_PER_MILLI;
+    }
+
+    /** Renews a lease, which takes a tenth of a second. */
+    private boolean isStopped() {
+        nowMillis += 100;
+        leader.receive(
+                "broker",
+                new Renewal(0, lease, ++sequence, 0, 0, false, Renewal.NO_WATERMARK, List.of(), Story.KEY, 0));
+        leader.checkDate(clocks());
+        leader.applied(story.books.apply(leader.poll(nowNanos()), _ -> {}), nowNanos());
+        return replies.removeLast().stops().everything();
+    }
+}
