@@ -14,7 +14,6 @@ import org.tamberlane.books.history.History;
 import org.tamberlane.books.history.HistoryLog;
 import org.tamberlane.books.history.MemoryHistoryLog;
 import org.tamberlane.books.pacing.WinEstimator;
-import org.tamberlane.books.report.EpochSpan;
 import org.tamberlane.books.snapshot.Snapshot;
 import org.tamberlane.books.snapshot.SnapshotReader;
 import org.tamberlane.books.state.CommandCheck;
@@ -69,12 +68,6 @@ public final class Books {
     public static History check(InputStream in) throws IOException {
         return SnapshotLayout.read(new SnapshotReader(in), new MemoryHistoryLog(), false)
                 .history();
-    }
-
-    /** Reads as {@link #check} does, and returns the books' epochs. */
-    public static List<EpochSpan> epochsOf(InputStream in) throws IOException {
-        return SnapshotLayout.read(new SnapshotReader(in), new MemoryHistoryLog(), false)
-                .epochs();
     }
 
     /** Applies a log entry that {@link CommandCodec} wrote. */

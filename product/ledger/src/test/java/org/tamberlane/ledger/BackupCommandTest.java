@@ -13,16 +13,19 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.ledger.backup.Backup;
 import org.tamberlane.ledger.cli.BackupCommand;
 import picocli.CommandLine;
 
@@ -54,79 +57,86 @@ class BackupCommandTest {
     }
 
     @Test
-    void theLockBelongsToTheFoldersOwnerEvenIfRootMadeIt() throws Exception {
-        if (Files.getAttribute(folder, "unix:uid").equals(0)) {
-            Files.setAttribute(folder, "unix:uid", 65_534);
+    void noFileIsOverwrittenWhateverItHolds() throws Exception {
+        Path file = folder.resolve("ledger.zip");
+        assertThat(backUp(file)).isZero();
+        Path empty = Files.createFile(folder.resolve("empty"));
+        Path link = Files.createSymbolicLink(folder.resolve("link"), folder.resolve("nowhere"));
+
+        for (Path taken : List.of(file, empty, link)) {
+            assertThatThrownBy(() -> backUp(taken)).hasMessageContaining(taken + " exists");
         }
-
-        backUp(folder.resolve("ledger.zip"));
-
-        assertThat(Files.getOwner(folder.resolve("ledger.zip.lock"))).isEqualTo(Files.getOwner(folder));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"rwxr-xr-x, rw-------", "rwxrwx---, rw--w----"})
-    void theLockIsOpenToAGroupThatSharesTheFolder(String ofFolder, String ofLock) throws Exception {
-        Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString(ofFolder));
-        if (Files.getAttribute(folder, "unix:uid").equals(0)) {
-            Files.setAttribute(folder, "unix:gid", 65_534);
-        }
-
-        backUp(folder.resolve("ledger.zip"));
-
-        Path lock = folder.resolve("ledger.zip.lock");
-        assertThat(Files.getPosixFilePermissions(lock)).isEqualTo(PosixFilePermissions.fromString(ofLock));
-        assertThat(Files.getAttribute(lock, "unix:gid")).isEqualTo(Files.getAttribute(folder, "unix:gid"));
+        assertThat(file).hasBinaryContent(served);
+        assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(empty).isEmptyFile();
+        assertThat(names()).containsExactly("empty", "ledger.zip", "link");
     }
 
     @Test
-    void aSecondRunForTheSameFileIsRefusedAndTheFirstSucceeds() throws Exception {
+    void ofTwoRunsForOneFileTheFirstToFinishKeepsIt() throws Exception {
         Path file = folder.resolve("ledger.zip");
         stallsNext.set(true);
         try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            var first = threads.submit(() -> backUp(file));
+            var slow = threads.submit(() -> backUp(file));
             stalled.get();
             try {
-                assertThatThrownBy(() -> backUp(file)).hasMessageContaining("another backup is being saved");
-                backUp(folder.resolve("other.zip"));
+                served = backupOf("346d2d1");
+                backUp(file);
             } finally {
                 released.complete(null);
             }
-            first.get();
+            assertThatThrownBy(slow::get).hasMessageContaining("never overwrites");
         }
         assertThat(file).hasBinaryContent(served);
-        assertThat(backUp(file)).isZero();
+        assertThat(names()).containsExactly("ledger.zip");
     }
 
     @Test
-    void aBackupOfAnotherLedgerIsNotReplaced() throws Exception {
-        Path file = Files.writeString(folder.resolve("ledger.zip"), "no backup");
-        backUp(file);
-        byte[] first = served;
+    void inAFolderEachBackupIsNamedByItsTime() throws Exception {
+        backUp(folder);
+        backUp(folder);
 
-        served = backupOf("346d2d1");
-
-        assertThatThrownBy(() -> backUp(file)).hasMessageContaining("a backup of another ledger");
-        assertThat(file).hasBinaryContent(first);
+        Path first = folder.resolve(names().getFirst());
+        String second =
+                Backup.verify(first).takenAt().truncatedTo(ChronoUnit.SECONDS).toString();
+        String name = "ledger-" + second.replaceAll("[-:]", "");
+        assertThat(names()).containsExactly(name + ".zip", name + "_2.zip");
+        assertThat(first).hasBinaryContent(served);
     }
 
-    private int backUp(Path file) throws Exception {
+    @Test
+    void aFailedRunLeavesNothing() throws Exception {
+        served = Arrays.copyOf(served, served.length / 2);
+
+        assertThatThrownBy(() -> backUp(folder.resolve("ledger.zip"))).hasMessageContaining("backup");
+        assertThatThrownBy(() -> backUp(folder + "/missing/")).hasMessageContaining("there is no folder");
+        assertThat(names()).isEmpty();
+    }
+
+    private List<String> names() throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.map(file -> file.getFileName().toString()).sorted().toList();
+        }
+    }
+
+    private int backUp(Object path) throws Exception {
         var command = new BackupCommand();
         String url = "http://127.0.0.1:" + node.getAddress().getPort();
-        new CommandLine(command).parseArgs(file.toString(), "--url", url, "--token", "a-token-of-16-letters");
+        new CommandLine(command).parseArgs(path.toString(), "--url", url, "--token", "a-token-of-16-letters");
         return command.call();
     }
 
     private void serve(HttpExchange call) throws IOException {
-        call.sendResponseHeaders(200, served.length);
+        byte[] bytes = served;
+        call.sendResponseHeaders(200, bytes.length);
         try (OutputStream out = call.getResponseBody()) {
-            out.write(served, 0, 100);
+            out.write(bytes, 0, 100);
             out.flush();
             if (call.getRequestURI().getPath().endsWith("backup") && stallsNext.getAndSet(false)) {
                 stalled.complete(null);
                 released.join();
             }
-            out.write(served, 100, served.length - 100);
+            out.write(bytes, 100, bytes.length - 100);
         }
     }
 

@@ -10,10 +10,12 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.assertj.core.api.SoftAssertions;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -25,7 +27,6 @@ import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.consensus.gate.Origin;
 import org.tamberlane.escrow.Terms;
-import org.tamberlane.ledger.backup.Backup;
 import org.tamberlane.ledger.folder.DataDir;
 import org.tamberlane.ledger.link.PeerCall;
 import org.tamberlane.ledger.shard.HostedShard;
@@ -132,37 +133,44 @@ class LedgerTest {
     }
 
     @Test
-    void aBackupIsReplacedOnlyByOneThatHasItsWinsAndEdits() throws Exception {
-        Path early = backUp("early");
+    void aWinLogFromAnotherRestoreOfTheSameBackupIsRepaired() throws Exception {
         deliver(0, 10);
-        Path restored = backUp("restored");
-        // The books' time moves once a second.
-        Thread.sleep(3_000);
-        fleet.json("a", "PUT", "/v1/advertisers/edited", "{}");
-        Path edited = backUp("edited");
+        Path backup = folder.resolve("ledger.backup");
+        fleet.through("a", "backup", backup.toString());
+        restore(backup);
+        deliver(50, 60);
+        Map<Path, byte[]> foreign = new HashMap<>();
+        fleet.stop(ALL);
+        try (Stream<Path> files = Files.walk(fleet.config().ledger("c").dataDir())) {
+            for (Path file :
+                    files.filter(each -> each.toString().endsWith(".wins")).toList()) {
+                foreign.put(file, Files.readAllBytes(file));
+            }
+        }
+        fleet.start(ALL);
+        restore(backup);
+        deliver(10, 20);
+        List<JsonNode> wins = get("c", "/v1/wins");
+
+        fleet.stop("c");
+        for (var file : foreign.entrySet()) {
+            Files.write(file.getKey(), file.getValue());
+        }
+        fleet.start("c");
+        fleet.awaitReady(ALL);
+
+        assertThat(foreign).isNotEmpty();
+        assertThat(get("c", "/v1/wins")).hasSize(20).isEqualTo(wins);
+    }
+
+    private void restore(Path backup) throws Exception {
         fleet.stop(ALL);
         fleet.wipe(ALL);
         for (String name : ALL) {
-            fleet.onDisk(name, "restore", restored.toString());
+            fleet.onDisk(name, "restore", backup.toString());
         }
         fleet.start(ALL);
         fleet.awaitReady(ALL);
-        Path next = backUp("next");
-
-        Backup.requireReplaceable(early, next);
-        Backup.requireReplaceable(restored, next);
-        SoftAssertions.assertSoftly(softly -> {
-            softly.assertThatThrownBy(() -> Backup.requireReplaceable(edited, next))
-                    .hasMessageContaining("history that this ledger lacks");
-            softly.assertThatThrownBy(() -> Backup.requireReplaceable(restored, early))
-                    .hasMessageContaining("history that this ledger lacks");
-        });
-    }
-
-    private Path backUp(String name) throws Exception {
-        Path file = folder.resolve(name + ".backup");
-        fleet.through("a", "backup", file.toString());
-        return file;
     }
 
     @Test

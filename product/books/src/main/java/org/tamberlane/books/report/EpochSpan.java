@@ -4,6 +4,5 @@ package org.tamberlane.books.report;
  * One epoch of a shard's books, from a founding or a restore to the next restore.
  *
  * @param winLogEnd how much of that epoch's win log these books have; it may have gone further before it was lost
- * @param leaseBound above that epoch's lease ids as these books have it; it rises with the wall time, and so dates a backup
  */
-public record EpochSpan(long tag, long winLogEnd, long leaseBound) {}
+public record EpochSpan(long tag, long winLogEnd) {}

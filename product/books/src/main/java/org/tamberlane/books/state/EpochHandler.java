@@ -2,6 +2,7 @@ package org.tamberlane.books.state;
 
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.history.History;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.books.users.UserBook;
 import org.tamberlane.books.wins.WinSink;
@@ -28,6 +29,7 @@ final class EpochHandler {
     private final KeptMoney kept;
     private final Outcomes outcomes;
     private final Epochs epochs;
+    private final History history;
     private final Switches switches;
     private final TimeHandler time;
     private final UserBook users;
@@ -41,6 +43,7 @@ final class EpochHandler {
         kept = state.kept;
         outcomes = state.outcomes;
         epochs = state.epochs;
+        history = state.history;
         switches = state.switches;
         time = state.time;
         users = state.users;
@@ -122,7 +125,7 @@ final class EpochHandler {
         }
         int epoch;
         if (timeline.format() >= Format.RECORDS) {
-            long foreignFrom = leaseBound(leases, timeline);
+            long foreignFrom = Math.max(leases.nextId(), backupMillis * LEASE_IDS_PER_SECOND / 1000);
             boolean clockIsBehind = leaseFloor <= foreignFrom;
             long firstLease =
                     leases.expireAll(clockIsBehind ? foreignFrom + leasesToSkip(restore, foreignFrom) : leaseFloor);
@@ -155,11 +158,11 @@ final class EpochHandler {
         if (timeline.format() >= Format.FENCED_USERS) {
             users.afterRestore(timeline.restoreWait.leastVersion());
         }
+        if (timeline.format() >= Format.EPOCH_BLOCKS) {
+            // Last, since what this entry adds to the history may be stored before the entry ends.
+            epochs.ownBlocksFrom(history.end());
+        }
         return new Result.Restored(epoch, backupMillis, restoreMillis);
-    }
-
-    static long leaseBound(Leases leases, Timeline timeline) {
-        return Math.max(leases.nextId(), timeline.wallMillis() * LEASE_IDS_PER_SECOND / 1000);
     }
 
     /** Only chance can part two such restores. Each takes a small share of the ids that are left, so they never run out. */

@@ -6,8 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.tamberlane.books.report.EpochSpan;
+import org.tamberlane.books.report.LogOwners;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -22,6 +25,9 @@ final class Epochs {
 
     private static final ZoneOffset EASTERNMOST = ZoneOffset.ofHours(14);
 
+    private static final long NO_BLOCKS = -1;
+    private static final Tag<Long> HISTORY_END = new Tag<>(1, NO_BLOCKS, WireWriter::number, WireReader::amount);
+
     private final List<Restore> restores = new ArrayList<>();
     private long foundingTag = Bid.UNTAGGED;
 
@@ -34,8 +40,24 @@ final class Epochs {
      * @param campaigns how many the backup had
      * @param winLogEnd where the backup's win log ended
      * @param foreignFromLease the last epoch's leases all lie below this, and this one's start at {@code firstLease}
+     * @param historyEnd where the history ended, or {@link #NO_BLOCKS} if this epoch's first blocks did not name its tag
      */
-    record Restore(long firstLease, int campaigns, long tag, long winLogEnd, long foreignFromLease, long wallMillis) {}
+    record Restore(
+            long firstLease,
+            int campaigns,
+            long tag,
+            long winLogEnd,
+            long foreignFromLease,
+            long wallMillis,
+            long historyEnd) {
+        Restore(long firstLease, int campaigns, long tag, long winLogEnd, long foreignFromLease, long wallMillis) {
+            this(firstLease, campaigns, tag, winLogEnd, foreignFromLease, wallMillis, NO_BLOCKS);
+        }
+
+        private Restore withHistoryEnd(long end) {
+            return new Restore(firstLease, campaigns, tag, winLogEnd, foreignFromLease, wallMillis, end);
+        }
+    }
 
     void found(long tag) {
         if (foundingTag == Bid.UNTAGGED && restores.isEmpty()) {
@@ -52,8 +74,27 @@ final class Epochs {
         return restores.size();
     }
 
-    /** Tells this ledger from others, and outlasts restores. Zero if nothing does, as once its founding may be forgotten. */
-    long lineage() {
+    /** The blocks that follow the last restore name its tag. */
+    void ownBlocksFrom(long historyEnd) {
+        restores.add(restores.removeLast().withHistoryEnd(historyEnd));
+    }
+
+    LogOwners logOwners(int format) {
+        long lineage = format >= Format.OWNED_BLOCKS ? lineage() : 0;
+        long tag = lineage;
+        List<LogOwners.Restore> owning = new ArrayList<>();
+        for (Restore restore : restores) {
+            if (restore.historyEnd != NO_BLOCKS) {
+                owning.add(new LogOwners.Restore(restore.tag, restore.winLogEnd, restore.historyEnd));
+            } else if (format >= Format.EPOCH_BLOCKS && restore.tag != Bid.UNTAGGED) {
+                tag = restore.tag;
+            }
+        }
+        return new LogOwners(lineage, tag, owning);
+    }
+
+    /** Zero if nothing tells this ledger from others, as once its founding may be forgotten. */
+    private long lineage() {
         if (restores.size() == MOST_RESTORES) {
             return 0;
         }
@@ -107,14 +148,14 @@ final class Epochs {
     }
 
     /** Oldest first. */
-    List<EpochSpan> spans(long leaseBound) {
+    List<EpochSpan> spans() {
         List<EpochSpan> spans = new ArrayList<>();
         long tag = foundingTag;
         for (Restore next : restores) {
-            spans.add(new EpochSpan(tag, next.winLogEnd(), next.foreignFromLease()));
+            spans.add(new EpochSpan(tag, next.winLogEnd()));
             tag = next.tag();
         }
-        spans.add(new EpochSpan(tag, Long.MAX_VALUE, leaseBound));
+        spans.add(new EpochSpan(tag, Long.MAX_VALUE));
         return spans;
     }
 
@@ -122,7 +163,7 @@ final class Epochs {
         out.records(restores, (item, restore) -> {
             item.number(restore.firstLease()).number(restore.campaigns()).number(restore.tag());
             item.number(restore.winLogEnd()).number(restore.foreignFromLease());
-            item.number(restore.wallMillis());
+            item.number(restore.wallMillis()).tagged(HISTORY_END, restore.historyEnd());
         });
     }
 
@@ -151,6 +192,13 @@ final class Epochs {
             return new Restore(firstLease, campaigns, Bid.UNTAGGED, 0, firstLease, 0);
         }
         long tag = in.number();
-        return new Restore(firstLease, campaigns, tag, in.amount(), in.amount(), in.more() ? in.amount() : tag);
+        return new Restore(
+                firstLease,
+                campaigns,
+                tag,
+                in.amount(),
+                in.amount(),
+                in.more() ? in.amount() : tag,
+                in.tagged(HISTORY_END));
     }
 }

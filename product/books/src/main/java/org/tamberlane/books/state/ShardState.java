@@ -213,12 +213,12 @@ public final class ShardState {
 
     /** Whether a new leader must start with {@link EpochCommand.Found}. */
     public boolean awaitsFounding() {
-        return timeline.wallMillis() == 0 && timeline.formatToWrite() >= Format.RANDOM_EPOCHS;
+        return timeline.wallMillis() == 0;
     }
 
     /** Oldest first. */
     public List<EpochSpan> epochs() {
-        return epochs.spans(EpochHandler.leaseBound(leases, timeline));
+        return epochs.spans();
     }
 
     /** How far a broker has come once it has applied a reply given now. */

@@ -332,13 +332,16 @@ public final class Format {
 
     // Format 9: backups
 
+    /** A block of the win log or the history names the epoch that wrote it. */
+    public static final int EPOCH_BLOCKS = 9;
+
     // The range of formats, and their revisions
 
     /**
      * No shard runs below this, since a leader's first entry raises it. So the constants up to here matter only where stored
      * bytes are read, and where old entries are replayed.
      */
-    public static final int OLDEST_LIVE = 6;
+    public static final int OLDEST_LIVE = 8;
 
     /** The newest that this build knows. */
     public static final int NEWEST = 9;

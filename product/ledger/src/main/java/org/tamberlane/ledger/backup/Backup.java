@@ -2,37 +2,30 @@ package org.tamberlane.ledger.backup;
 
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
-import java.util.zip.ZipException;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 import org.apache.ratis.thirdparty.com.google.common.hash.Hashing;
 import org.apache.ratis.thirdparty.com.google.common.io.MoreFiles;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.history.History;
-import org.tamberlane.books.report.EpochSpan;
 import org.tamberlane.books.wins.WinRows;
 import org.tamberlane.command.UserError;
 import org.tamberlane.consensus.Replica;
-import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.wire.MalformedException;
-import org.tamberlane.escrow.wire.NewerFormatException;
 import org.tamberlane.ledger.blocks.Block;
 import org.tamberlane.ledger.blocks.BlockLog;
 import org.tamberlane.ledger.blocks.Holds;
@@ -127,76 +120,6 @@ public final class Backup {
         } catch (IOException | MalformedException | IllegalArgumentException e) {
             throw new UserError(file + " can't be read as a backup: " + e, e);
         }
-    }
-
-    /** Refuses to have a backup replaced by a verified one whose ledger does not descend from it. */
-    public static void requireReplaceable(Path old, Path next) throws IOException {
-        Descent was;
-        try {
-            was = descentOf(old);
-        } catch (IOException | NewerFormatException e) {
-            throw notReplaced(old, "can't be read (" + e + ")");
-        }
-        if (was.epochs.isEmpty()) {
-            return;
-        }
-        Descent is = descentOf(next);
-        List<List<EpochSpan>> now = is.epochs;
-        for (int shard = 0; shard < was.epochs.size(); shard++) {
-            if (shard >= now.size() || Collections.disjoint(tags(was.epochs.get(shard)), tags(now.get(shard)))) {
-                throw notReplaced(old, "is a backup of another ledger, or of this one before it was founded anew");
-            }
-            long end = shard < was.shards.size() ? was.shards.get(shard).winLogEnd() : 0;
-            if (is.shards.get(shard).winLogEnd() < end
-                    || !reaches(now.get(shard), was.epochs.get(shard).getLast(), end)) {
-                throw notReplaced(
-                        old, "has history that this ledger lacks, as after going back to an older backup or disk");
-            }
-        }
-    }
-
-    /** Whether these epochs have all of a backup's last one, whose win log ends there. */
-    private static boolean reaches(List<EpochSpan> epochs, EpochSpan last, long winLogEnd) {
-        // Older restores noted no end.
-        if (last.tag() == Bid.UNTAGGED && epochs.stream().skip(1).anyMatch(span -> span.tag() == Bid.UNTAGGED)) {
-            return true;
-        }
-        // The running epoch is not judged by its time, which an operator may have taken back.
-        return epochs.getLast().tag() == last.tag()
-                || epochs.stream()
-                        .anyMatch(span -> span.tag() == last.tag()
-                                && span.winLogEnd() >= winLogEnd
-                                && span.leaseBound() >= last.leaseBound());
-    }
-
-    private static UserError notReplaced(Path file, String why) {
-        return new UserError(file + " " + why + ", so it was not replaced. Move it away, or name another file");
-    }
-
-    private static List<Long> tags(List<EpochSpan> epochs) {
-        return epochs.stream().map(EpochSpan::tag).toList();
-    }
-
-    /** Both lists are by shard. */
-    private record Descent(List<List<EpochSpan>> epochs, List<Manifest.Shard> shards) {}
-
-    private static Descent descentOf(Path file) throws IOException {
-        List<List<EpochSpan>> epochs = new ArrayList<>();
-        try (ZipInputStream zip = open(file)) {
-            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-                if (entry.getName().endsWith(BOOKS)) {
-                    epochs.add(Books.epochsOf(new BufferedInputStream(zip, BUFFER_BYTES)));
-                } else if (entry.getName().equals(MANIFEST)) {
-                    return new Descent(
-                            epochs, Manifest.decode(zip.readAllBytes()).shards());
-                }
-            }
-        } catch (NewerFormatException e) {
-            throw e;
-        } catch (NoSuchFileException | ZipException | EOFException | MalformedException | IllegalArgumentException _) {
-            // A damaged file is judged by what comes before the damage.
-        }
-        return new Descent(epochs, List.of());
     }
 
     /** Prepares an unused data folder to found a cluster that starts from the backup. */

@@ -18,7 +18,7 @@ import org.tamberlane.escrow.wire.WireReader;
  * checksum of the rest (4) | total length (4) | version (1) | owner (2) | own offset (6) | owner (2) | cluster's wall time (6) | rows
  * </pre>
  *
- * <p>The owner's two halves name its ledger, shard and log. Before format 8 they are {@link #NO_OWNER}.
+ * <p>The owner's two halves are those of {@link Owners}. Before format 8 they are {@link #NO_OWNER}.
  *
  * @param bytes holds the block from {@code start}, among others
  */

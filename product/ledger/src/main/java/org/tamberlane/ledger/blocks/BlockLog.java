@@ -90,7 +90,7 @@ public final class BlockLog implements Closeable {
         if (!isWhole()) {
             throw new IOException(segments.folder() + " was closed before it was whole");
         }
-        List<Block> blocks = Block.of(segments.owner(), endOffset, timeMillis, payloads);
+        List<Block> blocks = Block.of(segments.ownerAt(endOffset), endOffset, timeMillis, payloads);
         segments.write(blocks);
         wholeOffset = blocks.getLast().endOffset();
         endOffset = blocks.getLast().endOffset();

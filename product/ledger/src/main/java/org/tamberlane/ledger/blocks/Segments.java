@@ -1,6 +1,5 @@
 package org.tamberlane.ledger.blocks;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.report.LogOwners;
 import org.tamberlane.consensus.storage.Durable;
 
 /**
@@ -52,7 +52,7 @@ public final class Segments implements Closeable {
     private long writingStart = -1;
     private long writingSinceMillis;
     private volatile long firstOffset;
-    private volatile int owner = Block.NO_OWNER;
+    private volatile Owners owners = Owners.UNKNOWN;
 
     /** @param suffix {@link #WINS} or {@link #HISTORY} */
     public Segments(Path folder, String suffix) throws IOException {
@@ -80,18 +80,17 @@ public final class Segments implements Closeable {
         }
     }
 
-    /** From now on, new blocks name this shard's log, and those that name another count as damaged. A ledger of zero ends that. */
-    public void belongTo(long ledger, int shard) {
-        int named = (int) (HashCommon.mix(ledger + suffix.hashCode()) >>> 34) + shard + 1;
-        owner = ledger == 0 ? Block.NO_OWNER : named;
+    /** From now on, new blocks name their owner, and those that name another count as damaged. */
+    public void belongTo(LogOwners named, int shard) {
+        owners = new Owners(named, shard, suffix);
     }
 
-    int owner() {
-        return owner;
+    int ownerAt(long offset) {
+        return owners.ofNewBlockAt(offset);
     }
 
     boolean mayOwn(Block block) {
-        return block.owner() == owner || block.owner() == Block.NO_OWNER || owner == Block.NO_OWNER;
+        return owners.mayOwn(block);
     }
 
     Path folder() {

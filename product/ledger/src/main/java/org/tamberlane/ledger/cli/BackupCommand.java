@@ -3,107 +3,102 @@ package org.tamberlane.ledger.cli;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.PosixFileAttributeView;
-import java.nio.file.attribute.PosixFileAttributes;
-import java.nio.file.attribute.PosixFilePermission;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
+import java.util.Objects;
 import org.tamberlane.admin.cli.AdminClient;
 import org.tamberlane.admin.cli.AdminCommand;
 import org.tamberlane.command.UserError;
 import org.tamberlane.consensus.storage.Durable;
 import org.tamberlane.ledger.backup.Backup;
-import org.tamberlane.ledger.backup.Manifest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "backup", description = "Saves the running ledger's campaigns, spend and wins to one file.")
+/** It never overwrites, as an older backup may be the only copy of what the running ledger has lost. */
+@Command(name = "backup", description = "Saves the running ledger's campaigns, spend and wins to a new file.")
 public final class BackupCommand extends AdminCommand {
-    private static final FileAttribute<?> OWNER_ONLY =
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+    private static final DateTimeFormatter NAME = DateTimeFormatter.ofPattern(
+                    "'ledger-'uuuuMMdd'T'HHmmss'Z'", Locale.ROOT)
+            .withZone(ZoneOffset.UTC);
 
-    /** A node whose disk hangs still looks awake, and this run's lock would keep out all later ones. */
+    /** A node whose disk hangs still looks awake. */
     private static final Duration LONGEST_STALL = Duration.ofMinutes(1);
 
     @Parameters(
-            paramLabel = "FILE",
-            description =
-                    "Where to save it. A file already there is replaced only on success, and never if it is another ledger's backup.")
-    private Path file;
+            paramLabel = "PATH",
+            description = "A file that does not exist yet, or a folder, in which the file is named by its time.")
+    private String path;
 
     @Override
     protected void run(AdminClient client) throws IOException, InterruptedException {
-        try (FileChannel lock = FileChannel.open(lockFile(), StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS)) {
-            if (!tryLock(lock)) {
-                throw new UserError("another backup is being saved to " + file + ", so this one was not begun");
-            }
-            client.giveUpAfter(LONGEST_STALL);
-            save(client);
+        Path given = Path.of(path);
+        boolean isFolder = Files.isDirectory(given);
+        if (!isFolder && Files.exists(given, LinkOption.NOFOLLOW_LINKS)) {
+            throw exists(given);
+        }
+        Path folder = isFolder || path.endsWith("/")
+                ? given
+                : Objects.requireNonNull(given.toAbsolutePath().getParent());
+        if (!Files.isDirectory(folder)) {
+            throw new UserError("there is no folder " + folder);
+        }
+        client.giveUpAfter(LONGEST_STALL);
+        try {
+            save(client, folder, given, isFolder);
         } catch (IOException e) {
             throw new UserError("the backup failed: " + e, e);
         }
     }
 
-    /** It stays, since a run that had opened a deleted one would lock nobody out. So those who may write in its folder get it. */
-    private Path lockFile() throws IOException {
-        Path lock = Path.of(file + ".lock").toAbsolutePath();
-        try {
-            Files.createFile(lock, OWNER_ONLY);
-        } catch (FileAlreadyExistsException _) {
-            return lock;
-        }
-        PosixFileAttributes folder = Files.readAttributes(lock.resolveSibling("."), PosixFileAttributes.class);
-        var view = Files.getFileAttributeView(lock, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
-        boolean isRoots = Files.getAttribute(lock, "unix:uid").equals(0);
-        try {
-            view.setGroup(folder.group());
-            if (folder.permissions().contains(PosixFilePermission.GROUP_WRITE)) {
-                view.setPermissions(PosixFilePermissions.fromString("rw--w----"));
-            }
-        } catch (FileSystemException _) {
-            // This user is not of the folder's group.
-        }
-        if (isRoots) {
-            view.setOwner(folder.owner());
-        }
-        return lock;
-    }
-
-    private static boolean tryLock(FileChannel channel) throws IOException {
-        try {
-            return channel.tryLock() != null;
-        } catch (OverlappingFileLockException _) {
-            return false;
-        }
-    }
-
-    private void save(AdminClient client) throws IOException, InterruptedException {
-        Path unfinished = Path.of(file + ".unfinished");
+    private void save(AdminClient client, Path folder, Path given, boolean isFolder)
+            throws IOException, InterruptedException {
+        Path unfinished = Files.createTempFile(folder, ".ledger-", ".unfinished");
+        unfinished.toFile().deleteOnExit();
         try (InputStream body = client.get("/v1/ledger/backup")) {
-            Files.deleteIfExists(unfinished);
-            try (OutputStream out = Files.newOutputStream(Files.createFile(unfinished, OWNER_ONLY))) {
+            try (OutputStream out = Files.newOutputStream(unfinished)) {
                 body.transferTo(out);
             }
-            Manifest manifest = Backup.verify(unfinished);
-            Backup.requireReplaceable(file, unfinished);
+            Instant takenAt = Backup.verify(unfinished).takenAt();
             Durable.sync(unfinished);
+            Path file = isFolder ? claimIn(folder, takenAt) : claim(given);
             Files.move(unfinished, file, StandardCopyOption.ATOMIC_MOVE);
-            Durable.sync(file.toAbsolutePath().resolveSibling("."));
+            Durable.sync(folder);
             out().printf(
                             "%s holds all that was acknowledged before %s (%,d bytes).%n",
-                            file, manifest.takenAt(), Files.size(file));
+                            file, takenAt, Files.size(file));
         } finally {
             Files.deleteIfExists(unfinished);
         }
+    }
+
+    /** Takes the name with an empty file, since a move would replace one that another run has made meanwhile. */
+    private static Path claim(Path file) throws IOException {
+        try {
+            return Files.createFile(file);
+        } catch (FileAlreadyExistsException _) {
+            throw exists(file);
+        }
+    }
+
+    private static Path claimIn(Path folder, Instant takenAt) throws IOException {
+        for (int copy = 1; ; copy++) {
+            try {
+                return Files.createFile(folder.resolve(NAME.format(takenAt) + (copy == 1 ? "" : "_" + copy) + ".zip"));
+            } catch (FileAlreadyExistsException _) {
+                // Another backup has this second, as the ledger's time may stand still or be taken back.
+            }
+        }
+    }
+
+    private static UserError exists(Path file) {
+        return new UserError(file + " exists, and a backup never overwrites a file. Name a new file, or a folder");
     }
 }

@@ -24,6 +24,7 @@ import org.tamberlane.books.command.CommandCodec;
 import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.report.LogOwners;
 import org.tamberlane.books.snapshot.Snapshot;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.CampaignNumbers;
@@ -328,7 +329,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
 
     @Override
     public boolean mayCopyMembers() {
-        return isMigrated && formatToWrite >= Format.WHOLE_MEMBERS;
+        return isMigrated;
     }
 
     @Override
@@ -399,8 +400,9 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     }
 
     private void noteOwner() {
-        winLog.segments().belongTo(books.state().timeline().lineage(), shard);
-        history.blocks().segments().belongTo(books.state().timeline().lineage(), shard);
+        LogOwners owners = books.state().timeline().logOwners();
+        winLog.segments().belongTo(owners, shard);
+        history.blocks().segments().belongTo(owners, shard);
     }
 
     private void noteTime() {

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.parallel.Resources;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.books.report.LogOwners;
 
 class BlockLogTest {
     private static final long HOUR = Duration.ofHours(1).toMillis();
@@ -228,17 +229,54 @@ class BlockLogTest {
     @CsvSource({"7, 1", "8, 0"})
     void aFileOfAnotherShardOrLedgerCountsAsDamageAndIsRepaired(long ledger, int shard) throws Exception {
         BlockLog copy = copyOfSource();
-        source.segments().belongTo(7, 0);
+        source.segments().belongTo(founded(7), 0);
         source.append(2 * HOUR, "e".getBytes(UTF_8));
-        copy.segments().belongTo(ledger, shard);
+        copy.segments().belongTo(founded(ledger), shard);
         long offset = copy.endOffset();
         copy.append(2 * HOUR, "x".getBytes(UTF_8));
-        copy.segments().belongTo(7, 0);
+        copy.segments().belongTo(founded(7), 0);
 
         try (var mapped = new MappedSegments(copy.segments())) {
             assertThat(mapped.read(offset)).isNull();
         }
         assertThat(rows(copy, 0)).isEqualTo("abcde");
+    }
+
+    /** The other writer is a second restore, the ledger that was lost, or one whose blocks named no owner. */
+    @ParameterizedTest
+    @ValueSource(longs = {71, 7, 0})
+    void afterARestoreAnyOtherWritersBlockCountsAsDamageAndIsRepaired(long writer) throws Exception {
+        BlockLog copy = copyOfSource();
+        long offset = copy.endOffset();
+        var restored = new LogOwners(7, 7, List.of(new LogOwners.Restore(70, offset, 0)));
+        source.segments().belongTo(restored, 0);
+        source.append(2 * HOUR, "e".getBytes(UTF_8));
+        copy.segments().belongTo(founded(writer), 0);
+        copy.append(2 * HOUR, "x".getBytes(UTF_8));
+        copy.segments().belongTo(restored, 0);
+
+        assertThat(rows(copy, 0)).isEqualTo("abcde");
+    }
+
+    @Test
+    void anEpochFromBeforeTheUpgradeKeepsItsEarlierBlocksAndRefusesAnotherRestoresLaterOnes() throws Exception {
+        BlockLog copy = copyOfSource();
+        for (BlockLog log : List.of(source, copy)) {
+            log.segments().belongTo(founded(7), 0);
+            log.append(2 * HOUR, "e".getBytes(UTF_8));
+        }
+        var upgraded = new LogOwners(7, 70, List.of());
+        source.segments().belongTo(upgraded, 0);
+        source.append(2 * HOUR, "f".getBytes(UTF_8));
+        copy.segments().belongTo(new LogOwners(7, 71, List.of()), 0);
+        copy.append(2 * HOUR, "x".getBytes(UTF_8));
+        copy.segments().belongTo(upgraded, 0);
+
+        assertThat(rows(copy, 0)).isEqualTo("abcdef");
+    }
+
+    private static LogOwners founded(long tag) {
+        return new LogOwners(tag, tag, List.of());
     }
 
     private BlockLog copyOfSource() throws IOException {
