@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A disk from before a restore stops, though the last release founded and restored the ledger (L1, L14).
+"""A disk from before a restore stops, though an earlier release founded and restored the ledger (L1, L14).
 
-The restored nodes then roll to this release. With --control the disk is emptied, and its node must join them.
+The restored nodes are then stopped, and started on this release. With --control the disk is emptied, and its node must join them.
 """
 
 import time
@@ -23,10 +23,10 @@ def check() -> str:
             fleet.wipe(node)
         in_parallel(lambda node: fleet.prepare(node, "restore", backup), restored)
         fleet.start(*restored)
+        fleet.stop(*restored)
         for node in restored:
-            fleet.stop(node)
             node.release = THIS_RELEASE
-            fleet.start(node)
+        fleet.start(*restored)
 
         if CONTROL:
             fleet.wipe(away)

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """`ledger upgrade` must refuse while an older bidder is live, even one that has only just begun to bid (O20).
 
-Everything runs this release, at format 5, and then a bidder of the last release starts. The upgrade is asked for at
-that bidder's first bid. With --control, it is asked for 5 s later. OLD_RELEASE may name a built checkout of b6e10370.
+Everything runs this release, at format 8, and then a bidder of the last release starts. The upgrade is asked for at
+that bidder's first bid. With --control, it is asked for 5 s later. OLD_RELEASE may name a built checkout of 76440c80.
 """
 
 import time
@@ -17,7 +17,7 @@ FORGOTTEN_S = 12
 
 def check() -> str:
     with fleet_folder() as fleet:
-        fleet.lay_out(ledgers=1, release=old_release(fleet.dir, "b6e10370"))
+        fleet.lay_out(ledgers=1, release=old_release(fleet.dir, "76440c80"))
         ledger, broker, bidder = fleet.nodes
         fleet.prepare(ledger, "init")
         fleet.start(ledger)

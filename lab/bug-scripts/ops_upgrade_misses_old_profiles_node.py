@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`ledger upgrade` must refuse while a profiles node runs the last release, or erasures must still work after it (U37).
 
-With --control the profiles node is of this release. OLD_RELEASE may name a built checkout of 996f03a2.
+With --control the profiles node is of this release. OLD_RELEASE may name a built checkout of 76440c80.
 """
 
 from lib.check import require, run
@@ -12,7 +12,7 @@ from users_common import CONTROL, new_id, shop
 def check() -> str:
     with shop() as s:
         fleet = s.fleet
-        s.lay_out(release=old_release(fleet.dir, "996f03a2"))
+        s.lay_out(release=old_release(fleet.dir, "76440c80"))
         (ledger,) = fleet.ledgers
         fleet.prepare(ledger, "init")
         fleet.start(ledger, s.profiles)

@@ -1,34 +1,28 @@
 #!/usr/bin/env python3
 """R28, U36: no write with a fence replaces a list that was set after its sender last read.
 
-In a fleet that 996f03a2 founded, a job reads a blocked audience, and a colleague then adds a user to it. The operator
-runs `ledger upgrade`, and the job uploads its list with its fence. With --control the upgrade comes before all that.
+In a fleet of 996f03a2, a job reads a blocked audience, and a colleague then adds a user to it. The fleet is stopped and
+started on this release, and the job uploads its list with its fence. With --control it runs this release all along.
 """
 
 from lib.check import require, run
-from ops_fleet import old_release
+from ops_fleet import THIS_RELEASE, old_release
 from users_common import CONTROL, blocking, new_id, shop
 
 
 def check() -> str:
     with shop() as users:
-        users.lay_out()
         fleet, first, added = users.fleet, new_id(), new_id()
-        (ledger,) = fleet.ledgers
-        ledger.release = old_release(fleet.dir, "996f03a2")
-        fleet.prepare(ledger, "init")
-        fleet.start(ledger)
+        users.found(release=THIS_RELEASE if CONTROL else old_release(fleet.dir, "996f03a2"))
         fleet.create(blocking("sale", "buyers"))
-        fleet.stop(ledger)
-        ledger.release = fleet.release
-        fleet.start(*fleet.nodes)
-        if CONTROL:
-            fleet.operate("ledger", "upgrade")
         users.upload("buyers", [first])
-        position = fleet.api("GET", "/v1/audiences/buyers").headers["tamberlane-position"]
+        position = fleet.api("GET", "/v1/campaigns/sale").headers["tamberlane-position"]
         users.upload("buyers", [first, added])
-        if not CONTROL:
-            fleet.operate("ledger", "upgrade")
+        fleet.stop(users.profiles)
+        fleet.stop_all()
+        for node in fleet.nodes:
+            node.release = THIS_RELEASE
+        fleet.start(*fleet.nodes)
         status = users.try_upload("buyers", [first], {"Tamberlane-Fence": position}).status
         users.until_ready("buyers")
         users.bid("sale", new_id())

@@ -70,7 +70,7 @@ class BillingWindowsTest {
 
     @Test
     void nothingIsLeasedForALongWindowBeforeTheUpgrade() {
-        var story = new Story(10, Format.OLDEST_LIVE);
+        var story = new Story(10, Format.LONG_WINDOWS - 1);
         Story.Holder broker = story.holder(HOUR).want(5);
         assertThat(broker.granted).isZero();
 

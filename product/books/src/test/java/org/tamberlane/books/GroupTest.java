@@ -211,8 +211,8 @@ class GroupTest {
     }
 
     @Test
-    void theLastReleasesFormatTakesNoGroup() {
-        assertThat(write(new Story(1, Format.OLDEST_LIVE), group(ACME, 1L, null), false))
+    void anEntryOfFormat6TakesNoGroup() {
+        assertThat(write(new Story(1, Format.GROUPS - 1), group(ACME, 1L, null), false))
                 .isInstanceOf(Result.Refused.class);
     }
 

@@ -18,7 +18,7 @@ class FirstReleaseOriginTest {
     private static final String[] ALL = {"us-east-ledger-1", "us-east-ledger-2", "us-east-ledger-3"};
 
     @Test
-    void itsDisksAreNoKinOfThoseThatALaterReleaseHasRestoredNorOfAnyOtherOnceUpgraded(@TempDir Path folder)
+    void itsDisksAreNoKinOfThoseThatALaterReleaseHasRestoredNorOfAnyOtherOnceOpened(@TempDir Path folder)
             throws Exception {
         try (var zip = new ZipInputStream(getClass().getResourceAsStream("written-by-0.1.0.zip"))) {
             for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
@@ -36,14 +36,11 @@ class FirstReleaseOriginTest {
 
             assertThat(origin.isKinOf(new Origin(Origin.Stage.FOUNDED, "", Map.of(), 7)))
                     .isFalse();
-            assertThat(origin.isKinOf(Origin.UNNAMED)).isTrue();
-
-            fleet.through(ALL[0], "upgrade");
             for (String name : ALL) {
                 var file =
                         new OriginFile(new DataDir(fleet.config().ledger(name).dataDir()).log());
                 long untilNanos = System.nanoTime() + Duration.ofSeconds(60).toNanos();
-                while (file.read().isKinOf(origin)) {
+                while (file.read().isKinOf(Origin.UNNAMED)) {
                     assertThat(System.nanoTime() - untilNanos)
                             .as("%s refuses unmarked disks", name)
                             .isNegative();

@@ -11,10 +11,10 @@ import java.util.Map;
 /** A built checkout of an earlier release. */
 record Release(Path home) {
     /** The last release, from which a fleet must roll to this build. */
-    static final String COMMIT = "996f03a2";
+    static final String COMMIT = "76440c80";
 
-    static final String VERSION = "0.3.0-beta.2";
-    static final int FORMAT = 7;
+    static final String VERSION = "0.3.0-beta.3";
+    static final int FORMAT = 8;
 
     /** The checkout that {@code -Dtamberlane.release=PATH} names, or else one from git's history. */
     static Release last() throws IOException, InterruptedException {

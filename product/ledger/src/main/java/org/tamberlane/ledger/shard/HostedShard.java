@@ -15,7 +15,6 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.Books;
@@ -31,6 +30,7 @@ import org.tamberlane.consensus.LogStatus;
 import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.consensus.gate.Gate.Stage;
 import org.tamberlane.escrow.quorum.EditScope;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.ledger.link.PeerCall;
@@ -52,7 +52,8 @@ public final class HostedShard implements Shard {
     /** A bid is dated by its bidder's clock, and the win log by the ledger's, which may be behind that. */
     private static final long CLOCK_SLACK_MILLIS = 60_000;
 
-    private static final String NOT_IN_SERVICE = "the ledger is starting, or an older release leads it below format 6";
+    private static final String NOT_IN_SERVICE = "the ledger is starting, or an older release leads it below format "
+            + Format.OLDEST_LIVE + " and needs its own `ledger upgrade`";
 
     private static final String NO_MEMBER = "this node is not a member of the ledger";
 
@@ -129,10 +130,6 @@ public final class HostedShard implements Shard {
 
     @Override
     public EmbargoedEdit embargo(GroupId group) {
-        // An older node could not read the commands, and an older bidder would take the key for a campaign.
-        if (books.isInService() && position() == null) {
-            throw new Problem(Problem.Status.CONFLICT, "advertisers and orders need `ledger upgrade` first");
-        }
         return begin(EmbargoPlan.scopeOf(group));
     }
 

@@ -228,6 +228,10 @@ public final class ShardLeader {
     private void takeOffice(long term) {
         if (!books.awaitsRestore()) {
             LOG.info("Leading shard {} in term {}", books.shard(), term);
+            if (books.format() != 0 && books.format() < Format.OLDEST_LIVE) {
+                // Any entry would raise the format, but only an upgrade brings the mark that origins and blocks take.
+                var _ = append(term, books.encode(List.of(new EpochCommand.Upgrade(Format.OLDEST_LIVE, drawNonce()))));
+            }
             if (books.withBooks(now -> now.state().awaitsFounding())) {
                 var _ = append(term, books.encode(List.of(new EpochCommand.Found(drawNonce()))));
             }
