@@ -1,6 +1,6 @@
 # After a restore of an older backup, `ledger backup` replaces the newer one
 
-State: Fixed, but for [a backup that is ahead only by its last second's edits](open-faults.md#wins-and-money).
+State: Fixed. [A backup now overwrites nothing](backups-never-overwrite.md), which replaced the fix, test and script below.
 
 **Found by** an independent tester, a model.
 

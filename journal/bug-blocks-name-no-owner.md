@@ -11,4 +11,4 @@ The header could not grow, since the history's addresses count it. Seeding the c
 
 **Cost.** Format 8, and no bytes.
 
-**Left.** Blocks from before format 8 name nobody, and are believed. Two ledgers that were restored from one backup share a name.
+**Left.** Blocks from before format 8 name nobody, and are believed. Two restores of one backup shared a name, [until format 9](backups-never-overwrite.md#a-block-from-another-restore-was-believed).

@@ -1,6 +1,6 @@
 # A ledger on an old disk replaces a backup that has more wins
 
-State: Fixed, but for what is left below.
+State: Fixed. [A backup now overwrites nothing](backups-never-overwrite.md), which replaced the fix, test and script below.
 
 **Found by** an independent tester, a model.
 

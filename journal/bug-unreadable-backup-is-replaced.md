@@ -1,6 +1,6 @@
 # `ledger backup` replaces another ledger's backup if it can't read it
 
-State: Fixed.
+State: Fixed. [A backup now overwrites nothing](backups-never-overwrite.md), which replaced the fix, test and script below.
 
 **Found by** an independent tester, a model.
 

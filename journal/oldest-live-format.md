@@ -1,5 +1,7 @@
 # Format 6 is the oldest that a shard runs at
 
+[Format 8 has since taken its place](format-8-is-the-oldest-live.md).
+
 ## The problem
 
 A shard stayed at its format until `ledger upgrade`, so every part of the fleet had to work at formats 3 to 6. The pacer, the wallet, claims, the stop switch and each message's writer kept their older ways beside the new.

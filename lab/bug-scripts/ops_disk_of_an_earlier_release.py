@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A disk from before a restore stops, though an earlier release founded and restored the ledger (L1, L14).
 
-The restored nodes are then stopped, and started on this release. With --control the disk is emptied, and its node must join them.
+The restored nodes are then stopped, and started on this release.
+With --control the disk is emptied, and its node must join them.
 """
 
 import time

@@ -831,7 +831,7 @@ components:
                     applied_index: {type: integer}
                     state: {type: string, description: "ready, or what the replica waits for"}
                     time: {type: string, format: date-time, description: "The time by which the shard's days turn"}
-                    clocks: {type: string, format: date-time, description: "What a majority of the ledger nodes' wall clocks show, if they agree. Absent before format 7"}
+                    clocks: {type: string, format: date-time, description: "What a majority of the ledger nodes' wall clocks show, if they agree"}
                     members: {type: array, items: {type: string}}
     Problem:
       description: 400 invalid, 401 no valid token, 403 too low a role, 404 unknown, 412 stale, 413 too large, 415 wrong type, 503 try again
@@ -882,7 +882,7 @@ components:
               enabled: {type: boolean}
               stopped_regions: {type: array, items: {type: string}}
               stopped_exchanges: {type: array, items: {type: string}}
-              shards_differ: {const: true, description: "Before format 6 only: some shards lack one of these stops, so turn that switch again"}
+              shards_differ: {const: true, description: "Some shards lack one of these stops, so turn that switch again"}
   schemas:
     Id: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._~:-]{0,63}$"}
     Model:

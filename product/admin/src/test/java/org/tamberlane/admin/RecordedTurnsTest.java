@@ -2,14 +2,9 @@ package org.tamberlane.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.tamberlane.admin.http.Admission;
 import org.tamberlane.books.command.EditCommand.Switch;
-import org.tamberlane.escrow.wire.Format;
 
 /** Who turned the stop switches, and when. */
 class RecordedTurnsTest extends ApiTest {
@@ -54,19 +49,6 @@ class RecordedTurnsTest extends ApiTest {
             api.shards.getFirst().commit(new Switch(Switch.Scope.EVERYTHING, "", true).by("person-" + i));
         }
         assertThat(turns(api, "")).hasSize(1_000).startsWith("person-1 everything stopped");
-    }
-
-    @Test
-    void theReleasedFormatStoresNoneOfIt(@TempDir Path dir) throws IOException {
-        try (var old = new TestApi(dir, new Admission(), TestApi.FLEET, Format.NAMED_TURNS - 1)) {
-            old.call("PUT", "/v1/bidding", STOP).expect(200);
-
-            assertThat(turns(old, "")).isEmpty();
-            String actor = old.shards
-                    .getFirst()
-                    .read(books -> books.state().turns().getFirst().actor());
-            assertThat(actor).isEmpty();
-        }
     }
 
     private static List<String> turns(TestApi api, String filter) {

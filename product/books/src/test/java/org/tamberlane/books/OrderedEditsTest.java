@@ -1,7 +1,6 @@
 package org.tamberlane.books;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -211,25 +210,18 @@ class OrderedEditsTest {
         assertThat(dailyDollars(leader)).isEqualTo(950);
     }
 
-    /** Expected to fail at format 6, whose entries have no place for the attempt. */
+    /** A steep raise to $200 is refused, and its copy follows another caller's raise to $900. */
     @Test
     void aSecondCopyOfARefusedWriteIsNotMade() {
-        assertThat(dollarsAfterASecondCopy(Format.NEWEST)).isEqualTo(900);
-
-        long dollars = dollarsAfterASecondCopy(Format.ORDERED_EDITS);
-        expectToFail(() -> assertThat(dollars).isEqualTo(900));
-    }
-
-    /** A steep raise to $200 is refused, and its copy follows another caller's raise to $900. */
-    private static long dollarsAfterASecondCopy(int format) {
-        var story = new Story(10, format);
+        var story = new Story(10);
         var guard = new Guard(Limits.of(story.book().packed()), DAILY_BUDGET, Set.of(), true, false);
         var steep = new EditCommand.Edit("dana", List.of(budgetPatch(story, 200).with(guard))).withAttempt(1);
         story.apply(steep);
         assertThat(dailyDollars(story)).isEqualTo(10);
         story.apply(RAISE);
         story.apply(steep);
-        return dailyDollars(story);
+
+        assertThat(dailyDollars(story)).isEqualTo(900);
     }
 
     private static CampaignWrite budgetPatch(Story read, long dollars) {

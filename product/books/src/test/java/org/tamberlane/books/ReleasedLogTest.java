@@ -25,7 +25,8 @@ import org.tamberlane.escrow.wire.WireWriter;
  * line, changes of the win window, restores, repeated edits, claims, late wins, corrections and write-offs. That of
  * 8187283 has simulator runs with corrections, write-offs and changes of the win window. That of b6e10370 has those,
  * wins past the horizon and a wrong date. Those of b37adb33 and 3ed93135 have those in format 6, and restores.
- * That of 996f03a2 has those in format 7, with groups, long windows and rates, and that of b3ad4fd6 has them in format 8.
+ * That of 996f03a2 has those in format 7, with groups, long windows and rates, and those of b3ad4fd6 and 76440c80 have
+ * them in format 8. {@code lab/samples/make.py} makes a new release's.
  */
 class ReleasedLogTest {
     record Saved(int entriesApplied, byte[] snapshot) {}
@@ -46,6 +47,7 @@ class ReleasedLogTest {
         logs.addAll(logsOf("3ed93135"));
         logs.addAll(logsOf("996f03a2"));
         logs.addAll(logsOf("b3ad4fd6"));
+        logs.addAll(logsOf("76440c80"));
         return logs;
     }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.TimeCommand;
@@ -90,6 +91,12 @@ class SettingsTest {
         assertThat(terms().winWindowMillis()).isEqualTo(60_000);
         terms().requireFit(2);
         assertThatThrownBy(() -> terms().requireFit(1)).hasMessageContaining("the ledger has 2");
+    }
+
+    @Test
+    void aNodeUnderALedgerOfFormat7StopsAndSaysWhatToDo() {
+        assertThatThrownBy(() -> new LedgerTerms(7, 1, 300_000, 0, 1, 0, 0, List.of()).requireFit(1))
+                .hasMessageContainingAll("at format 7", "needs 8", "`ledger upgrade`", "stop the whole fleet");
     }
 
     private LedgerTerms terms() {

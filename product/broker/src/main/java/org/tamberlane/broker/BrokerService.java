@@ -100,8 +100,7 @@ final class BrokerService implements Service {
                 .callback(counter -> counter.call((double) openedLeases))
                 .register(node.metrics());
         var fromBidders = StatusFrame.divert(
-                Reporter.startForBroker(node, ledgers::broadcast),
-                new OldKeyQuestions(bidders.accepting(broker::fromBidder)));
+                Reporter.startForBroker(node, ledgers::broadcast), bidders.accepting(broker::fromBidder));
         node.links().listen(node.self().listenOn(node.self().linkPort()), fromBidders);
         dial(node.fleet());
         node.onReload(this::dial);

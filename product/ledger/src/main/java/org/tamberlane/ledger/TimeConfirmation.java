@@ -6,7 +6,6 @@ import java.util.OptionalLong;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.TimeCommand;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.ledger.shard.HostedShard;
 
 /** Sets every shard's time by the ledger nodes' wall clocks, on an operator's word. */
@@ -40,10 +39,6 @@ final class TimeConfirmation {
     private static long clocksMillis(HostedShard shard, boolean mayGoBack) throws InterruptedException {
         shard.catchUp();
         String name = "shard " + shard.books().shard();
-        if (shard.books().format() < Format.STEADY_TIME) {
-            throw new Problem(
-                    Problem.Status.CONFLICT, name + " follows the clocks without being told, until `ledger upgrade`");
-        }
         long millis = awaitCurrentClocks(shard, name);
         if (!mayGoBack
                 && shard.read(books -> books.state().timeline().wallClock().isPast(millis))) {

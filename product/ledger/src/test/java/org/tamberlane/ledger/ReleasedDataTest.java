@@ -26,8 +26,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.campaign.json.Json;
 
 /**
- * What 0.1.0 (commit 6ab5048) and commits f5b803d, 346d2d1, 8187283, b6e10370, b37adb33, 3ed93135, 996f03a2 and b3ad4fd6 stored must open
- * whole. Never make an archive again with a later version.
+ * What 0.1.0 (commit 6ab5048) and commits f5b803d, 346d2d1, 8187283, b6e10370, b37adb33, 3ed93135, 996f03a2, b3ad4fd6 and 76440c80 stored must open
+ * whole. Never make an archive again with a later version. {@code lab/samples/make.py} makes a new release's.
  *
  * <p>Each holds the data folders of three ledger nodes that were killed after real bidding and edits, with wins and edits
  * both in their snapshots and in the log after those; a backup; and the API's answers just before the end. The nodes'
@@ -37,6 +37,7 @@ import org.tamberlane.campaign.json.Json;
  * That of b6e10370 has a midnight, zeros, wins without a price or a multiplier, corrections and keyed edits.
  * Those of b37adb33 and 3ed93135 have those in format 6, a late win, and a stop and a start.
  * Those of 996f03a2 and b3ad4fd6 have an order, joinings, audiences, erasures, a model, caps, wins in euros and long windows.
+ * That of 76440c80 has those, a final day that ends a month, multipliers, a refused win, deletions and turns of the stop switch.
  */
 @ParameterizedClass
 @CsvSource({
@@ -48,14 +49,15 @@ import org.tamberlane.campaign.json.Json;
     "b37adb33, &from=2097-12-27&to=2098-01-03",
     "3ed93135, &from=2097-12-27&to=2098-01-03",
     "996f03a2, &from=2097-12-27&to=2098-01-03",
-    "b3ad4fd6, &from=2097-12-27&to=2098-01-03"
+    "b3ad4fd6, &from=2097-12-27&to=2098-01-03",
+    "76440c80, &from=2097-12-27&to=2098-01-03"
 })
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("cluster")
 class ReleasedDataTest {
     private static final String[] ALL = {"us-east-ledger-1", "us-east-ledger-2", "us-east-ledger-3"};
 
-    private static final List<String> FROM_FORMAT_7 = List.of("996f03a2", "b3ad4fd6");
+    private static final List<String> FROM_FORMAT_7 = List.of("996f03a2", "b3ad4fd6", "76440c80");
 
     /** These fall as the old leases run out. */
     private static final List<String> PASSING_FIGURES = List.of("held", "limit");
@@ -74,6 +76,7 @@ class ReleasedDataTest {
     private Path folder;
 
     private TestFleet fleet;
+    private boolean wentBack;
 
     @BeforeEach
     void unpack() throws IOException {
@@ -120,8 +123,8 @@ class ReleasedDataTest {
 
         fleet.through(ALL[0], "confirm-time", "--back");
         fleet.awaitReady(ALL);
-        // Going back dates the rates anew, and gives the day that a campaign returns to its present budget.
-        compareReports("campaigns", "wins", "budget-changes");
+        wentBack = true;
+        compare();
     }
 
     private void startAndCompare() throws Exception {
@@ -155,17 +158,30 @@ class ReleasedDataTest {
 
     private void compareReports(String... reports) throws Exception {
         for (String report : reports) {
-            List<JsonNode> released = released(report);
             for (String name : ALL) {
-                assertThat(fleet.json(
-                                name,
-                                "GET",
-                                "/v1/" + report + "?format=jsonl" + (report.equals("campaigns") ? "" : days),
-                                ""))
-                        .as("%s at %s", report, name)
+                String path = "/v1/" + report + "?format=jsonl" + (report.equals("campaigns") ? "" : days);
+                List<JsonNode> shown = fleet.json(name, "GET", path, "").stream()
                         .map(this::lasting)
-                        .isNotEmpty()
-                        .containsExactlyElementsOf(released);
+                        .toList();
+                List<JsonNode> released = released(report);
+                if (wentBack && report.equals("spend")) {
+                    allowPresentBudgets(released, shown);
+                }
+                assertThat(shown).as("%s at %s", report, name).isNotEmpty().containsExactlyElementsOf(released);
+            }
+        }
+    }
+
+    /** Going back gives the open day that a campaign returns to its present budget. */
+    private void allowPresentBudgets(List<JsonNode> released, List<JsonNode> shown) throws IOException {
+        for (JsonNode campaign : released("campaigns")) {
+            JsonNode budget = campaign.path("daily_budget");
+            for (int i = 0; i < Math.min(released.size(), shown.size()); i++) {
+                if (released.get(i).path("campaign").equals(campaign.path("id"))
+                        && !released.get(i).path("final").asBoolean()
+                        && shown.get(i).path("budget").equals(budget)) {
+                    ((ObjectNode) released.get(i)).set("budget", budget);
+                }
             }
         }
     }
@@ -176,7 +192,11 @@ class ReleasedDataTest {
         for (var object : Json.parseObject(Files.exists(file) ? Files.readString(file) : "{}")
                 .properties()) {
             JsonNode shown = fleet.json(ALL[0], "GET", object.getKey(), "").getFirst();
-            ObjectNode stored = ((ObjectNode) object.getValue()).remove(List.of("ready", "waiting_for", "stale"));
+            ObjectNode stored =
+                    ((ObjectNode) object.getValue()).remove(List.of("ready", "waiting_for", "stale", "enabled"));
+            if (wentBack) { // It dates the rates anew.
+                stored.remove(List.of("set_time", "expiry_time"));
+            }
             assertThat(shown.properties()).as(object.getKey()).containsAll(stored.properties());
         }
     }

@@ -120,7 +120,7 @@ function fetchAnywhere(path, token, request) {
 /** @type {WeakMap<object, string | null>} */
 const positions = new WeakMap();
 
-/** Where the ledger stood when it gave this answer, for an edit to send as its fence. Null before format 7. */
+/** Where the ledger stood when it gave this answer, for an edit to send as its fence. */
 export const positionOf = (/** @type {object} */ answer) => positions.get(answer);
 
 let role = "";

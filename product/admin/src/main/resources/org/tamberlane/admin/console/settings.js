@@ -103,10 +103,6 @@ export function settingsPage(root, collection, id) {
     try {
       show(await call(`${pathOf(id)}?${conditions}`, request));
     } catch (error) {
-      if (error.status === 400 && conditions.has(error.problem.field)) {
-        // Another node may have taken it.
-        throw new Error("a node of an older release answered. Reload this page.");
-      }
       throw error.status === 412 ? await catchUp(entered).catch(() => error) : error;
     }
     covered.clear();

@@ -73,10 +73,7 @@ export function stopSwitch() {
 export function pastTurns() {
   const part = set(el("section.card"), { hidden: "" });
   async function run() {
-    // A node of an older release has no such record.
-    const { lines } = await callLines("changes?campaign=fleet/bidding", Infinity).catch((error) =>
-      error.status === 404 ? { lines: [] } : Promise.reject(error),
-    );
+    const { lines } = await callLines("changes?campaign=fleet/bidding", Infinity);
     const rows = lines.slice(-SHOWN_TURNS).map(({ time, actor, field, value }) => {
       const [kind, ...name] = field.split(".");
       const what = `${value === "stopped" ? "Stopped" : "Started"} ${where({ [kind]: name.join(".") })}`;

@@ -20,7 +20,6 @@ import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.table.RowSet;
-import org.tamberlane.escrow.wire.Format;
 
 /**
  * Meets a want at once when the campaign could do the same for every broker. Otherwise the campaign is short, and a few
@@ -189,8 +188,7 @@ public final class DemandPacer implements Pacer {
             throttles.forgetSchedules();
             sharesByLease.keySet().removeIf((long id) -> state.lease(id) == null);
         }
-        if (now / NOTE_MILLIS != reviewedMillis / NOTE_MILLIS
-                && state.timeline().format() >= Format.DELAY_NOTES) {
+        if (now / NOTE_MILLIS != reviewedMillis / NOTE_MILLIS) {
             estimator.noteDelays(marks);
         }
         reviewedMillis = now;

@@ -75,7 +75,7 @@ public record LedgerTerms(
         Format.requireKnown("the ledger's", format);
         if (format < Format.OLDEST_LIVE && isFromLedger()) {
             throw new IllegalStateException("the ledger is at format " + format + ", and this release needs "
-                    + Format.OLDEST_LIVE + "; run `ledger upgrade` with the release that the ledger runs");
+                    + Format.OLDEST_LIVE + "; " + Format.HOW_TO_REACH_OLDEST_LIVE);
         }
         if (shards != 0 && shards != shardsInFleetFile) {
             throw new IllegalStateException(

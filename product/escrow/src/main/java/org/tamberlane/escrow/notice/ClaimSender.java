@@ -85,13 +85,8 @@ final class ClaimSender {
             takers.addAll(byTaker.keySet());
             return takers.stream()
                     .filter(each -> knowsInherited || each == taker)
-                    .map(each -> ClaimSummary.of(
-                            shard,
-                            each,
-                            stampMillis,
-                            byTaker.getOrDefault(each, Due.NONE),
-                            mostListed,
-                            waiting.terms.format()))
+                    .map(each ->
+                            ClaimSummary.of(shard, each, stampMillis, byTaker.getOrDefault(each, Due.NONE), mostListed))
                     .toList();
         };
         count = new Count(CompletableFuture.supplyAsync(summarise, counter), mostListed, nowNanos);

@@ -18,7 +18,6 @@ import org.tamberlane.escrow.message.ClaimGroup;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.notice.DueWins.Due;
 import org.tamberlane.escrow.notice.DueWins.Win;
-import org.tamberlane.escrow.wire.Format;
 
 /** Fits what one taker's wins have reserved into a bounded message, which asks for as little more as it can. */
 final class ClaimSummary {
@@ -36,7 +35,7 @@ final class ClaimSummary {
     private ClaimSummary() {}
 
     /** @param mostListed accounts that it may list, beyond which it only bounds their amounts */
-    static Claims of(int shard, long taker, long stampMillis, Due due, int mostListed, int format) {
+    static Claims of(int shard, long taker, long stampMillis, Due due, int mostListed) {
         List<Claim> listed = new ArrayList<>();
         due.nanoUsdByAccount().forEach((account, nanoUsd) -> listed.add(new Claim(account, nanoUsd)));
         listed.sort(Comparator.comparingLong(Claim::nanoUsd).reversed());
@@ -65,9 +64,7 @@ final class ClaimSummary {
                 dated(listed, due, mostListed),
                 otherCampaigns,
                 otherCampaigns.isEmpty() ? 0 : others.getFirst().nanoUsd(),
-                format >= Format.EXACT_CLAIMS
-                        ? BidNames.of(names.iterator(), items)
-                        : names.limit(items).toList(),
+                BidNames.of(names.iterator(), items),
                 groups);
     }
 

@@ -343,6 +343,10 @@ public final class Format {
      */
     public static final int OLDEST_LIVE = 8;
 
+    /** For an operator whose running ledger is below that. */
+    public static final String HOW_TO_REACH_OLDEST_LIVE =
+            "if 0.3.0-beta.3 leads it, run that release's `ledger upgrade`, and if an older one does, stop the whole fleet to upgrade it";
+
     /** The newest that this build knows. */
     public static final int NEWEST = 9;
 

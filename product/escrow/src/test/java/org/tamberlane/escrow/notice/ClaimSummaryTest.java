@@ -20,7 +20,6 @@ import org.tamberlane.escrow.message.ClaimGroup;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.message.Wire;
 import org.tamberlane.escrow.notice.DueWins.Due;
-import org.tamberlane.escrow.wire.Format;
 
 /** Claims as short as a ledger that is far behind gets them. Even campaigns have wins under lease 1, and odd ones under 2. */
 class ClaimSummaryTest {
@@ -88,7 +87,7 @@ class ClaimSummaryTest {
             due.winsByAccount()
                     .put(account, List.of(new DueWins.Win(7, lease, 0, campaign, 0, reservedNanoUsd(campaign))));
         }
-        return (Claims) Wire.decode(Wire.encode(ClaimSummary.of(0, 7, 1, due, MOST_LISTED, Format.NEWEST)));
+        return (Claims) Wire.decode(Wire.encode(ClaimSummary.of(0, 7, 1, due, MOST_LISTED)));
     }
 
     private static long reservedNanoUsd(int campaign) {

@@ -30,7 +30,6 @@ import org.tamberlane.consensus.LogStatus;
 import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.consensus.gate.Gate.Stage;
 import org.tamberlane.escrow.quorum.EditScope;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.ledger.link.PeerCall;
@@ -51,9 +50,6 @@ public final class HostedShard implements Shard {
 
     /** A bid is dated by its bidder's clock, and the win log by the ledger's, which may be behind that. */
     private static final long CLOCK_SLACK_MILLIS = 60_000;
-
-    private static final String NOT_IN_SERVICE = "the ledger is starting, or an older release leads it below format "
-            + Format.OLDEST_LIVE + " and needs its own `ledger upgrade`";
 
     private static final String NO_MEMBER = "this node is not a member of the ledger";
 
@@ -164,7 +160,7 @@ public final class HostedShard implements Shard {
         // lack.
         boolean embargoesTooMuch = scope.kind() == EditScope.Kind.UNKNOWN_CAMPAIGN && log.isReplaying();
         if (log.stage() != Stage.OPEN || embargoesTooMuch || !books.isInService()) {
-            throw new UnavailableException("shard " + books.shard() + ": " + NOT_IN_SERVICE);
+            throw new UnavailableException("shard " + books.shard() + ": " + books.whyNotInService());
         }
         return new BlockingEdit(scope, new EditHost(books, endpoint, submitter));
     }
@@ -203,7 +199,7 @@ public final class HostedShard implements Shard {
                 throw new IOException("this replica is fetching its win log and history");
             }
             if (!books.isInService()) {
-                throw new IOException(NOT_IN_SERVICE);
+                throw new IOException(books.whyNotInService());
             }
             return true;
         });
@@ -312,7 +308,7 @@ public final class HostedShard implements Shard {
                             yield "there is no leader";
                         }
                         if (!books.isInService()) {
-                            yield NOT_IN_SERVICE;
+                            yield books.whyNotInService();
                         }
                         if (!books.hasAppliedWithin(STALL)) {
                             yield "nothing has committed here for " + STALL.toSeconds() + " s";

@@ -322,6 +322,13 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         return wallMillis > 0 && isMigrated && !awaitsRestore;
     }
 
+    String whyNotInService() {
+        return isMigrated || awaitsRestore || wallMillis == 0
+                ? "the ledger is starting"
+                : "the ledger is starting on data below format " + Format.OLDEST_LIVE
+                        + ", which only a leader of this release can raise; " + Format.HOW_TO_REACH_OLDEST_LIVE;
+    }
+
     @Override
     public OptionalLong epoch() {
         return epoch;

@@ -5,7 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -31,11 +30,11 @@ import org.tamberlane.node.tls.CertificateNames;
  * A link on a Netty channel. Inside TLS, each frame is a four-byte length and that many bytes; an empty one is a
  * heartbeat. The server's first heartbeat tells the client that its certificate was accepted.
  *
- * <p>Bulk goes in {@link Chunks chunks}, between which other frames can pass, if both ends have named {@link #LANES} in the
- * handshake. The release before lanes does not, and gets all frames whole.
+ * <p>Bulk goes in {@link Chunks chunks}, between which other frames can pass.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, and that is watched.
 final class FramedLink extends ByteToMessageDecoder implements Link {
+    /** Named in the handshake, without which 0.3.0-beta.3 refuses chunks. */
     static final String LANES = "tamberlane-lanes";
 
     private static final Logger LOG = LoggerFactory.getLogger(Link.class);
@@ -63,8 +62,8 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
     /** What is sent in one turn of the loop leaves in one write. Guarded by this. */
     private @Nullable ByteBuf unsent;
 
-    /** Null with a peer that has no lanes. Guarded by this. */
-    private @Nullable Chunks chunks;
+    /** Guarded by this. */
+    private final Chunks chunks = new Chunks(System.nanoTime());
 
     private boolean flushIsDue;
     private boolean resumeIsDue;
@@ -128,7 +127,7 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
         if (!channel.isWritable() || (unsent != null && unsent.readableBytes() > MOST_BYTES_QUEUED) || !flushSoon()) {
             return false;
         }
-        if (chunks != null && lane != Lane.CONTROL) {
+        if (lane != Lane.CONTROL) {
             return chunks.queue.add(lane, subject, frame, frame.length);
         }
         unsent().ensureWritable(LENGTH_BYTES + frame.length)
@@ -165,7 +164,7 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
         ByteBuf bytes;
         long waitNanos = 0;
         synchronized (this) {
-            if (chunks != null && channel.isActive()) {
+            if (channel.isActive()) {
                 waitNanos = chunks.write(this::unsent, System.nanoTime());
             }
             bytes = unsent;
@@ -229,9 +228,6 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
     }
 
     private synchronized byte @Nullable [] takeChunk(int header, byte[] body) {
-        if (chunks == null) {
-            throw new CorruptedFrameException("a chunk on a link without lanes");
-        }
         flushSoon();
         return chunks.read(header, body, System.nanoTime());
     }
@@ -243,9 +239,6 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
         // A resumed session has not been through the trust manager.
         certificate.checkValidity();
         role = CertificateNames.roleOf(certificate).orElseThrow();
-        synchronized (this) {
-            chunks = LANES.equals(tls.applicationProtocol()) ? new Chunks(System.nanoTime()) : null;
-        }
         open = true;
         onAdmitted.run();
         LOG.info("Link with the {} at {} is up", role, peer());
