@@ -94,13 +94,26 @@ final class WinChecks {
         boolean ours = notice.kind() != Kind.FORGED;
         return switch (notice.status()) {
             case 0 -> true;
-            case 204 ->
-                ours && evidence.timeWithLedger(bidAt, notice.sent()) < HORIZON + story.statedWindow() + 30 * SECOND;
+            case 204 -> ours && (mayBeTimely(notice, story, evidence) || mayRepeatTimelyWin(notice, story, evidence));
             case 400, 403 -> !ours;
-            case 410 -> ours && notice.answered() - bidAt > HORIZON + story.statedWindow();
+            case 410 ->
+                ours
+                        && notice.answered() - bidAt > HORIZON + story.statedWindow()
+                        && story.wins().noneMatch(win -> win.status() == 204 && win.answered() < notice.sent());
             case 503 -> ours;
             default -> false;
         };
+    }
+
+    private static boolean mayBeTimely(Notice notice, Story story, Evidence evidence) {
+        long age = evidence.timeWithLedger(story.request().writeBegan(), notice.sent());
+        return age < HORIZON + story.statedWindow() + 30 * SECOND;
+    }
+
+    /** A win that is on record is acknowledged at any age. */
+    private static boolean mayRepeatTimelyWin(Notice notice, Story story, Evidence evidence) {
+        return story.wins().anyMatch(notice::equals)
+                && story.wins().anyMatch(win -> win.status() != 410 && mayBeTimely(win, story, evidence));
     }
 
     static Verdict writeOffs(Evidence evidence) {

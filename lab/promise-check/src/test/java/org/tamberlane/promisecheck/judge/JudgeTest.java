@@ -123,6 +123,18 @@ class JudgeTest extends DoctoredHistory {
     }
 
     @Test
+    void aRepeatOfASavedWinThatIsRefused() {
+        notice("z1", Kind.WIN, 900 * SECOND, 410);
+        assertViolated("right answer");
+    }
+
+    @Test
+    void aRepeatOfASavedWinIsAcknowledgedAtAnyAge() {
+        notice("z1", Kind.WIN, 900 * SECOND, 204);
+        assertViolated();
+    }
+
+    @Test
     void replicasThatDiffer() {
         history.winLogByReplica().put("b", log.subList(0, 1));
         assertViolated("Every replica");
