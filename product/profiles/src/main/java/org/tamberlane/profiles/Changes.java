@@ -24,8 +24,6 @@ import org.tamberlane.profiles.feed.Batch;
 
 /** What one batch does to the profiles that it touches. Each that is written also loses what has expired or been erased. */
 final class Changes {
-    static final long NOT_LEVEL = Long.MAX_VALUE;
-
     private static final Comparator<Entry> NEWEST_FIRST = Comparator.comparingLong(
                     (Entry entry) -> -Profile.wallMillis(entry.tail))
             .thenComparingLong(Entry::tail)
@@ -34,6 +32,7 @@ final class Changes {
     private final Long2ObjectOpenHashMap<List<Entry>> addedByUser = new Long2ObjectOpenHashMap<>();
     private final Map<Long, Integer> mostByKey = new HashMap<>();
     private final Map<Long, Long> erasedUntilByUser = new HashMap<>();
+    private final Map<Long, Long> winsErasedUntilByUser = new HashMap<>();
     private final Map<Long, List<Batch.Impression>> resentByUser = new HashMap<>();
 
     /** The tails of the wins that go with the erasure of another of the user's ids. */
@@ -41,7 +40,6 @@ final class Changes {
 
     private final LongPredicate isListInUse;
     private final long wallMillis;
-    private final long levelMillis;
 
     private record Entry(long head, long tail) {
         /** It is kept for as long as either would be, and says so if either follows dropped wins. */
@@ -57,17 +55,14 @@ final class Changes {
         }
     }
 
-    /**
-     * @param others users whose profiles are only tidied
-     * @param levelMillis when the store had all that the books had. An erasure made since follows every stored win, whatever its
-     *     date. An older one was handed in after a restore
-     */
-    Changes(Batch batch, long[] others, LongPredicate isListInUse, long levelMillis) {
-        this.levelMillis = levelMillis;
+    /** @param others users whose profiles are only tidied */
+    Changes(Batch batch, long[] others, LongPredicate isListInUse) {
         this.isListInUse = isListInUse;
         wallMillis = batch.wallMillis();
         LongStream.of(others).forEach(this::touch);
-        for (Erasure erasure : batch.erasures()) {
+        for (int i = 0; i < batch.erasures().size(); i++) {
+            Erasure erasure = batch.erasures().get(i);
+            winsErasedUntilByUser.merge(erasure.user(), batch.winsUntilMillis(i), Math::max);
             touch(erasure.user()).add(new Entry(Profile.ERASED, Profile.tail(erasure.wallMillis(), 0)));
             erasedUntilByUser.merge(erasure.user(), erasure.wallMillis(), Math::max);
         }
@@ -103,7 +98,7 @@ final class Changes {
         Set<Long> others = new HashSet<>();
         for (int at = 0; at < profile.length; at += Profile.ENTRY_BYTES) {
             var entry = new Entry(Profile.headAt(profile, at), Profile.tailAt(profile, at));
-            if (Profile.keptHours(entry.head) > 0 && isErased(entry, erasedUntilByUser.getOrDefault(erased, -1L))) {
+            if (Profile.keptHours(entry.head) > 0 && isErased(entry, erased)) {
                 tails.add(entry.tail);
                 tails.add(Profile.tailOfLink(Profile.wallMillis(entry.tail), erased));
                 others.add(Profile.linkedUser(entry.head, entry.tail));
@@ -123,7 +118,7 @@ final class Changes {
             var entry = new Entry(Profile.headAt(profile, at), Profile.tailAt(profile, at));
             if (Profile.keptHours(entry.head) == 0
                     || !erasedTailsOf(user).contains(entry.tail)
-                    || isErased(entry, erasedUntilByUser.getOrDefault(user, -1L))) {
+                    || isErased(entry, user)) {
                 out.putLong(entry.head).putLong(entry.tail);
             }
         }
@@ -134,12 +129,10 @@ final class Changes {
     byte[] applyTo(long user, byte[] profile) {
         List<Entry> added = touch(user);
         List<Entry> entries = new ArrayList<>(added);
-        long erasedUntil = erasedUntilByUser.getOrDefault(user, -1L);
         Set<Long> erasedTails = erasedTailsByUser.getOrDefault(user, Set.of());
         for (int at = 0; at < profile.length; at += Profile.ENTRY_BYTES) {
             var entry = new Entry(Profile.headAt(profile, at), Profile.tailAt(profile, at));
-            if (!isErased(entry, erasedUntil)
-                    && (Profile.keptHours(entry.head) == 0 || !erasedTails.contains(entry.tail))) {
+            if (!isErased(entry, user) && (Profile.keptHours(entry.head) == 0 || !erasedTails.contains(entry.tail))) {
                 entries.add(entry);
             }
         }
@@ -218,9 +211,9 @@ final class Changes {
                 && Profile.wallMillis(stored.tail) >= resent.lostFromMillis();
     }
 
-    private boolean isErased(Entry stored, long untilMillis) {
-        return Profile.wallMillis(stored.tail) <= untilMillis
-                || (untilMillis >= levelMillis && Profile.keptHours(stored.head) > 0);
+    private boolean isErased(Entry stored, long user) {
+        Map<Long, Long> untilByUser = Profile.keptHours(stored.head) > 0 ? winsErasedUntilByUser : erasedUntilByUser;
+        return Profile.wallMillis(stored.tail) <= untilByUser.getOrDefault(user, -1L);
     }
 
     private boolean hasExpired(Entry entry) {

@@ -42,9 +42,6 @@ final class Feeder {
     /** Until then, seals of another feeder may vouch for any list. */
     private boolean hasWritten;
 
-    /** The books' time at the last batch, if that had all their wins and erasures. */
-    private long levelMillis = Changes.NOT_LEVEL;
-
     Feeder(String region, Source ledger, Store store, ErasureFile erasures, LastCatalog last) throws IOException {
         this.region = region;
         this.ledger = ledger;
@@ -95,10 +92,7 @@ final class Feeder {
         var listsInUse = new LongOpenHashSet();
         Stream.concat(inForce.items().stream(), ofLedger.items().stream()).forEach(item -> listsInUse.add(item.list()));
         var changes = new Changes(
-                batch,
-                tidies ? store.someUsers() : new long[0],
-                list -> !hasWritten || listsInUse.contains(list),
-                batch.next().epoch() == progress.epoch() ? levelMillis : Changes.NOT_LEVEL);
+                batch, tidies ? store.someUsers() : new long[0], list -> !hasWritten || listsInUse.contains(list));
         pruneOtherIds(changes);
         long[] users = changes.users();
         byte[][] profiles = store.read(users);
@@ -133,7 +127,6 @@ final class Feeder {
         progress = batch.next();
         inForce = catalog;
         hasWritten = true;
-        levelMillis = tidies && batch.hasAllWins() && !batch.mayLackErasures() ? batch.wallMillis() : Changes.NOT_LEVEL;
         sealedUntilNanos = untilNanos;
     }
 

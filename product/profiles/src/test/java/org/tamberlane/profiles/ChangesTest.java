@@ -23,7 +23,7 @@ class ChangesTest {
     private static final long LIST = Profile.keyOf("list");
 
     private byte[] profile = {};
-    private boolean isLevel;
+    private List<Long> winsUntil = List.of();
 
     @Test
     void aWinCountsOnceHoweverOftenItIsFedAndIsKeptForTheLongestCap() {
@@ -104,8 +104,7 @@ class ChangesTest {
                         List.of(),
                         false),
                 new long[0],
-                list -> list == LIST,
-                NOW);
+                list -> list == LIST);
         changes.followLinks(
                 other,
                 ByteBuffer.allocate(2 * Profile.ENTRY_BYTES)
@@ -149,8 +148,8 @@ class ChangesTest {
 
     @Test
     void anErasureThatFollowsAStoredWinInTheFeedTakesItWhateverItsDate() {
-        isLevel = true;
         feed(List.of(), List.of(), win(-10, 0, 24));
+        winsUntil = List.of(Long.MAX_VALUE);
         feed(List.of(new Erasure(USER, NOW)), List.of(), win(-1, 0, 24));
         assertThat(agesInMinutes()).containsExactly(-1);
     }
@@ -209,12 +208,21 @@ class ChangesTest {
     }
 
     private void feed(List<Erasure> erasures, List<Members> members, Batch.Impression... wins) {
-        var batch = new Batch(1, "", Progress.NONE, true, NOW, 0, null, erasures, List.of(wins), members, false);
-        profile = new Changes(
-                        Batch.decode(batch.encode()),
-                        new long[] {USER},
-                        list -> list == LIST,
-                        isLevel ? NOW : Changes.NOT_LEVEL)
+        var batch = new Batch(
+                1,
+                "",
+                Progress.NONE,
+                true,
+                NOW,
+                0,
+                null,
+                erasures,
+                List.of(wins),
+                members,
+                false,
+                List.of(),
+                winsUntil);
+        profile = new Changes(Batch.decode(batch.encode()), new long[] {USER}, list -> list == LIST)
                 .applyTo(USER, profile);
     }
 

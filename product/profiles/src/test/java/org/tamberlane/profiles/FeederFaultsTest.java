@@ -17,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.books.command.Erasure;
 import org.tamberlane.books.command.Members;
 import org.tamberlane.campaign.Profile;
-import org.tamberlane.knownissues.KnownIssues;
 import org.tamberlane.profiles.feed.Ask;
 import org.tamberlane.profiles.feed.Batch;
 import org.tamberlane.profiles.feed.Catalog;
@@ -96,13 +95,20 @@ class FeederFaultsTest implements Feeder.Source, Store {
 
     @Test
     void anOldErasureThatNobodyAwaitedSparesLaterWins() throws Exception {
-        assertThat(firstHeadAfterAWinAndAnErasureOf(NOW - 1))
+        assertThat(firstHeadAfterAWinAndAnErasureOf(NOW - 1, NOW - 1))
                 .isEqualTo(WIN.getFirst().head());
     }
 
     @Test
     void aNewErasureTakesAWinThatIsDatedAhead() throws Exception {
-        assertThat(firstHeadAfterAWinAndAnErasureOf(NOW + 1)).isEqualTo(Profile.ERASED);
+        assertThat(firstHeadAfterAWinAndAnErasureOf(NOW + 1, Long.MAX_VALUE)).isEqualTo(Profile.ERASED);
+    }
+
+    @Test
+    void anOldErasureWithAFalseDateSparesLaterWins() throws Exception {
+        firstHeadAfterAWinAndAnErasureOf(NOW + 600_000, NOW);
+        assertThat(Profile.headAt(profiles.get(1L), Profile.ENTRY_BYTES))
+                .isEqualTo(WIN.getFirst().head());
     }
 
     @Test
@@ -111,8 +117,7 @@ class FeederFaultsTest implements Feeder.Source, Store {
         feeder.feed();
         next = new Batch(0, "", at(1), true, 0, 0, null, List.of(new Erasure(1, 1)), List.of(), List.of(), false);
         feeder.feed();
-        long head = Profile.headAt(profiles.get(1L), 0);
-        KnownIssues.expectToFail(() -> assertThat(head).isEqualTo(WIN.getFirst().head()));
+        assertThat(Profile.headAt(profiles.get(1L), 0)).isEqualTo(WIN.getFirst().head());
     }
 
     @Test
@@ -177,12 +182,24 @@ class FeederFaultsTest implements Feeder.Source, Store {
         }
     }
 
-    private long firstHeadAfterAWinAndAnErasureOf(long wallMillis) throws Exception {
+    private long firstHeadAfterAWinAndAnErasureOf(long wallMillis, long winsUntilMillis) throws Exception {
         var win = new Batch.Impression(1, WIN.getFirst().head(), Profile.tail(NOW + 10, 0), 16, 0);
         next = new Batch(0, "", at(1), true, NOW, 0, Catalog.EMPTY, List.of(), List.of(win), List.of(), false);
         feeder.feed();
         next = new Batch(
-                0, "", at(1), true, NOW + 5, 0, null, List.of(new Erasure(1, wallMillis)), List.of(), List.of(), false);
+                0,
+                "",
+                at(1),
+                true,
+                NOW + 5,
+                0,
+                null,
+                List.of(new Erasure(1, wallMillis)),
+                List.of(),
+                List.of(),
+                false,
+                List.of(),
+                List.of(winsUntilMillis));
         feeder.feed();
         return Profile.headAt(profiles.get(1L), 0);
     }
