@@ -8,4 +8,4 @@
 
 **Test.** `ClockCorrectionTest.aLeapAheadIsCorrectedAtOnce`, which failed before.
 
-**Cost.** None. Wins between the leap and the next seal, a few tenths of a second, are still dated ahead.
+**Cost.** None. Wins between the leap and the next seal, a few tenths of a second, are still dated ahead, and [the books now bound those](erasures-and-dates.md#wins-that-are-dated-ahead).

@@ -19,4 +19,4 @@ Found by an independent tester, a model. It was a regression, as 996f03a2 passes
 
 **Cost.** Format 8: up to three more hashes in an `Erase`.
 
-**Left open.** By reading: if requests have such an id in lower case, and it is erased with capitals, an earlier bid that is billed afterwards still counts. So does a bid from before the upgrade. Both only hold bids back.
+**Left open.** By reading: if requests have such an id in lower case, and it is erased with capitals, an earlier bid that is billed afterwards still counts. So does a bid from before the upgrade. Both only hold bids back, and the first is [since fixed](bug-erased-device-stays-listed.md).

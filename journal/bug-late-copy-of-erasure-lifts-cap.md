@@ -17,4 +17,4 @@ Marking handed-in erasures in the books would be exact, but needs a new field in
 
 **Cost.** An erasure that takes over 1.5 s to commit may go by date alone too.
 
-**Left open.** By reading: while the ledger awaits `confirm-time`, batches carry no time, so an unlisted node that returns just then still drops the later wins.
+**Left open,** and [since fixed](erasures-and-dates.md). By reading: while the ledger awaits `confirm-time`, batches carry no time, so an unlisted node that returns just then still drops the later wins.

@@ -16,4 +16,4 @@
 
 **Cost.** Two numbers in a snapshot.
 
-**Left open.** A list that is uploaded on a false date, or after an erasure on one, keeps that date. The erasure of one of its members takes it too, so that user's wins go uncounted until then.
+**Left open,** and [since fixed](erasures-and-dates.md). A list that is uploaded on a false date, or after an erasure on one, keeps that date. The erasure of one of its members takes it too, so that user's wins go uncounted until then.
