@@ -45,3 +45,5 @@ All shards' second feeds together get half of what one shard's first feed may ha
 
 `SecondFeedTest` makes random edits on real books, feeds a few rows at a time, and requires after each batch that every cap has all its wins or is named as partial. `CapGrowthsTest`, `ProfileRulesTest` and `ChangesTest` cover the books, the bidder and the marks.
 `OwnStoreTest` asks for the capped user without a pause, from the moment of a joining.
+The code was written before these tests, so they were checked afterwards: with the growths, the bidder's check of their number and the merging of marks taken out of a copy, `SecondFeedTest`, `ProfileRulesTest` and `ChangesTest` failed.
+A `per` that grew from a day to a week was tried once on real processes and Redis, 30 hours after the win by a shifted clock, and gave no bid.

@@ -47,3 +47,4 @@ So the check is where the harm would be done. Before a shard expires wins it loo
 ## Tests
 
 `LostKeysTest` on a real server and a real cluster, `FeederFaultsTest.anErasedWinLeavesEveryOtherIdWhicheverServerMissesTheBatch`, `CapLengthsTest` and `ShardBooksTest.aRetentionBelowACapExpiresNoWinThatTheCapCounts`.
+With the refusal, the pruning and the kept retention taken out of a copy, their tests failed. `CapLengthsTest` and the test of emptying were not run against such a copy.

@@ -148,14 +148,13 @@ public record Batch(
                 in.list(item -> new Impression(item.number(), item.number(), item.number(), item.index(), 0)),
                 in.list(Members::read),
                 false);
-        return in.atEnd() ? batch : batch.withAdded(in);
+        return batch.withAdded(in);
     }
 
     private Batch withAdded(WireReader in) {
         List<Long> millis = in.list(WireReader::amount);
-        boolean lacks = !in.atEnd() && in.flag();
-        List<ErasedEntry> gone =
-                in.atEnd() ? List.of() : in.list(item -> new ErasedEntry(item.number(), item.number()));
+        boolean lacks = in.flag();
+        List<ErasedEntry> gone = in.list(item -> new ErasedEntry(item.number(), item.number()));
         List<Impression> dated = new ArrayList<>();
         for (Impression each : impressions) {
             dated.add(new Impression(each.user, each.head, each.tail, each.most, millis.get(dated.size())));

@@ -16,7 +16,7 @@ import org.tamberlane.node.config.FleetConfig;
  * nodes: one <em>mark</em> in common is enough, and each batch renews them all.
  */
 public record Owner(List<String> marks) {
-    /** Of a store that is empty, or that an older release fed. */
+    /** Of a store that is empty. */
     public static final Owner NOBODY = new Owner(List.of());
 
     public static Owner of(FleetConfig fleet) {
