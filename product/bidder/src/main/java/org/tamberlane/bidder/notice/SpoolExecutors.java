@@ -34,10 +34,10 @@ public final class SpoolExecutors implements SpoolThreads {
         this.control = control;
         for (Job job : Job.values()) {
             String name = "spool-" + job.name().toLowerCase(Locale.ROOT).replace('_', '-');
-            byJob.put(
-                    job,
-                    new ScheduledThreadPoolExecutor(
-                            1, Node.vitalThread(name).factory(), new ThreadPoolExecutor.DiscardPolicy()));
+            var thread = new ScheduledThreadPoolExecutor(
+                    1, Node.vitalThread(name).factory(), new ThreadPoolExecutor.DiscardPolicy());
+            thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+            byJob.put(job, thread);
         }
     }
 

@@ -154,7 +154,7 @@ class NoticeCommitterTest {
         assertThat(committer.noticesInMemory()).isOne();
 
         Files.createDirectory(dataDir.resolve("notices-0"));
-        while (committer.awaitsReceipts()) {
+        while (committer.awaitsReceipts() || spool.bytes() > 0) {
             tick("a", 0, nowNanos + SECOND);
             acknowledge(Receipt.REFUSED);
             runControlTask();
@@ -169,7 +169,8 @@ class NoticeCommitterTest {
         Path page = dataDir.resolve("notices-0/000000000000000001.recent");
         submit(win(1));
         tick("a", 0, 0);
-        while (!Files.exists(page) || Files.size(page) == 0) {
+        Path copy = Path.of(page + ".copy");
+        while (!Files.exists(copy) || Files.size(copy) == 0) {
             Thread.sleep(5);
         }
         close();
