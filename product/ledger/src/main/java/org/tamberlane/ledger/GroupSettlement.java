@@ -25,7 +25,6 @@ import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.state.GroupBook;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.escrow.message.Notice;
-import org.tamberlane.escrow.wire.Format;
 
 /** Keeps the settling of a restore within the budgets of advertisers and orders, summed over all shards. */
 final class GroupSettlement {
@@ -79,22 +78,17 @@ final class GroupSettlement {
     Function<List<Notice>, Command> reserveFor(Shard shard, List<UnsettledDay> itsDays) {
         List<GroupCommand.Amounts> nothing = amounts(itsDays, _ -> 0);
         shard.catchUp();
-        boolean holds = shard.read(books -> books.state().timeline().format() >= Format.HARD_GROUPS);
-        if (holds) {
-            var _ = shard.submit(new EpochCommand.ChargeWriteOffs(List.of(), nothing, Step.HOLD, 0));
-            shard.catchUp();
-        }
+        var _ = shard.submit(new EpochCommand.ChargeWriteOffs(List.of(), nothing, Step.HOLD, 0));
+        shard.catchUp();
         long heldAtMillis = shard.read(books -> books.state().timeline().ledgerMillis());
         for (Shard other : shards.all()) {
             if (!other.equals(shard) && !nothing.isEmpty()) {
-                var _ = other.submit(
-                        new EpochCommand.ChargeWriteOffs(List.of(), nothing, holds ? Step.END_ROUNDS : Step.UNHELD, 0));
+                var _ = other.submit(new EpochCommand.ChargeWriteOffs(List.of(), nothing, Step.END_ROUNDS, 0));
             }
         }
         shards.all().forEach(Shard::catchUp);
         List<GroupCommand.Amounts> ceilings = ceilings(shard, itsDays);
-        return wins ->
-                new EpochCommand.ChargeWriteOffs(wins, ceilings, holds ? Step.CHARGE : Step.UNHELD, heldAtMillis);
+        return wins -> new EpochCommand.ChargeWriteOffs(wins, ceilings, Step.CHARGE, heldAtMillis);
     }
 
     /** The most that one shard's charged and held money may come to by its own books, beside all that the group has now. */

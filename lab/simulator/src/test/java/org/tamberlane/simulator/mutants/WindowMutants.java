@@ -97,7 +97,7 @@ final class WindowMutants {
                                 "books/state/CampaignTable",
                                 "boolean newSerial = newGeneration ||",
                                 "boolean newSerial =")),
-                new Mutant("long money pays for no bid after midnight", new Edit(PERMIT, "dayIsOver ||", "")),
+                new Mutant("long money pays for no bid after midnight", new Edit(PERMIT, "dayIsOver ? REFUSED :", "")),
                 new Mutant(
                         "a day waits for its long bids' horizon",
                         new Edit("books/state/Day", "&& lastLongStampMillis < oldestStampMillis", "")),

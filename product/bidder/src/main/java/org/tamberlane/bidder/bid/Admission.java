@@ -22,7 +22,6 @@ final class Admission {
     private final Permit[] permits;
     private final boolean[] usable;
     private long winWindowMillis;
-    private boolean allowsLongWindows;
 
     Admission(String region, List<Wallet> walletsByShard) {
         this.region = region;
@@ -37,7 +36,6 @@ final class Admission {
             return Standing.NO_NOTICES;
         }
         winWindowMillis = Long.MAX_VALUE;
-        allowsLongWindows = false;
         boolean anyUsable = false;
         boolean anyStopped = false;
         boolean anyBehind = false;
@@ -51,7 +49,6 @@ final class Admission {
             usable[shard] = permitted && isDrawn(wallets[shard].bidShare());
             if (usable[shard]) {
                 winWindowMillis = Math.min(winWindowMillis, permit.winWindowMillis());
-                allowsLongWindows |= permit.allowsLongWindows();
             }
             anyUsable |= usable[shard];
             anyStopped |= stopped;
@@ -74,11 +71,6 @@ final class Admission {
     /** The shortest of the usable permits', which differ only while a change reaches the shards. */
     long winWindowMillis() {
         return winWindowMillis;
-    }
-
-    /** Whether any usable permit does. */
-    boolean allowsLongWindows() {
-        return allowsLongWindows;
     }
 
     private static boolean isDrawn(double share) {

@@ -41,7 +41,7 @@ final class BidTokens {
                 .set(BidField.TIME, bid.wallMillis() + (bid.user() == 0 ? 0 : store.clockCorrectionMillis()));
         token.set(BidField.USER, bid.user());
         for (int i = 0; i < BidField.OTHER_USERS.size(); i++) {
-            token.set(BidField.OTHER_USERS.get(i), permit.hasOtherUsers() ? bid.otherUser(i) : 0);
+            token.set(BidField.OTHER_USERS.get(i), bid.otherUser(i));
         }
         Output<?> creative = bid.creativeId();
         token.creativeText().set(creative.bytes(), 0, creative.length());

@@ -219,8 +219,7 @@ final class Reservations implements Buyer {
 
     @Override
     public int longestWindowSeconds() {
-        return Math.max(
-                winWindowSeconds(), admission.allowsLongWindows() ? billing().mostSeconds() : 0);
+        return Math.max(winWindowSeconds(), billing().mostSeconds());
     }
 
     @Override

@@ -9,13 +9,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.request.User;
 import org.tamberlane.auction.text.Text;
 import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.token.UserHasher;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.http.Postponed;
 import org.tamberlane.http.RequestHandler;
 import org.tamberlane.http.Responder;
@@ -41,7 +39,6 @@ public final class LookUps implements User.Profiles {
     static final int MOST_QUESTIONS = 256;
 
     private final StoreConnection store;
-    private final IntSupplier format;
     private final ArrayDeque<Question> awaited = new ArrayDeque<>();
 
     /** One can be used again once the store's thread has finished with it. One that it has lost is dropped. */
@@ -63,7 +60,7 @@ public final class LookUps implements User.Profiles {
     /** The place of each one's id. */
     private final IntArrayList idOfSought = new IntArrayList();
 
-    /** For each of its ids, the hash that wins are filed under from format 8. */
+    /** For each of its ids, the hash that wins are filed under. */
     private final LongArrayList filed = new LongArrayList();
 
     private final class Question implements Runnable, StoreReader.Finds {
@@ -117,9 +114,7 @@ public final class LookUps implements User.Profiles {
         }
     }
 
-    /** @param format of the shard that keeps the erasures */
-    public LookUps(StoreConnection store, IntSupplier format) {
-        this.format = format;
+    public LookUps(StoreConnection store) {
         this.store = store;
     }
 
@@ -156,10 +151,6 @@ public final class LookUps implements User.Profiles {
             status = answer(resumed, keyed.fingerprint(), user);
         } else {
             status = sought.size() <= USERS_PER_REQUEST && mayAsk() ? User.Status.NOT_ASKED : User.Status.UNAVAILABLE;
-        }
-        if (format.getAsInt() < Format.OTHER_USERS) { // Older bidders seek wins only under the first spelling.
-            user.identify(sought.getLong(0), status);
-            return;
         }
         user.identify(filed.getLong(0), status);
         for (int i = 1; i < filed.size(); i++) {

@@ -25,7 +25,6 @@ import org.tamberlane.auction.request.User;
 import org.tamberlane.auction.text.Text;
 import org.tamberlane.campaign.Profile;
 import org.tamberlane.escrow.token.UserHasher;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.http.Postponed;
 import org.tamberlane.http.Responder;
 import org.tamberlane.profiles.feed.Catalog;
@@ -40,8 +39,7 @@ class LookUpsTest implements StoreReader, Postponed {
 
     private final Seal sound = new Seal(HASHER.fingerprint(), Catalog.EMPTY.digest(), 0, false);
     private final StoreConnection store = new StoreConnection("key", this);
-    private int format = Format.NEWEST;
-    private final LookUps lookUps = new LookUps(store, () -> format);
+    private final LookUps lookUps = new LookUps(store);
     private final Context context = new Context();
     private final List<User.Status> resumed = new ArrayList<>();
     private final List<Integer> questions = new ArrayList<>();
@@ -151,14 +149,6 @@ class LookUpsTest implements StoreReader, Postponed {
             List<Long> all = List.of(filed, context.user.otherHash(0));
             spellings.forEach(other -> assertThat(HASHER.erasedWith(other)).containsAnyElementsOf(all));
         }
-    }
-
-    @Test
-    void beforeTheUpgradeADevicesWinsAreFiledWhereOlderBiddersSeekThem() {
-        format = Format.FENCED_USERS - 1;
-        ids = List.of(Text.of("TV-X1"));
-        askAndWait();
-        assertThat(context.user.hash()).isEqualTo(HASHER.hash("tv-x1"));
     }
 
     @Test

@@ -1,7 +1,6 @@
 package org.tamberlane.books.command;
 
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -17,9 +16,7 @@ public record Conditions(
     public static final Conditions NONE = new Conditions(CampaignWrite.ANY_VERSION, Command.NO_KEY, null);
 
     void write(WireWriter out) {
-        if (out.has(Format.FENCED_USERS)) {
-            out.number(basedOnVersion).number(key).optional(fence, EditPosition::write);
-        }
+        out.number(basedOnVersion).number(key).optional(fence, EditPosition::write);
     }
 
     static Conditions read(WireReader in) {

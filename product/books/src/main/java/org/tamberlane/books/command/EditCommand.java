@@ -99,12 +99,8 @@ public sealed interface EditCommand extends Command {
         public void write(WireWriter out) {
             out.text(actor).records(writes, Edit::writeCampaign);
             out.records(zones, Zone::write).number(key);
-            if (out.has(Format.FENCED_EDITS)) {
-                out.optional(fence, EditPosition::write).number(attempt);
-                out.number(lateAfterMillis == NEVER ? 0 : lateAfterMillis + 1);
-            } else {
-                out.record(lateAfterMillis, WireWriter::number);
-            }
+            out.optional(fence, EditPosition::write).number(attempt);
+            out.number(lateAfterMillis == NEVER ? 0 : lateAfterMillis + 1);
             out.tagged(ROWS, rows);
         }
 
@@ -135,9 +131,7 @@ public sealed interface EditCommand extends Command {
                     .number(write.basedOnVersion())
                     .optional(write.merge(), Merge::writeTo);
             out.optional(write.guard(), Guard::write);
-            if (out.has(Format.FENCED_EDITS)) {
-                out.optional(write.upload(), Upload::write);
-            }
+            out.optional(write.upload(), Upload::write);
         }
 
         private static CampaignWrite readCampaign(WireReader in) {
@@ -297,12 +291,8 @@ public sealed interface EditCommand extends Command {
         public void write(WireWriter out) {
             out.choice(scope).text(name).flag(stopped).number(key);
             out.number(after);
-            if (out.has(Format.FENCED_EDITS)) {
-                out.optional(fence, EditPosition::write);
-            }
-            if (out.has(Format.NAMED_TURNS)) {
-                out.text(actor);
-            }
+            out.optional(fence, EditPosition::write);
+            out.text(actor);
         }
 
         static Switch read(WireReader in) {
@@ -357,9 +347,7 @@ public sealed interface EditCommand extends Command {
         public void write(WireWriter out) {
             RateTable.writeRates(out, picoUsdByCurrency);
             out.number(basedOnVersion).number(key);
-            if (out.has(Format.FENCED_USERS)) {
-                out.optional(fence, EditPosition::write);
-            }
+            out.optional(fence, EditPosition::write);
         }
 
         static SetRates read(WireReader in) {

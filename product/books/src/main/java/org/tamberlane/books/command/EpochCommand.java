@@ -39,12 +39,8 @@ public sealed interface EpochCommand extends Command {
         @Override
         public void write(WireWriter out) {
             out.number(wallMillis).number(winLogEnd);
-            if (out.fills() || nonce != NO_NONCE) {
-                out.number(nonce);
-            }
-            if (out.has(Format.LOST_MOVES)) {
-                out.flag(joinsDates);
-            }
+            out.number(nonce);
+            out.flag(joinsDates);
         }
 
         static Restore read(WireReader in) {
@@ -93,9 +89,7 @@ public sealed interface EpochCommand extends Command {
         @Override
         public void write(WireWriter out) {
             out.text(actor).records(statements, Statement::write).flag(closes);
-            if (out.has(Format.KEPT_STATEMENTS)) {
-                out.records(groups, GroupCommand.Amounts::write);
-            }
+            out.records(groups, GroupCommand.Amounts::write);
         }
 
         static StateBudgets read(WireReader in) {
@@ -139,9 +133,7 @@ public sealed interface EpochCommand extends Command {
         @Override
         public void write(WireWriter out) {
             out.records(wins, Notice::write).records(ceilings, GroupCommand.Amounts::write);
-            if (out.has(Format.HARD_GROUPS)) {
-                out.choice(step).number(heldAtMillis);
-            }
+            out.choice(step).number(heldAtMillis);
         }
 
         static ChargeWriteOffs read(WireReader in) {
@@ -171,9 +163,7 @@ public sealed interface EpochCommand extends Command {
         @Override
         public void write(WireWriter out) {
             out.number(format);
-            if (out.fills() || mark != 0) {
-                out.number(mark);
-            }
+            out.number(mark);
         }
 
         static Upgrade read(WireReader in) {

@@ -160,7 +160,7 @@ public sealed interface GroupCommand extends Command {
                     .number(attempt)
                     .text(actor)
                     .number(graceUntilMillis);
-            writeKeepsDates(out, keepsDates);
+            out.flag(keepsDates);
             out.tagged(PINS, pins);
         }
 
@@ -207,7 +207,7 @@ public sealed interface GroupCommand extends Command {
         @Override
         public void write(WireWriter out) {
             out.list(groups, GroupCommand::writeGroup).records(zones, Zone::write);
-            writeKeepsDates(out, keepsDates);
+            out.flag(keepsDates);
         }
 
         static Copy read(WireReader in) {
@@ -309,12 +309,6 @@ public sealed interface GroupCommand extends Command {
             in.list(item -> Map.entry(item.index(), item.amount()))
                     .forEach(each -> amounts.put(each.getKey(), each.getValue()));
             return amounts;
-        }
-    }
-
-    private static void writeKeepsDates(WireWriter out, boolean keepsDates) {
-        if (out.has(Format.ENDED_DATES)) {
-            out.flag(keepsDates);
         }
     }
 

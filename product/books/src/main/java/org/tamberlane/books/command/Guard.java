@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.Set;
 import org.tamberlane.books.command.Merge.Part;
 import org.tamberlane.campaign.codec.PackedCampaign;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -34,10 +33,8 @@ public record Guard(Limits seen, Set<Part> named, Set<Part> pinned, boolean refu
 
     static void write(WireWriter out, Guard guard) {
         Part.write(out.record(guard.seen, Limits::write), guard.pinned);
-        out.flag(guard.yields && !out.has(Format.FENCED_EDITS)).flag(guard.refusesSteep);
-        if (out.has(Format.FENCED_EDITS)) {
-            Part.write(out, guard.named);
-        }
+        out.flag(false).flag(guard.refusesSteep);
+        Part.write(out, guard.named);
     }
 
     static Guard read(WireReader in) {

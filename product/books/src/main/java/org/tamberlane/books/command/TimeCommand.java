@@ -41,12 +41,8 @@ public sealed interface TimeCommand extends Command {
         public void write(WireWriter out) {
             out.number(fromMillis).number(byMillis);
             out.flag(afterGap);
-            if (out.has(Format.AWAITED_BROKERS)) {
-                out.flag(awaitsBrokers);
-            }
-            if (out.has(Format.REVISIONS)) {
-                out.number(revision);
-            }
+            out.flag(awaitsBrokers);
+            out.number(revision);
         }
 
         static Step read(WireReader in) {
@@ -139,16 +135,10 @@ public sealed interface TimeCommand extends Command {
         public void write(WireWriter out) {
             out.text(replica).number(wallMillis()).list(members, WireWriter::text);
             out.optional(settings, BooksSettings::write);
-            if (out.has(Format.STEADY_TIME)) {
-                out.number(clocks.boot()).number(clocks.monotonicMillis()).number(seenMillis);
-                keyPins.write(out);
-            }
-            if (out.has(Format.STAMPED_USERS)) {
-                out.number(userKey);
-            }
-            if (out.has(Format.FRESH_COUNTS)) {
-                out.choice(taken);
-            }
+            out.number(clocks.boot()).number(clocks.monotonicMillis()).number(seenMillis);
+            keyPins.write(out);
+            out.number(userKey);
+            out.choice(taken);
         }
 
         static WallTime read(WireReader in) {

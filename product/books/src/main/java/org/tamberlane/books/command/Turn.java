@@ -57,7 +57,7 @@ public record Turn(Id id, long number, long key, String actor) {
 
     public static void write(WireWriter out, Turn turn) {
         turn.id.write(out).number(turn.number).number(turn.key);
-        if (out.has(Format.NAMED_TURNS) && (out.fills() || !turn.actor.isEmpty())) {
+        if (out.fills() || !turn.actor.isEmpty()) {
             out.text(turn.actor);
         }
     }

@@ -1,7 +1,6 @@
 package org.tamberlane.books.command;
 
 import java.util.List;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -98,9 +97,7 @@ public sealed interface UserCommand extends Command {
         @Override
         public void write(WireWriter out) {
             conditions.write(out.list(erasures, Erasure::write));
-            if (out.has(Format.FENCED_USERS)) {
-                out.list(hidden, WireWriter::number);
-            }
+            out.list(hidden, WireWriter::number);
             out.tagged(BIDS_UNTIL, bidsUntilMillis);
         }
 

@@ -214,12 +214,8 @@ public sealed interface LeaseMessage extends Message {
             out.flag(wantsStanding);
             out.number(fleetBidders);
             out.number(wallMillis);
-            if (out.has(Format.STEADY_TIME)) {
-                out.number(counted.millis());
-            }
-            if (out.has(Format.TWO_WITNESSES)) {
-                out.number(counted.confirmations());
-            }
+            out.number(counted.millis());
+            out.number(counted.confirmations());
         }
 
         static Renewal read(WireReader in, int shard, int format) {

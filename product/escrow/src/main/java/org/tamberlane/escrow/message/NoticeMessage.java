@@ -3,7 +3,6 @@ package org.tamberlane.escrow.message;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -103,9 +102,7 @@ public sealed interface NoticeMessage extends Message {
             out.bytes(otherCampaigns.toByteArray()).number(otherNanoUsd);
             out.records(bids instanceof BidNames ? List.of() : bids, Bid::write);
             out.list(groups, ClaimGroupRun::write);
-            if (out.has(Format.EXACT_CLAIMS)) {
-                (bids instanceof BidNames names ? names : BidNames.NONE).write(out);
-            }
+            (bids instanceof BidNames names ? names : BidNames.NONE).write(out);
         }
 
         public static Claims read(WireReader in, int shard) {

@@ -55,16 +55,7 @@ public final class Permit {
         }
         int row = slices.rowOf(campaign, window);
         boolean dayIsOver = row != REFUSED && Listing.dayAt(slices.get(row, Slice.DAYS), wallMillis) != day(row, 0);
-        return dayIsOver || !allowsLongWindows() ? REFUSED : slices.reserve(campaign, window, revision, nanoUsd);
-    }
-
-    /** A shard has long windows only once it has been upgraded. */
-    public boolean allowsLongWindows() {
-        return format >= Format.LONG_WINDOWS;
-    }
-
-    public boolean hasOtherUsers() {
-        return format >= Format.OTHER_USERS;
+        return dayIsOver ? REFUSED : slices.reserve(campaign, window, revision, nanoUsd);
     }
 
     public boolean hasStatedPrices() {

@@ -134,9 +134,6 @@ public final class Format {
     /** The books keep the position at which each setting was last named, and a write may carry a fence. */
     public static final int FENCED_EDITS = 7;
 
-    /** Every replica learns the voters from its peers' logs, so their number may change. */
-    public static final int CHANGING_MEMBERS = 7;
-
     /** An archived campaign may be deleted. */
     public static final int DELETED_CAMPAIGNS = 7;
 
@@ -153,13 +150,6 @@ public final class Format {
 
     /** Each new epoch has a random tag, which its bid ids carry. */
     public static final int RANDOM_EPOCHS = 7;
-
-    // Format 7: prices
-    /** A campaign may set the fields that its first layout lacks. */
-    public static final int ADDED_CAMPAIGN_FIELDS = 7;
-
-    /** The books keep the pacer's notes of how long each exchange's wins take. */
-    public static final int DELAY_NOTES = 7;
 
     // Format 7: users
 
@@ -191,9 +181,6 @@ public final class Format {
 
     // Format 8
 
-    /** A shard's list of members has a checksummed copy. */
-    public static final int WHOLE_MEMBERS = 8;
-
     /** A group's budget holds through joinings, time zones and refused wins. */
     public static final int HARD_GROUPS = 8;
 
@@ -217,9 +204,6 @@ public final class Format {
 
     /** A day with write-offs of a restore keeps the budgets that were stated for its groups. */
     public static final int KEPT_STATEMENTS = 8;
-
-    /** Claims end in the packed names of their wins. */
-    public static final int EXACT_CLAIMS = 8;
 
     /** A step of ledger time says that periods close later while any broker is silent. */
     public static final int AWAITED_BROKERS = 8;
@@ -247,15 +231,6 @@ public final class Format {
 
     /** A bid in a long billing window keeps the win window that it was made under. */
     public static final int LONG_BIDS_KEEP_WINDOW = 8;
-
-    /** An ad whose mimes, bitrate, linear, secure or banner type is edited gets a crid that covers them. */
-    public static final int FULL_CRIDS = 8;
-
-    /** Combining marks do not count towards the length of a name. */
-    public static final int LONG_NAMES = 8;
-
-    /** A model is barred in every shard before it is deleted. */
-    public static final int GUARDED_MODELS = 8;
 
     /** A turn of a stop switch names who made it, and the books keep the latest turns. */
     public static final int NAMED_TURNS = 8;
