@@ -30,7 +30,10 @@ Each send uses some up, so the kernel is asked about every tenth answer, and onl
 ## What we got wrong
 
 The first design only turned such an answer into a 204. But windows grow only when data flows, so one dear campaign with a large ad would have silenced every request that it matched, for ever.
-The auction now asks the connection before it takes an ad that brings the answer above 4 KB, and passes over one that can't arrive. A gzipped answer's size is not known by then, so it still becomes a 204.
+The auction now asks the connection before it takes an ad that brings the answer above 6 KB, and passes over one that can't arrive. A gzipped answer's size is not known by then, so it still becomes a 204.
+
+The second design guessed 512 bytes for each bid's ids and URLs. A script with 100 imps and ids of 250 characters then got no bid at all, as its bids took twice that, and a guess that was high enough would have cut answers that fit.
+So an answer of several bids that may be too long is now written once to learn its size, and loses a quarter of its bids until it fits.
 
 ## Costs, and what is left
 

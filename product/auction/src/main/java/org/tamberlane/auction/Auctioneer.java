@@ -42,11 +42,13 @@ public final class Auctioneer {
     /** For all the ads of one answer. */
     private static final int MOST_AD_BYTES = 1 << 20;
 
-    /** About what a bid's ids and notice URLs add to its ad. */
-    private static final int BYTES_AROUND_AD = 512;
+    /** The most that a bid's ids and notice URLs add to its ad. */
+    private static final int BYTES_AROUND_AD = 3 * 1024;
+
+    private static final int HEAD_BYTES = 256;
 
     /** Any sound connection sends this much at once. */
-    private static final int SMALL_ANSWER_BYTES = 4 * 1024;
+    private static final int SMALL_ANSWER_BYTES = 6 * 1024;
 
     private final BidRequest request = new BidRequest();
     private final Opportunity opportunity;
@@ -173,6 +175,21 @@ public final class Auctioneer {
         return bidCount;
     }
 
+    /** Takes back the last bids of an answer that could not arrive in time, and returns how many are left. */
+    public int shorten(ResponseEncoder encoder, ExchangeSettings exchange) {
+        if (bidCount > 1 && !buyer.canDeliver((int) adBytes + bidCount * BYTES_AROUND_AD)) {
+            // Only writing it tells what the ids and URLs take.
+            while (bidCount > 1
+                    && !buyer.canDeliver(HEAD_BYTES
+                            + encoder.encode(bids, bidCount, exchange).length())) {
+                for (int kept = bidCount * 3 / 4; bidCount > kept; bidCount--) {
+                    buyer.cancelLast();
+                }
+            }
+        }
+        return bidCount;
+    }
+
     /** Encodes the response, once, after {@link #bid} has made at least one bid. */
     public Output<?> writeResponse(ResponseEncoder encoder, ExchangeSettings exchange) {
         Output<?> response = encoder.encode(bids, bidCount, exchange);
@@ -229,7 +246,7 @@ public final class Auctioneer {
 
     /** An ad that is too large gives way to a smaller one, or it would turn the whole answer into a no-bid. */
     private boolean hasRoomFor(long bytesOfAd) {
-        long answerBytes = adBytes + bytesOfAd + (bidCount + 1L) * BYTES_AROUND_AD;
+        long answerBytes = adBytes + bytesOfAd + BYTES_AROUND_AD;
         return answerBytes <= SMALL_ANSWER_BYTES
                 || (adBytes + bytesOfAd <= MOST_AD_BYTES && buyer.canDeliver((int) answerBytes));
     }

@@ -48,6 +48,11 @@ public interface Buyer {
         return true;
     }
 
+    /** Gives back the latest reservation that still stands. Asked only after {@link #canDeliver} has said no. */
+    default void cancelLast() {
+        throw new UnsupportedOperationException();
+    }
+
     /** Reads the memory that a bid of this campaign would need, so that its cache misses overlap the index's. Returns any number. */
     default long fetch(int slot) {
         return 0;

@@ -33,6 +33,22 @@ class CostlyCampaignsTest {
     }
 
     @Test
+    void anAnswerLosesItsLastBidsOnlyIfItIsReallyTooLong() {
+        Market market = Market.withCreative(BANNER);
+        int all = market.answer(imps(BANNER_IMP)).split(" ").length;
+        int wholeBytes = market.response.length();
+        market.deliverableBytes = wholeBytes + 1_000;
+        assertThat(market.answer(imps(BANNER_IMP)).split(" ")).hasSize(all);
+
+        market.deliverableBytes = wholeBytes - 1;
+        market.reservedNanoUsd.clear();
+        assertThat(market.answer(imps(BANNER_IMP)).split(" "))
+                .hasSizeBetween(all / 2, all - 1)
+                .hasSameSizeAs(market.reservedNanoUsd);
+        assertThat(market.response.length()).isLessThan(wholeBytes);
+    }
+
+    @Test
     void billingMacrosAndRepeatedAssetsCountTowardsIt() {
         Market macros = Market.withCreative(BANNER.replace("<img src=x>", Creative.BILLING_MACRO.repeat(2_600)));
         assertThat(macros.answer(BANNER_IMP, "")).isEqualTo("TOO_COSTLY");

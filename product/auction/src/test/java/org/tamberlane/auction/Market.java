@@ -178,6 +178,7 @@ final class Market implements Buyer, Reservation {
         if (auctioneer.bid(index, exchange, now.toEpochMilli()) == 0) {
             return auctioneer.noBidReason().name();
         }
+        auctioneer.shorten(encoder, exchange);
         written = 0;
         response = auctioneer.writeResponse(encoder, exchange);
         return BID;
@@ -226,6 +227,11 @@ final class Market implements Buyer, Reservation {
     @Override
     public boolean canDeliver(int answerBytes) {
         return answerBytes <= deliverableBytes;
+    }
+
+    @Override
+    public void cancelLast() {
+        reservedNanoUsd.removeLast();
     }
 
     @Override

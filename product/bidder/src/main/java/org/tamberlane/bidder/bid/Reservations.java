@@ -154,6 +154,14 @@ final class Reservations implements Buyer {
         return connection == null || connection.sendDelayNanos(answerBytes) < sendByNanos - nowNanos;
     }
 
+    @Override
+    public void cancelLast() {
+        Held last = Objects.requireNonNull(held);
+        held = last.earlier;
+        last.earlier = null;
+        settle(last, false);
+    }
+
     /** The request's deadline, or the end of a permit that was used if that comes first. */
     long sendByNanos() {
         return sendByNanos;
