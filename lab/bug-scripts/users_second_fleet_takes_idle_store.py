@@ -18,6 +18,7 @@ def check() -> str:
         second.fleet.free_port = first.fleet.free_port
         second.lay_out(second.redis() if CONTROL else store)
         shutil.copyfile(*(each.fleet.dir / "secrets/user-key" for each in (first, second)))
+        second.fleet.cli("config", "keygen", "--revoke=user-key", second.fleet.file)
         second.fleet.prepare(second.fleet.ledgers[0], "init")
         second.fleet.launch(second.profiles)
         second.fleet.start(*(node for node in second.fleet.nodes if node is not second.profiles))
