@@ -254,19 +254,6 @@ public final class HostedShard implements Shard {
         }
     }
 
-    /** Whether another ledger node answers the question that `ledger upgrade` puts to each member. */
-    public boolean hears(String peer) {
-        try {
-            peers.call(peer, PeerCall.Kind.FORMATS, 0, new byte[0], STALL);
-            return true;
-        } catch (IOException _) {
-            return false;
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new UnavailableException("this node is stopping", e);
-        }
-    }
-
     /** Asks the leader to hand the shard to this node. */
     public void askToLead() throws IOException, InterruptedException {
         byte[] body = new WireWriter().text(self).toBytes();
