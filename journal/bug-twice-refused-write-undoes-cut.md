@@ -25,7 +25,7 @@ Letting it override would undo confirmed edits of fields that it never named. Th
 
 ## The fix, in format 9
 
-The argument above stands, so the promise went. It was only the manual's: no ruling says that a raise must get through a stream of cuts, and one does say that no late write may loosen. Every attempt now keeps its fence, and a write that is overtaken 100 times, or for 10 s, gets 409 with the field.
+The argument above stands, so the promise went. It was only the manual's: no ruling says that a raise must get through a stream of cuts, and one does say that no late write may loosen. Every attempt now keeps its fence, and a write that is overtaken 250 times, or for 10 s, gets 409 with the field.
 
 The first attempt had failed because too much counted as loosening. So the rest is split. `name` and `labels` are parts that never loosen, and `end_time` is one that loosens only if it moves later. All three are in the outline, so the books merge them without parsing anything.
 

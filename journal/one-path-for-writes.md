@@ -17,11 +17,11 @@
 | A refusal as an exception | The routes throw `Problem` for final refusals already. Two kinds of exception would hide which ones are retried |
 | A second argument for write handlers | Helpers several calls deep already have the `Call` |
 
-**When it gives up.** After 100 attempts, or after 10 s and at least four. We first meant 3 s. But racing writers of one setting take turns, and an edit may wait 0.1 s for its entry, so 16 of them would each lose about one time in seven. That is arithmetic, not a measurement. A limit by time alone would put thousands of refusals into the log of a fast ledger.
+**When it gives up.** After 250 attempts, or after 10 s and at least four. We first meant 3 s. But racing writers of one setting take turns, and an edit may wait 0.1 s for its entry, so 16 of them would each lose about one time in seven. That is arithmetic, not a measurement. Of writers who each send one write at the same moment, the last needs as many attempts as there are writers. A limit by time alone would put thousands of refusals into the log of a fast ledger.
 
 **What went with it.** The edit path for formats without fences, the retry after `Result.Late`, the refusals that ask for format 7 or 8, and the check before a late copy, which only the grace used. The books keep their rules for graces and for `Guard.yields`, since old logs have them. The code did not shrink: the review expected 250 lines fewer, and the new class and its two types are about as long as what they replace.
 
 **Two tests that could not fail.**
 
-- The simulator's `Patches` dropped every patch that had a guard. It now sends it, `EditChecks` requires the refusal, and the whole campaign follows.
-- `OrderedEditsTest` chose the command that a lagging node sends under a late embargo, so it passed whatever the node did. `BlockingEditTest` runs the node's own class, with real endpoints on a stepped clock. That took a small interface between `BlockingEdit` and its node.
+- The simulator's `Patches` dropped every patch that had a guard. It now sends it, `EditChecks` requires the refusal, and the whole campaign follows. Seed 5 catches a mutant without the guard.
+- `OrderedEditsTest` chose the command that a lagging node sends under a late embargo, so it passed whatever the node did. `BlockingEditTest` runs the node's own class, with real endpoints on a stepped clock. It fails when that class always sends the command as it was asked. That took a small interface between `BlockingEdit` and its node.

@@ -134,8 +134,10 @@ class OvertakenWritesTest extends ApiTest {
         api.call("PUT", "/v1/bidding", "{\"enabled\": false}").expect(200);
         beforeEachAttempt(api.shards.getFirst(), () -> api.call("PUT", "/v1/bidding", "{\"enabled\": false}"));
 
-        assertThat(api.call("PUT", "/v1/bidding", "{\"enabled\": true}").text("enabled"))
-                .isNotEqualTo("true");
+        assertThat(api.call("PUT", "/v1/bidding", "{\"enabled\": true}")
+                        .expect(409)
+                        .text("field"))
+                .isEqualTo("enabled");
 
         api.shards.getFirst().beforeSubmit = _ -> {};
         assertThat(api.get("/v1/bidding").text("enabled")).isEqualTo("false");

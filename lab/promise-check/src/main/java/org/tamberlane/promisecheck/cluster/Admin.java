@@ -45,6 +45,18 @@ public final class Admin {
         return send(nodes, "PATCH", "/v1/campaigns/" + campaign, MERGE_PATCH, patch);
     }
 
+    /** For an edit that loosens what others are editing too. It alone may get 409. */
+    public void patchUnlessOvertaken(List<Node> nodes, String campaign, String patch)
+            throws IOException, InterruptedException {
+        try {
+            patch(nodes, campaign, patch);
+        } catch (Refused refused) {
+            if (refused.status != 409) {
+                throw refused;
+            }
+        }
+    }
+
     public void patchOnce(List<Node> nodes, String campaign, String patch, String key)
             throws IOException, InterruptedException {
         send(nodes, "PATCH", "/v1/campaigns/" + campaign, MERGE_PATCH + "\r\nIdempotency-Key: " + key, patch);
@@ -80,7 +92,7 @@ public final class Admin {
                 return attempts;
             }
             if (status > 0 && status != 503) {
-                throw new IOException(method + " " + path + " got " + status);
+                throw new Refused(method + " " + path, status);
             }
             Thread.sleep(100);
         }
@@ -193,5 +205,14 @@ public final class Admin {
         return JSON.readerFor(JsonNode.class)
                 .<JsonNode>readValues(response.body())
                 .readAll();
+    }
+
+    private static final class Refused extends IOException {
+        private final int status;
+
+        Refused(String call, int status) {
+            super(call + " got " + status);
+            this.status = status;
+        }
     }
 }

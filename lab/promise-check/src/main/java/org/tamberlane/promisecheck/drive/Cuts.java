@@ -128,7 +128,7 @@ final class Cuts {
             String patch = "{\"targeting\":{\"blocked_properties\":[\"c" + client + "-%d.example\"]}}";
             tasks.start(() -> {
                 for (int i = 0; History.now() < until; i++) {
-                    admin.patch(ledger, "pause-" + fault.ordinal(), patch.formatted(i));
+                    admin.patchUnlessOvertaken(ledger, "pause-" + fault.ordinal(), patch.formatted(i));
                 }
             });
         }

@@ -41,7 +41,7 @@ import org.tamberlane.node.web.WebRequest;
  */
 public final class ConditionalWrite {
     /** Writers who race for one setting take turns, so the unluckiest of them needs many attempts. */
-    private static final int MOST_ATTEMPTS = 100;
+    private static final int MOST_ATTEMPTS = 250;
 
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
