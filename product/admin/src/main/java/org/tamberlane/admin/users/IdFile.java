@@ -25,6 +25,11 @@ final class IdFile {
     private static final Pattern HEADING = Pattern.compile(
             "(?i)((user|device|mobile|advertising|ad|buyer|cookie|customer|visitor)[ ._-]?)*(u?ids?|ifas?|idfas?|[ag]aids?|maids?)");
 
+    /** More that an export of no rows may hold: a column's name, or SQL's null. It could be an id, so it is not passed over. */
+    private static final Pattern MAY_BE_HEADING = Pattern.compile(
+            "(?i)[a-z._-]*(?:(?<![a-z])(?:[gu]?u?ids?|identifiers?|ifas?|idf[av]s?|[agmo]aids?|rida|hash(?:es)?|e?mails?)(?![a-z])"
+                    + "|(?-i:[a-z]I[dD]s?))(?:[._-](?:[a-z]+|md5|sha\\d{1,3}))*|_c\\d|_?col(?:umn)?_?\\d?|f\\d_|\\\\N");
+
     /** A Markdown fence or emphasis, a closing tag, or bare brackets such as those of a JSON array. */
     private static final Pattern MARKUP = Pattern.compile("(?:`|~~~|</).*|\\*\\*.+\\*\\*|<.*</\\w+>|[\\[\\]{}]+");
 
@@ -34,12 +39,19 @@ final class IdFile {
         USER
     }
 
+    /**
+     * @param users their hashes, sorted and each once. Ids that name nobody are left out
+     * @param seemsEmpty it has none, or only what may be a heading
+     */
+    record Ids(LongArrayList users, boolean seemsEmpty) {}
+
     private final UserHasher hasher;
     private final @Nullable IdType type;
     private final int mostIds;
     private final LongArrayList users = new LongArrayList();
     private long lines;
     private boolean hasHadText;
+    private boolean seemsEmpty = true;
 
     private IdFile(UserHasher hasher, @Nullable IdType type, int mostIds) {
         this.hasher = hasher;
@@ -47,9 +59,7 @@ final class IdFile {
         this.mostIds = mostIds;
     }
 
-    /** Their hashes, sorted and each once. Ids that name nobody are left out. */
-    static LongArrayList read(InputStream body, UserHasher hasher, @Nullable IdType type, int mostIds)
-            throws IOException {
+    static Ids read(InputStream body, UserHasher hasher, @Nullable IdType type, int mostIds) throws IOException {
         var file = new IdFile(hasher, type, mostIds);
         Reader text = decode(new BufferedInputStream(body));
         var line = new StringBuilder();
@@ -67,7 +77,7 @@ final class IdFile {
             }
         }
         file.add(line.toString());
-        return file.sorted();
+        return new Ids(file.sorted(), file.seemsEmpty);
     }
 
     /** Windows saves "Unicode text" as UTF-16, behind a mark. */
@@ -84,7 +94,8 @@ final class IdFile {
         if (id.length() >= 2 && "\"'".indexOf(id.charAt(0)) >= 0 && id.charAt(id.length() - 1) == id.charAt(0)) {
             id = id.substring(1, id.length() - 1).replace("\"\"", "\"").strip();
         }
-        id = id.startsWith("=\"") ? FormulaGuard.remove(id) : requirePlain(id);
+        boolean isMarked = id.startsWith("=\"");
+        id = isMarked ? FormulaGuard.remove(id) : requirePlain(id);
         if (id.isEmpty()) {
             return;
         }
@@ -112,7 +123,12 @@ final class IdFile {
                                     + "ignored, or id_type=user if it matters (--id-type in a command)")
                     .about("id_type");
         }
-        if (user != UserHasher.NO_USER && users.add(user) && users.size() > mostIds) {
+        if (user == UserHasher.NO_USER) {
+            return;
+        }
+        seemsEmpty = seemsEmpty && !isMarked && MAY_BE_HEADING.matcher(id).matches();
+        users.add(user);
+        if (users.size() > mostIds) {
             throw refusal(Problem.Status.TOO_LARGE, "is past the limit of %,d ids in a list".formatted(mostIds));
         }
     }

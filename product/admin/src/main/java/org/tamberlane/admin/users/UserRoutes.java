@@ -122,7 +122,8 @@ public final class UserRoutes {
                 home.nowMillis(), home.read(state -> state.users().erasures().latestMillis()) + 1);
         long erasureMark = home.read(state -> state.userEdits().erasureMark());
         call.ticket().moveTo(Lane.AUDIENCE, 0);
-        LongArrayList users = IdFile.read(call.body(MAX_MIB), hasher, type, IdFile.MOST_IDS);
+        IdFile.Ids ids = IdFile.read(call.body(MAX_MIB), hasher, type, IdFile.MOST_IDS);
+        LongArrayList users = ids.users();
         long key = call.write()
                 .key(TextNode.valueOf("audience %s %s %d"
                         .formatted(id, ttl, users.longStream().sum())));
@@ -133,7 +134,7 @@ public final class UserRoutes {
                 // If it is late, it could list a user again who was erased after it was sent.
                 call.write().requireWaiting();
             }
-            long version = users.isEmpty() && !mayEmpty ? versionWithNoMembers(call) : basedOnVersion(call);
+            long version = ids.seemsEmpty() && !mayEmpty ? versionWithNoMembers(call) : basedOnVersion(call);
             long list = Profile.keyOf(UUID.randomUUID().toString());
             int pages = addPages(id, list, beganMillis, users);
             boolean isDone = home.commit(
@@ -206,7 +207,8 @@ public final class UserRoutes {
                 .map(audience -> state.users().membersOf(audience.listInForce()))
                 .orElse(0L));
         if (members > 0) {
-            throw Problem.wouldEmpty("the upload has no usable id, and the audience has %,d".formatted(members));
+            throw Problem.wouldEmpty(
+                    "the upload has no usable id, or only a heading, and the audience has %,d".formatted(members));
         }
         return version;
     }

@@ -114,6 +114,7 @@ class IdFileTest {
 
     private long[] read(byte[] file) throws IOException {
         return IdFile.read(new ByteArrayInputStream(file), hasher, IdFile.IdType.USER, 3)
+                .users()
                 .toLongArray();
     }
 }
