@@ -701,3 +701,36 @@ The project's README says which are still open.
 | [bug-unset-fields-misread](bug-unset-fields-misread.md) | A later version's field is read as one that was left out |
 | [bug-word-read-as-price](bug-word-read-as-price.md) | `NA` in a notice is read as a CPM of $4 |
 | [withheld-fixes](withheld-fixes.md) | Fixes that were taken out, and brought back |
+
+## Fixed after 76440c80
+
+One list sorted that release's known faults by cause, and each entry here tells of one cause. Where an entry above says that a fault is open, look here first.
+
+| Entry | Tells of |
+|---|---|
+| [backups-never-overwrite](backups-never-overwrite.md) | A backup overwrites nothing, and a block names its epoch |
+| [bug-ads-taken-in-silence](bug-ads-taken-in-silence.md) | Ads that could not work were taken in silence |
+| [bug-books-act-on-doubted-date](bug-books-act-on-doubted-date.md) | The books acted on a date that they had reason to doubt |
+| [bug-console-loses-edits](bug-console-loses-edits.md) | The console lost or hid what a user saved |
+| [bug-cut-misses-nodes](bug-cut-misses-nodes.md) | `cluster cut` said that nothing passed, and cut nothing |
+| [bug-drain-refuses-and-drops-wins](bug-drain-refuses-and-drops-wins.md) | A drain refused wins after a second, and dropped others after 25 s |
+| [bug-empty-upload-lifts-block](bug-empty-upload-lifts-block.md) | An empty or damaged upload lifts a block list |
+| [bug-gate-misses-a-change-of-members](bug-gate-misses-a-change-of-members.md) | A change of members, an election and one lost disk lost wins |
+| [bug-keys-change-under-the-fleet](bug-keys-change-under-the-fleet.md) | Keys that went, or changed, while the fleet still needed them |
+| [bug-large-file-ignores-key](bug-large-file-ignores-key.md) | A large file took an idempotency key and ignored it |
+| [bug-lone-count-puts-time-ahead](bug-lone-count-puts-time-ahead.md) | One machine's count put the ledger's time 9 s ahead |
+| [bug-small-false-answers](bug-small-false-answers.md) | Four small answers were guesses |
+| [bug-store-address-moves](bug-store-address-moves.md) | A bidder stays with a store that is no longer fed |
+| [bug-wins-wait-behind-repeats](bug-wins-wait-behind-repeats.md) | Wins waited unread behind repeats, where a kill could take them |
+| [bug-zero-price-charged-at-bid](bug-zero-price-charged-at-bid.md) | A stated price of zero was charged the whole bid |
+| [erasures-and-dates](erasures-and-dates.md) | Erasures were ordered by wall dates alone |
+| [final-days-pay](final-days-pay.md) | Wins were written off though their money was there |
+| [format-8-is-the-oldest-live](format-8-is-the-oldest-live.md) | Format 8 is the oldest that a shard runs at |
+| [joined-prices](joined-prices.md) | The books guessed prices from costs |
+| [large-bids](large-bids.md) | A large bid's last byte |
+| [one-path-for-writes](one-path-for-writes.md) | One path for every admin write |
+| [refused-wins](refused-wins.md) | One receipt meant three things |
+| [second-feed](second-feed.md) | A cap that grows gets its older wins |
+| [spool-in-the-simulator](spool-in-the-simulator.md) | The real spool in the simulator |
+| [store-counts-as-whole](store-counts-as-whole.md) | Three ways in which a store counted as whole |
+| [tagged-fields](tagged-fields.md) | New fields have a number and a length |
