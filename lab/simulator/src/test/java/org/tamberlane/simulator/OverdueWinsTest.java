@@ -271,6 +271,25 @@ class OverdueWinsTest {
         assertItIsCharged();
     }
 
+    /** A page has no sums, and the earlier processes' claims are renewed only once it has been read or set aside. */
+    @Test
+    void itIsChargedThoughAnotherWinsPageCannotBeReadAtSeveralStarts() {
+        spoolTheWin(NOTICES);
+        run(ofSeconds(60));
+        bidder.take(new Notice(Notice.Kind.WIN, won, DOLLAR, 1), _ -> {});
+        run(Duration.ofMillis(200));
+        assertThat(bidder.disks().getFirst().hidePage()).isTrue();
+        for (int start = 0; start < 8; start++) {
+            bidder.crash();
+            bidder.start();
+            run(ofSeconds(8));
+        }
+        world.network().removeFilter(NOTICES);
+        run(ofSeconds(5));
+
+        assertItIsCharged();
+    }
+
     @Test
     void theMoneyReturnsInTimeThoughElectionsStopLedgerTime() {
         spoolTheWin(NOTICES);

@@ -2,9 +2,9 @@ package org.tamberlane.node;
 
 import java.time.Duration;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.tamberlane.node.job.Job;
 
 /** Ends a drain that hangs, unless its service {@link Service#needsMoreTime needs more time}. */
 final class DrainLimit {
@@ -12,7 +12,7 @@ final class DrainLimit {
     /** What a service gets for the rest of its drain, once it has stopped asking for time. */
     private static final Duration REST = Duration.ofSeconds(15);
 
-    private static final long LOOK_MILLIS = 100;
+    private static final Duration LOOK_GAP = Duration.ofMillis(100);
 
     private final Consumer<Throwable> crash;
     private volatile BooleanSupplier needsMoreTime = () -> false;
@@ -28,13 +28,9 @@ final class DrainLimit {
 
     void start() {
         long startNanos = System.nanoTime();
-        var _ = Executors.newSingleThreadScheduledExecutor(
-                        Node.vitalThread("drain-limit").factory())
-                .scheduleWithFixedDelay(
-                        () -> look(Duration.ofNanos(System.nanoTime() - startNanos)),
-                        0,
-                        LOOK_MILLIS,
-                        TimeUnit.MILLISECONDS);
+        var thread = Executors.newSingleThreadScheduledExecutor(
+                Node.vitalThread("drain-limit").factory());
+        new Job("drain-limit", thread, LOOK_GAP, () -> look(Duration.ofNanos(System.nanoTime() - startNanos))).start();
     }
 
     void look(Duration elapsed) {

@@ -43,6 +43,13 @@ public final class RestoreChecks implements Observer {
         campaigns.forEach(id -> waitUntilByCampaign.put(id, openUntilByCampaign.getOrDefault(id, 0L)));
     }
 
+    /** It will be back too late for the wins on its disk, such as those that other books refused, to count as timely. */
+    public void staysAway(BidderNode bidder) {
+        bidder.disks()
+                .forEach(disk ->
+                        disk.wins().forEach(win -> timely.remove(win.bid().id())));
+    }
+
     @Override
     public void took(BidderNode bidder, Notice notice) {
         if (world.scheduler().millis()

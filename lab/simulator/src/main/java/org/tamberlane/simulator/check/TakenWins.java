@@ -245,7 +245,9 @@ final class TakenWins {
         for (int shard = 0; shard < bidder.disks().size(); shard++) {
             newestStampMillis(bidder, shard);
             if (!bidder.disks().get(shard).isEmpty()) {
-                bidder.disks().get(shard).wins().forEach(win -> stillHeld(bidder, win));
+                VirtualDisk disk = bidder.disks().get(shard);
+                disk.wins().forEach(win -> stillHeld(bidder, win));
+                disk.unclaimableWins().forEach(win -> copies(bidder, win).forEach(this::excuse));
             }
         }
     }

@@ -212,6 +212,7 @@ final class RestoreScript extends Script implements Observer {
                 .filter(node -> !returnsLate || !node.equals(longBidder))
                 .forEach(Node::start);
         if (returnsLate) {
+            checks.staysAway(longBidder);
             scheduler.runFor(world.layout().settings().winWindowMillis() + 35_000);
             longBidder.start();
             scheduler.runFor(5_000);

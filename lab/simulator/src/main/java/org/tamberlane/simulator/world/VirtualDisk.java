@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -107,6 +106,27 @@ public final class VirtualDisk {
                 .flatMap(each -> each.getValue().wins().stream());
     }
 
+    /** Those of them that no process can claim for now, as it can read neither their file, nor its copy, nor its sums. */
+    public Stream<Notice> unclaimableWins() {
+        return files.all().entrySet().stream()
+                .filter(each -> each.getValue().hasHiddenSector()
+                        && isSegment(each.getKey().toString()))
+                .filter(each -> {
+                    VirtualFile copy = sibling(each.getKey(), ".copy");
+                    VirtualFile sums = sibling(each.getKey(), ".sums");
+                    return (copy == null || !copy.isUnharmed())
+                            && (sums == null
+                                    || sums.summedBytes() < each.getValue().size());
+                })
+                .flatMap(each -> each.getValue().wins().stream());
+    }
+
+    private @Nullable VirtualFile sibling(Path name, String suffix) {
+        String text = name.toString();
+        int end = text.indexOf(".spool");
+        return files.all().get(Path.of((end < 0 ? text : text.substring(0, end)) + suffix));
+    }
+
     private static boolean isSegment(String name) {
         return name.endsWith(".spool")
                 || name.endsWith(".refused")
@@ -141,7 +161,17 @@ public final class VirtualDisk {
 
     /** Has the same sector of a file and its copy fail until {@link #mendSectors}. Returns false if there is no such pair. */
     public boolean hideSector() {
+        return hideSectorOf("");
+    }
+
+    /** The same for a page of recent wins. */
+    public boolean hidePage() {
+        return hideSectorOf(".recent");
+    }
+
+    private boolean hideSectorOf(String suffix) {
         List<Twins> sound = twins().stream()
+                .filter(twins -> twins.name.toString().endsWith(suffix))
                 .filter(twins -> twins.file.isUnharmed() && twins.copy.isUnharmed())
                 .toList();
         if (!sound.isEmpty()) {
@@ -167,15 +197,14 @@ public final class VirtualDisk {
         files.all().values().forEach(VirtualFile::mend);
     }
 
-    private record Twins(VirtualFile file, VirtualFile copy) {}
+    private record Twins(Path name, VirtualFile file, VirtualFile copy) {}
 
     private List<Twins> twins() {
-        Map<Path, VirtualFile> all = files.all();
         List<Twins> twins = new ArrayList<>();
-        all.forEach((name, file) -> {
-            VirtualFile copy = all.get(Path.of(name.toString().replace(".spool", "") + ".copy"));
-            if (copy != null) {
-                twins.add(new Twins(file, copy));
+        files.all().forEach((name, file) -> {
+            VirtualFile copy = sibling(name, ".copy");
+            if (copy != null && !copy.equals(file)) {
+                twins.add(new Twins(name, file, copy));
             }
         });
         return twins;

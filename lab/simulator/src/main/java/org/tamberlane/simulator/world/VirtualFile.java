@@ -89,6 +89,24 @@ final class VirtualFile {
                 && Arrays.equals(bytes, 0, size, other.bytes, 0, size);
     }
 
+    boolean hasHiddenSector() {
+        return badAt >= 0;
+    }
+
+    /** For a file of sums: where the last record ends that it tells of without a gap. */
+    int summedBytes() {
+        ByteBuffer all = ByteBuffer.wrap(bytes, 0, size);
+        int end = 0;
+        byte[] payload;
+        for (int at = 0;
+                (payload = SpoolRecords.payloadAt(all, at)) != null;
+                at += SpoolRecords.HEADER_BYTES + payload.length) {
+            ByteBuffer place = ByteBuffer.wrap(payload);
+            end = place.getInt() == end ? place.getInt() : end;
+        }
+        return end;
+    }
+
     boolean isUnharmed() {
         return size > 0 && badAt < 0 && !isGarbled;
     }

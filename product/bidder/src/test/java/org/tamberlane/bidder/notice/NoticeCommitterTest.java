@@ -39,7 +39,6 @@ import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.escrow.notice.NoticeOutcome;
-import org.tamberlane.escrow.spool.DiskFiles;
 import org.tamberlane.escrow.spool.Spool;
 import org.tamberlane.escrow.wire.Format;
 

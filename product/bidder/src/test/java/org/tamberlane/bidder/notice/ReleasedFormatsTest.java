@@ -15,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.TakenBy;
-import org.tamberlane.escrow.spool.DiskFiles;
 import org.tamberlane.escrow.spool.Spool;
 import org.tamberlane.escrow.token.Token;
 import org.tamberlane.escrow.token.Tokens;

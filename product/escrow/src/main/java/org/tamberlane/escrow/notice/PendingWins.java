@@ -33,7 +33,11 @@ final class PendingWins {
 
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private static final int MOST_FAILED_READS = 3;
+    /** A file without sums holds up the claims of all the others, so it gets these at once. A bad sector is then set aside. */
+    private static final int QUICK_READS = 3;
+
+    /** After about 10 s of these, the others' claims wait no longer. */
+    private static final int MOST_FAILED_READS = QUICK_READS + 2;
 
     private static final long SORT_GAP_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -447,8 +451,8 @@ final class PendingWins {
                         // At once: an earlier process's claims expire, and a file without sums holds up their renewal.
                         read(nowNanos);
                     } else {
-                        segment.failedReads++;
-                        segment.readAfterNanos = nowNanos + DISK_PATIENCE_NANOS;
+                        boolean isUrgent = ++segment.failedReads < QUICK_READS && isUncounted(segment);
+                        segment.readAfterNanos = nowNanos + (isUrgent ? RETRY_NANOS : DISK_PATIENCE_NANOS);
                     }
                 });
                 return;

@@ -1,4 +1,4 @@
-package org.tamberlane.escrow.spool;
+package org.tamberlane.bidder.notice;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -10,8 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.tamberlane.escrow.spool.SpoolFiles;
 
-/** The machine's own file system. */
+/** The machine's own file system, beneath a spool. */
 public class DiskFiles implements SpoolFiles {
     private record OpenFile(FileChannel channel) implements Output {
         @Override

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.helpers.NOPLogger;
+import org.tamberlane.bidder.notice.DiskFiles;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.message.BooksTime;

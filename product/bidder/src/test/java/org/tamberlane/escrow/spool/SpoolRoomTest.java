@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.helpers.NOPLogger;
+import org.tamberlane.bidder.notice.DiskFiles;
 
 class SpoolRoomTest {
     @TempDir
