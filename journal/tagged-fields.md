@@ -38,4 +38,4 @@ Their numbers moved into the enum `AddedField`, with each one's format, by which
 
 A build of format 8 does not know the padding, so a record that it reads must still have all its positional fields. `AppendedFieldTest` checks that for all that the simulator encodes.
 Nothing stops an author from storing a value in replicated state before the upgrade. Only `RollingRestartTest` would show that, and only if its load sets the field.
-Two revisions of one format replay each other's older logs, but their ledger nodes can't run together, and nothing refuses that. Refusing would stop the older replicas as soon as a newer one led, which is an outage too.
+Ledger nodes of two revisions of one format can't run together for long: [the earlier ones stop](later-revisions.md) once a later one leads.

@@ -42,6 +42,7 @@ import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Report;
 import org.tamberlane.escrow.message.Standing;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.NewerFormatException;
 
 /** Whatever the log holds, the books apply or refuse it, go on working, and can be read back from a snapshot. */
 class AbsurdEntryTest {
@@ -111,6 +112,29 @@ class AbsurdEntryTest {
         for (byte[] entry : List.of(upgrade, new byte[] {Format.NEWEST + 1, 0})) {
             assertThatThrownBy(() -> story.books.applyLogged(entry, _ -> {})).hasMessageContaining("is unknown");
         }
+    }
+
+    @Test
+    void aLaterRevisionStopsTheReplicaBeforeAnyCommandOfItsEntry() {
+        var win = new NoticeMessage.Notices(0, 1, List.of(new Notice(Notice.Kind.WIN, bid, 1, 0)));
+        var step = new TimeCommand.Step(0, 100, false, true, Format.REVISION + 1);
+        byte[] entry = CommandCodec.encode(List.of(new NoticeCommand.Settle("broker", win), step));
+
+        assertThatThrownBy(() -> story.books.applyLogged(entry, _ -> {}))
+                .isInstanceOf(NewerFormatException.class)
+                .hasMessageContaining("revision " + (Format.REVISION + 1));
+        assertThat(Story.bytes(story.books.capture())).isEqualTo(before);
+    }
+
+    @Test
+    void soDoesASnapshotOfOne() {
+        long now = story.books.state().timeline().ledgerMillis();
+        story.books.apply(List.of(new TimeCommand.Step(now, 100, false, true, Format.REVISION + 1)), _ -> {});
+        byte[] snapshot = Story.bytes(story.books.capture());
+
+        assertThatThrownBy(() -> Books.read(new ByteArrayInputStream(snapshot)))
+                .isInstanceOf(NewerFormatException.class)
+                .hasMessageContaining("revision " + (Format.REVISION + 1));
     }
 
     @Test
@@ -198,6 +222,9 @@ class AbsurdEntryTest {
         for (byte[] entry : entries) {
             try {
                 liveOnAfter(entry);
+            } catch (NewerFormatException e) {
+                assertThat(e).hasMessageContaining("revision");
+                assertThat(Story.bytes(story.books.capture())).isEqualTo(before);
             } catch (IOException | RuntimeException | AssertionError e) {
                 String commands =
                         String.valueOf(CommandCodec.decode(entry).commands()).replaceAll("x{99,}", "x…");

@@ -10,7 +10,6 @@ import static org.tamberlane.books.Story.DOLLAR;
 import static org.tamberlane.escrow.message.Notice.Kind.UNPRICED_WIN;
 import static org.tamberlane.escrow.message.Notice.Kind.WIN;
 import static org.tamberlane.escrow.message.Notice.Kind.WIN_WITHOUT_MULTIPLIER;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.math.BigInteger;
 import java.time.LocalDate;
@@ -117,20 +116,6 @@ class LastingWinsTest {
 
         assertThat(story.spend("2027-01-04")).isEqualTo(ofBid);
         assertThat(story.wins.getLast().writtenOffNanoUsd()).isZero();
-    }
-
-    /** Expected to fail. */
-    @Test
-    void untilTheUpgradeSuchAWinHoldsUpNoOther() {
-        startIn(Format.KEPT_FOR_CORRECTIONS);
-        Bid old = holder.bid();
-        story.pass(TWO_HOURS);
-        Bid fresh = story.holder().want(1).bid();
-
-        story.apply(new NoticeCommand.Settle(
-                "broker", new Notices(0, 1, List.of(spooled(WIN, old, HALF), spooled(WIN, fresh, HALF)))));
-
-        expectToFail(() -> assertThat(story.wins).hasSize(1));
     }
 
     @Test

@@ -228,8 +228,8 @@ final class ShardMachine<R> extends BaseStateMachine {
     @Override
     public void reinitialize() throws IOException {
         awaitSnapshotWriter();
-        load();
         try {
+            load();
             epochCheck.accept(state.epoch().orElse(0));
         } catch (IOException e) {
             onFailure.accept(e);

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -572,6 +573,25 @@ class ReplicaTest {
 
         await().atMost(PATIENCE).until(() -> !cluster.failures.isEmpty());
         assertThat(cluster.failures.getFirst()).hasMessageContaining("Raft stopped");
+    }
+
+    @Test
+    void aFollowerThatCannotReadItsLeadersSnapshotStopsAndSaysWhy() throws Exception {
+        cluster.snapshotEveryBytes = 4 << 20;
+        cluster.found().start(ALL);
+        cluster.commit(1, 4);
+        String follower = cluster.followers()[0];
+        cluster.stop(follower);
+        await().atMost(PATIENCE).pollInSameThread().until(() -> {
+            cluster.commit(500, 10_000);
+            return files(cluster.leader(), "log_(inprogress_0|0-.*)").isEmpty();
+        });
+
+        cluster.start(follower);
+        cluster.state(follower).mayRestore = CompletableFuture.failedFuture(new IOException("run a later version"));
+
+        await().atMost(Duration.ofSeconds(30)).until(() -> !cluster.failures.isEmpty());
+        assertThat(cluster.failures.getFirst()).hasMessageContaining("run a later version");
     }
 
     @Test

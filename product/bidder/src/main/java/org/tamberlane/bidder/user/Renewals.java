@@ -16,9 +16,6 @@ final class Renewals {
 
     /** Hears of a seal that was made then on another clock, and says whether it may be believed. */
     synchronized boolean vouchFor(long madeNanos, long nowNanos) {
-        if (madeNanos == 0) {
-            return true;
-        }
         long gainNanos = madeNanos - newestMadeNanos;
         if (newestMadeNanos == 0 || nowNanos - heardNanos > LIFE_NANOS || gainNanos < -LIFE_NANOS) {
             newestMadeNanos = madeNanos;

@@ -7,14 +7,15 @@ import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,7 +38,6 @@ class LookUpsTest implements StoreReader, Postponed {
 
     private static final UserHasher HASHER = new UserHasher("key");
 
-    private final Seal sound = new Seal(HASHER.fingerprint(), Catalog.EMPTY.digest(), 0, false);
     private final StoreConnection store = new StoreConnection("key", this);
     private final LookUps lookUps = new LookUps(store);
     private final Context context = new Context();
@@ -61,7 +61,7 @@ class LookUpsTest implements StoreReader, Postponed {
     private final Map<Long, byte[]> stored = new HashMap<>();
     private List<Text> ids = List.of(Text.of("ann"));
     private long unsealed;
-    private Seal seal = sound;
+    private Supplier<Seal> seals = LookUpsTest::sound;
     private boolean frozen;
     private boolean closed;
     private CompletableFuture<byte[]> catalog = CompletableFuture.completedFuture(Catalog.EMPTY.encode());
@@ -103,12 +103,17 @@ class LookUpsTest implements StoreReader, Postponed {
 
     @Test
     void aSealCountsOnlyOnceItsMakerIsSeenToRenewIt() {
-        for (long second : new long[] {600, 600, 601, 30, 30, 31}) {
-            seal = new Seal(sound.fingerprint(), sound.catalogDigest(), 0, false, second * 1_000_000_000);
-            store.heard(sound, this);
-            askAndWait();
-        }
-        assertThat(resumed).map(User.Status.KNOWN::equals).containsExactly(false, false, true, false, false, true);
+        assertThat(LongStream.of(600, 600, 601, 30, 30, 31, 0)
+                        .mapToObj(second -> store.heard(seal(HASHER.fingerprint(), second * 1_000_000_000), this)))
+                .containsExactly(false, false, true, false, false, true, false);
+    }
+
+    @Test
+    void noProfileIsBelievedUnderAnOldSeal() {
+        askAndWait();
+        seals = () -> seal(HASHER.fingerprint(), System.nanoTime() - 2 * Seal.LIFE.toNanos());
+        askAndWait();
+        assertThat(resumed).containsExactly(User.Status.KNOWN, User.Status.UNAVAILABLE);
     }
 
     @Test
@@ -153,8 +158,8 @@ class LookUpsTest implements StoreReader, Postponed {
 
     @Test
     void noProfileIsBelievedWithoutASealUnderTheSameKey() {
-        for (Seal each : Arrays.asList(sound, null, new Seal(1, sound.catalogDigest(), 0, false))) {
-            seal = each;
+        for (var each : List.<Supplier<Seal>>of(LookUpsTest::sound, () -> null, () -> seal(1, System.nanoTime()))) {
+            seals = each;
             postpone(1);
             lookUps.tend(this);
         }
@@ -200,18 +205,18 @@ class LookUpsTest implements StoreReader, Postponed {
     @Test
     void aCatalogThatNeverComesIsAskedForAgain() throws InterruptedException {
         catalog = new CompletableFuture<>();
-        store.heard(sound, this);
-        assertThat(store.audiencesUnder(sound)).isNull();
+        hearRenewal();
+        assertThat(store.audiencesUnder(sound())).isNull();
 
         catalog = CompletableFuture.completedFuture(Catalog.EMPTY.encode());
         Thread.sleep(PATIENCE.multipliedBy(2));
-        store.heard(sound, this);
-        assertThat(store.audiencesUnder(sound)).isNotNull();
+        hearRenewal();
+        assertThat(store.audiencesUnder(sound())).isNotNull();
     }
 
     @Test
     void aRequestNearItsDeadlineDoesNotWait() {
-        store.heard(sound, this);
+        hearRenewal();
         assertThat(status(LookUps.WAIT_NANOS)).isEqualTo(User.Status.UNAVAILABLE);
     }
 
@@ -228,6 +233,23 @@ class LookUpsTest implements StoreReader, Postponed {
             bytes += threads.getCurrentThreadAllocatedBytes() - storesBytes;
         }
         assertThat(bytes).isLessThan(10_000);
+    }
+
+    private static Seal seal(long fingerprint, long madeNanos) {
+        return new Seal(fingerprint, Catalog.EMPTY.digest(), 0, false, madeNanos);
+    }
+
+    private static Seal sound() {
+        return seal(HASHER.fingerprint(), System.nanoTime());
+    }
+
+    /** That is the store's side, and it takes two seals to see a renewal. */
+    private void hearRenewal() {
+        storesBytes -= threads.getCurrentThreadAllocatedBytes();
+        while (!store.heard(sound(), this)) {
+            Thread.onSpinWait();
+        }
+        storesBytes += threads.getCurrentThreadAllocatedBytes();
     }
 
     private static byte[] entry(long head, long wallMillis) {
@@ -247,7 +269,7 @@ class LookUpsTest implements StoreReader, Postponed {
     private void postpone(int requests) {
         for (int i = 0; i < requests; i++) {
             do {
-                store.heard(sound, this);
+                hearRenewal();
             } while (status(Long.MAX_VALUE / 2) != User.Status.NOT_ASKED);
             lookUps.postpone(responder);
         }
@@ -281,6 +303,7 @@ class LookUpsTest implements StoreReader, Postponed {
         if (frozen) {
             return new CompletableFuture<>();
         }
+        Seal seal = seals.get();
         IntStream.range(0, count)
                 .forEach(place -> finds.found(
                         place, stored.getOrDefault(users[place], new byte[0]), users[place] == unsealed ? null : seal));

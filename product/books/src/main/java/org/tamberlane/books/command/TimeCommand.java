@@ -51,7 +51,7 @@ public sealed interface TimeCommand extends Command {
                     in.amount(),
                     in.more() && in.flag(),
                     in.more() && in.flag(),
-                    in.more() ? in.index() : 0);
+                    in.more() ? Format.knownRevision(in.index()) : 0);
         }
     }
 

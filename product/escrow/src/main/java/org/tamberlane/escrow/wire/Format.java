@@ -345,7 +345,15 @@ public final class Format {
     /** @throws NewerFormatException if only a later version can read it */
     public static void requireKnown(String what, int format) {
         if (format > NEWEST) {
-            throw new NewerFormatException(what, format, NEWEST);
+            throw new NewerFormatException(what + " format", format, NEWEST);
         }
+    }
+
+    /** Returns it, or throws a {@link NewerFormatException} if it has rules that only a later version can follow. */
+    public static int knownRevision(int revision) {
+        if (revision > REVISION) {
+            throw new NewerFormatException("the shard's revision", revision, REVISION);
+        }
+        return revision;
     }
 }

@@ -208,7 +208,7 @@ public final class WireReader {
     private int version(String format, int oldest, int newest) {
         long found = number();
         if (found > newest) {
-            throw new NewerFormatException(format, found, newest);
+            throw new NewerFormatException(format + " format", found, newest);
         }
         if (found < oldest) {
             throw new MalformedException(format + " format " + found + " is unknown; this version reads " + newest);
