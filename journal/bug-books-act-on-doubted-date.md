@@ -29,12 +29,13 @@ A cut left yesterday at $5 charged against $1. The manual said so, in place of a
 | Apply it, and undo it for days that turn out to have ended | A raise would let late wins overspend yesterday meanwhile, and each day would need its old budget stored |
 | **Store the setting, and give it to the day that is current once the time is known** | Built |
 
-It needs no new state: a budget waits if the terms and the current day differ. Groups do the same, and a campaign that is created meanwhile has no budget on the ended day. No money is granted while the date is in doubt, so a cut loses nothing by waiting. A restore of a backup from such a time applies the waiting budgets too.
+No list of them is kept: a budget waits if the terms and the current day differ. Groups do the same, and a campaign that is created meanwhile has no budget on the ended day. No money is granted while the date is in doubt, so a cut loses nothing by waiting. A restore of a backup from such a time applies the waiting budgets too.
 Shards get the time one by one. That is safe, because a round divides the least budget that any shard shows, and each shard takes a whole cut from its own share.
 
 **Left.** `/v1/changes` lists the edit under the time at which the ledger stood. If the day turns out not to have ended, a late win in the wait is charged under the budget from before the cut. Its bid was sent before the cut.
 
 **What failed.** The simulator's model had to learn the rule. We taught it edits and forgot creations, and 10 of 1,214 seeds said so. In 2 of 3,000 more, one entry set the time just before a midnight and then passed it. The books rightly gave the budget to both days, and the model, which looks once an entry, now allows that.
+Our first rule also had a hole, which seed 1435 of a run with crashes and freezes found. The doubt ended as soon as a majority was heard, and an old report of a machine that had booted can make up that majority while the time is still 9 s behind. For that one report the waiting budget went to the ended day. A doubt now lasts until some report shows that the books have caught up, which takes a flag in snapshots.
 
 ## Days opened early after the clocks were corrected
 

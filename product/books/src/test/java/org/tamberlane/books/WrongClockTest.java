@@ -535,6 +535,26 @@ class WrongClockTest {
         assertThat(story.book().listing().generation()).isGreaterThan(holder.generation);
     }
 
+    /** The old report of one that had booted makes a majority with the first two fresh ones. */
+    @Test
+    void aDoubtLastsUntilTheTimeHasCaughtUp() {
+        outageUntil("2027-01-04T23:59:52Z");
+        boot("d");
+        story.apply(machines.get(3).read());
+        nowMillis += 9_000;
+        story.apply(machines.get(0).read());
+        story.put(campaign(1));
+        boot("b");
+        story.apply(machines.get(1).read());
+        story.restart();
+        assertThat(((Reply) story.holder().renew()).stops().everything()).isTrue();
+        run(2);
+
+        assertThat(story.spend("2027-01-04").budgetNanoUsd()).isEqualTo(10 * Story.DOLLAR);
+        assertThat(story.spend("2027-01-05").budgetNanoUsd()).isEqualTo(Story.DOLLAR);
+        assertThat(story.holder().want(10).granted).isOne();
+    }
+
     /** Expected to fail. */
     @Test
     void suchClocksOpenNoDayEarly() {

@@ -8,7 +8,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.state.CampaignBook;
-import org.tamberlane.books.state.Day;
 import org.tamberlane.books.state.WallClock;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.escrow.message.Bid;
@@ -113,12 +112,11 @@ final class CampaignModel {
 
     /** One entry's clock reports may set the time just before a midnight, and then pass it. Either day is right then. */
     private long firstDayOfBudget(Books books) {
-        Day current = book(books).today();
-        boolean hasJustBegun = books.reports().wallMillis() - current.startMillis() <= WallClock.REPORT_MILLIS;
         boolean wentToDayBefore = book(books).recentDays().stream()
                 .anyMatch(day -> day.epochDay() == today
+                        && books.reports().wallMillis() - day.endMillis() <= WallClock.REPORT_MILLIS
                         && day.budgetNanoUsd() == campaign.dailyBudget().nanoUsd());
-        return hasJustBegun && wentToDayBefore ? today : current.epochDay();
+        return wentToDayBefore ? today : book(books).today().epochDay();
     }
 
     /** The ledger has a budget for this date, which may be tomorrow's. */

@@ -21,9 +21,6 @@ public final class DateWait {
     /** Ledger time that has dropped this much more has been through an outage. */
     private static final long OUTAGE_MILLIS = 1_000;
 
-    /** Books that are up to date trail a count by up to a second and a report's journey. */
-    private static final long SKEW_MILLIS = 2_000;
-
     /** After this much ledger time no report from before the outage counts, even one that was on its way. */
     private static final long LONGEST_MILLIS = WallClock.REPORT_MILLIS + 1_000;
 
@@ -85,10 +82,10 @@ public final class DateWait {
 
     private void compareWith(OptionalLong own) {
         long lagMillis = own.orElse(0) - timeline.wallMillis();
-        if (own.isEmpty() || lagMillis < -SKEW_MILLIS) {
+        if (own.isEmpty() || lagMillis < -WallClock.USUAL_LAG_MILLIS) {
             holdsEdits = true;
             stopsBids = true;
-        } else if (lagMillis > SKEW_MILLIS) {
+        } else if (lagMillis > WallClock.USUAL_LAG_MILLIS) {
             holdsEdits = mayPassMidnightIn(lagMillis);
             // Under a smaller lag tomorrow has opened in time, and bidders turn to it by their own clocks.
             stopsBids = lagMillis > WallClock.MOST_LAG_MILLIS && mayPassMidnightIn(lagMillis + AHEAD_MILLIS);

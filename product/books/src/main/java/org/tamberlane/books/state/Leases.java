@@ -82,8 +82,8 @@ final class Leases {
             return new Ended(renewal.shard(), renewal.lease());
         }
         timeline.wallClock.witness(lease.region(), renewal.counted());
-        boolean awaitsTime = timeline.wallClock.awaitsTime();
-        grant(lease, awaitsTime || timeline.doubtsDate() ? List.of() : allotments);
+        boolean awaitsTime = timeline.wallClock.awaitsTime() || timeline.doubtsDate();
+        grant(lease, awaitsTime ? List.of() : allotments);
         lease.newestStampMillis = Math.max(lease.newestStampMillis, timeline.bidStampMillis());
         List<Listing> page = campaigns.listings.page(renewal.listingsSeen(), Reply.MOST_LISTINGS, _ -> 1);
         return new Reply(

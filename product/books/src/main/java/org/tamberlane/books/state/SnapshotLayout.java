@@ -86,7 +86,7 @@ public final class SnapshotLayout {
                 timeline.wallClock.writeWitnesses(out);
                 timeline.shortenings.write(out);
                 out.number(timeline.leapFromMillis);
-                timeline.wallClock.writeTrust(out);
+                timeline.wallClock.writeTagged(out);
             });
         }
         if (state.timeline.format() >= Format.GROUPS) {
@@ -199,7 +199,7 @@ public final class SnapshotLayout {
                 state.timeline.wallClock.readWitnesses(in);
                 state.timeline.shortenings.read(in);
                 state.timeline.leapFromMillis = in.more() ? in.amount() : 0;
-                state.timeline.wallClock.readTrust(in);
+                state.timeline.wallClock.readTagged(in);
             });
         }
         if (state.timeline.format() >= Format.GROUPS) {

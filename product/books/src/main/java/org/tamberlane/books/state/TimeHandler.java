@@ -45,6 +45,9 @@ final class TimeHandler {
 
     Result apply(TimeCommand command) {
         boolean lackedDate = lacksDate();
+        if (timeline.doubtsDate()) {
+            timeline.wallClock.keepDoubt();
+        }
         switch (command) {
             case TimeCommand.Step step -> step(step, lackedDate);
             case TimeCommand.WallTime time -> hear(time, lackedDate);

@@ -43,7 +43,11 @@ public final class WallClock {
     /** The ledger time for which a report counts. */
     public static final long REPORT_MILLIS = ReplicaClock.SILENT_MILLIS;
 
+    /** Books that are up to date trail a fresh report by up to a second and its journey. */
+    public static final long USUAL_LAG_MILLIS = 2_000;
+
     private static final Tag<Long> TRUSTED = Tag.ofLong(1);
+    private static final Tag<Boolean> DOUBTED = Tag.ofFlag(2);
 
     private final NavigableMap<String, ReplicaClock> byReplica = new TreeMap<>();
     private int members;
@@ -63,6 +67,9 @@ public final class WallClock {
 
     /** How far ahead it may be: what only the wall clocks vouch for since the last confirmation, up to {@link #MOST_BELIEVED_MILLIS}. */
     private long trustedMillis;
+
+    /** It has awaited the time or fallen behind, and no report has shown since that it has caught up. */
+    private boolean wasDoubted;
 
     /** Those that were heard since a replica lost the time. */
     private final Witnesses witnesses = new Witnesses();
@@ -201,6 +208,16 @@ public final class WallClock {
                         : Math.abs(clock.last.wallMillis() - millis) > MOST_LAG_MILLIS);
     }
 
+    /** Whether today may have ended. Old reports can fill up a majority after an outage, so that alone ends no doubt. */
+    boolean isInDoubt() {
+        return wasDoubted || awaitsTime() || hasFallenBehind();
+    }
+
+    /** Makes the present doubt outlast what gave rise to it. */
+    void keepDoubt() {
+        wasDoubted = true;
+    }
+
     private boolean lacksMajority() {
         return isSet && heard().count() < majority();
     }
@@ -268,6 +285,7 @@ public final class WallClock {
                 }
             });
         }
+        wasDoubted &= clock.leastMillis() - millis > USUAL_LAG_MILLIS;
     }
 
     /** Takes the wall clocks' time, if that is still what the operator was shown. Returns whether the time went back. */
@@ -390,6 +408,7 @@ public final class WallClock {
         millis = Math.max(millis, clocksMillis);
         reachedMillis = reachedMillis == 0 ? millis : reachedMillis;
         isSet = true;
+        wasDoubted = false;
         witnesses.clear();
     }
 
@@ -429,12 +448,13 @@ public final class WallClock {
         witnesses.write(out.number(confirmations));
     }
 
-    void writeTrust(WireWriter out) {
-        out.tagged(TRUSTED, trustedMillis);
+    void writeTagged(WireWriter out) {
+        out.tagged(TRUSTED, trustedMillis).tagged(DOUBTED, wasDoubted);
     }
 
-    void readTrust(WireReader in) {
+    void readTagged(WireReader in) {
         trustedMillis = in.tagged(TRUSTED);
+        wasDoubted = in.tagged(DOUBTED);
     }
 
     void read(WireReader in) {
