@@ -161,13 +161,16 @@ final class WrongDateScript extends Script implements Observer {
         return Money.parse(Long.toString(dailyDollars));
     }
 
-    /** Every node must be down. They start, and new budgets arrive before the ledger has the time. */
+    /** Every node must be down. They start, and new budgets may arrive before the ledger has the time. */
     private void restartAfterDays(long days) {
         endedNanoUsdByDay.put(trueDate(), dailyBudget().nanoUsd());
         world.skipWallTime(days * DAY_MILLIS);
         world.nodes().forEach(Node::start);
-        dailyDollars += dice.chance(0.5) ? 1 : -1;
-        putBudgets();
+        // Not always, since an edit that waits holds the permits back by itself.
+        if (dice.chance(0.5)) {
+            dailyDollars += dice.chance(0.5) ? 1 : -1;
+            putBudgets();
+        }
     }
 
     private void stopForADayWhileClocksAreUnheard() {

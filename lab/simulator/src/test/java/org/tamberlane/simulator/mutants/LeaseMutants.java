@@ -314,12 +314,14 @@ final class LeaseMutants {
                                 new Edit(WALL_CLOCK, "doAgree ? trustedMillis : 0", "0"))
                         .in(Scenario.WRONG_DATE),
                 new Mutant(
-                        "days follow the median clock",
-                        new Edit(WALL_CLOCK, "counts[(counts.length - 1) / 2]", "counts[counts.length - 1]"),
-                        new Edit(
-                                WALL_CLOCK,
-                                "passedMillis = times[times.length - majority()]",
-                                "passedMillis = times[times.length - 1]")));
+                                "days follow the median clock",
+                                new Edit(WALL_CLOCK, "counts[(counts.length - 1) / 2]", "counts[counts.length - 1]"),
+                                new Edit(
+                                        WALL_CLOCK,
+                                        "passedMillis = times[times.length - majority()]",
+                                        "passedMillis = times[times.length - 1]"),
+                                new Edit(WALL_CLOCK, "!heedsClocks.getAsBoolean() || !isSet", "true"))
+                        .under(Fault.CRASH, Fault.CRASH_ALL, Fault.WRONG_WALL_CLOCK));
     }
 
     private static String resolveIf(String condition) {
