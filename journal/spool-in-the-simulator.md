@@ -31,7 +31,7 @@ Its cost on real processes was not measured. A page still has no sums: they woul
 
 ## Mutants
 
-Under random faults, a missing sync needed 281 seeds and an ignored copy 174, and six other mutants had not been caught after seven minutes. A usual seed has only about 70 wins, and many are retried. `SPOOLS` has one bidder, no retries, and a fault every few seconds. It catches all eight by seed 8.
+Under random faults, a missing sync needed 281 seeds and an ignored copy 174, and six other mutants had not been caught after seven minutes. A usual seed has only about 70 wins, and many are retried. `SPOOLS` has one bidder, no retries, and a fault every few seconds. It catches all eight by seed 18.
 
 One mutant at first survived 150 seeds of it: deleting a file that could be read only in part. The script mended the sectors before it let notices through, so no such file was ever removed. It now lets them through first.
 
@@ -58,6 +58,8 @@ We expected lost wins, and 1,400 seeds of `SPOOLS` lost none. One seed in 500 of
 | **Three reads 0.5 s apart for a file that is not claimed** | Chosen. A bad sector is set aside in 1 s. A disk that fails as a whole fails the probe too, and still gets about 10 s |
 
 The price is that such a file's own wins lose their claims after 1 s of errors in both copies, and not after 10. The simulator's check now excuses a win whose file, copy and sums are all unreadable, as the guarantees always have. `OverdueWinsTest.itIsChargedThoughAnotherWinsPageCannotBeReadAtSeveralStarts` failed first.
+
+That excuse was at first too narrow. In one seed such wins went unclaimed for 10 s, their sector came back, and they were then charged from money of the same account that had been kept for another bidder's wins. The books count a win as covered if its taker had any claims standing. Nothing is overspent, but which wins get written off changes. It takes a file, its copy and its sums all failing, so the check now excuses that account's waiting wins. Closing it would take claims that tell the ledger that they are partial, which was not built.
 
 We also tried to require that a timely win which only a page has is charged. Two more seeds of those 500 then failed. Their traces have a failing disk or an unreadable sector, but we did not follow them up, so the check asks only that such a win gets on record.
 

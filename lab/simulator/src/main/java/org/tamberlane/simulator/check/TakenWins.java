@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import org.tamberlane.books.wins.RecordedWin;
+import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
@@ -247,7 +248,7 @@ final class TakenWins {
             if (!bidder.disks().get(shard).isEmpty()) {
                 VirtualDisk disk = bidder.disks().get(shard);
                 disk.wins().forEach(win -> stillHeld(bidder, win));
-                disk.unclaimableWins().forEach(win -> copies(bidder, win).forEach(this::excuse));
+                disk.unclaimableWins().forEach(win -> copies(bidder, win).forEach(this::excuseAccount));
             }
         }
     }
@@ -266,6 +267,18 @@ final class TakenWins {
 
     private long sureHorizonMillis() {
         return world.layout().settings().horizonMillis() - WinChecks.HORIZON_MARGIN_MILLIS;
+    }
+
+    /** An account's money is pooled, so a win that could not be claimed for a while may later take what was kept for another. */
+    private void excuseAccount(Copy unclaimable) {
+        if (unclaimable.timely) {
+            Bid bid = unclaimable.sent.bid;
+            timely.stream()
+                    .filter(copy -> copy.sent.bid.shard() == bid.shard()
+                            && AccountId.of(copy.sent.bid).equals(AccountId.of(bid)))
+                    .toList()
+                    .forEach(this::excuse);
+        }
     }
 
     private void excuse(Copy copy) {
