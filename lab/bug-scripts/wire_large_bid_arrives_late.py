@@ -6,6 +6,7 @@ A bid of 50 KB takes three round trips on a connection that has rested, and more
 With --control the bid has 1 KB.
 """
 
+import random
 import time
 
 from lib.check import require, run, run_parts
@@ -14,27 +15,28 @@ from lib.fixtures import banner, campaign
 from wire_network import MIRRORED, lay_mirror, leave_the_machines_network
 from wire_tools import CONTROL, Wire, bid_request, get_bids, port_of
 
-MARKUP = "<p>" + "x" * (1_000 if CONTROL else 50_000) + "</p>"
+MARKUP = "<p>" + random.Random(1).randbytes(500 if CONTROL else 25_000).hex() + "</p>"  # gzip saves little
+GZIP = "Accept-Encoding: gzip\r\n"
 ROUND_TRIP_S = 0.03
 ROUNDS = 8
 REST_S = 1.0
 
 
-def answers(bidder, name: str, tmax: int, receive_bytes: int = 0) -> list[tuple[int, int]]:
+def answers(bidder, name: str, tmax: int, receive_bytes: int, headers: str) -> list[tuple[int, int]]:
     """Each one's status, and the milliseconds until its last byte."""
     wire = Wire(port_of(bidder.bid_url), host=MIRRORED, receive_bytes=receive_bytes)
     seen = []
     for _ in range(ROUNDS):
         time.sleep(REST_S)
-        sent = wire.send(bid_request(bidder, name, tmax=tmax))
+        sent = wire.send(bid_request(bidder, name, headers, tmax=tmax))
         answer = wire.answer()
         seen.append((answer.status, round((answer.arrived - sent) * 1000)))
     require(all(status in (200, 204) for status, _ in seen), "a request got no answer")
     return seen
 
 
-def in_time(bidder, name: str, tmax: int, least_bids: int, receive_bytes: int = 0) -> None:
-    took = [ms for status, ms in answers(bidder, name, tmax, receive_bytes) if status == 200]
+def in_time(bidder, name: str, tmax: int, least_bids: int, receive_bytes: int = 0, headers: str = "") -> None:
+    took = [ms for status, ms in answers(bidder, name, tmax, receive_bytes, headers) if status == 200]
     require(all(ms <= tmax for ms in took), f"bids took {took} ms, under a tmax of {tmax}")
     require(len(took) >= least_bids, f"only {len(took)} of {ROUNDS} requests got a bid")
 
@@ -58,6 +60,7 @@ def check() -> str:
                 "small window": lambda: in_time(bidder, "large", 200, 0, 4096),
                 "time enough": lambda: in_time(bidder, "large", 400, ROUNDS // 2),
                 "a smaller ad instead": lambda: in_time(bidder, "both", 80, ROUNDS // 2),
+                "also under gzip": lambda: in_time(bidder, "both", 80, ROUNDS // 2, headers=GZIP),
             }
         )
 

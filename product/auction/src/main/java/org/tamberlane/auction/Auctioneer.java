@@ -45,10 +45,8 @@ public final class Auctioneer {
     /** The most that a bid's ids and notice URLs add to its ad. */
     private static final int BYTES_AROUND_AD = 3 * 1024;
 
-    private static final int HEAD_BYTES = 256;
-
-    /** Any sound connection sends this much at once. */
-    private static final int SMALL_ANSWER_BYTES = 6 * 1024;
+    /** Any sound connection sends a bid with such an ad at once. */
+    private static final int SMALL_AD_BYTES = 3 * 1024;
 
     private final BidRequest request = new BidRequest();
     private final Opportunity opportunity;
@@ -64,6 +62,12 @@ public final class Auctioneer {
     private final Losers losers;
     private int bidCount;
     private long adBytes;
+
+    /** What {@link #adBytes} was when the answer was last found to arrive in time. */
+    private long triedAdBytes;
+
+    /** The size of the smallest ad that this answer had no room for. */
+    private long refusedAdBytes;
 
     private boolean requestIsValid;
     private boolean needsProfile;
@@ -135,6 +139,8 @@ public final class Auctioneer {
         }
         bidCount = 0;
         adBytes = 0;
+        triedAdBytes = 0;
+        refusedAdBytes = Long.MAX_VALUE;
         needsProfile = false;
         NoBidReason refusal = opportunity.open(exchange, index.traits, buyer.rates(), wallMillis)
                 ? refusalOfRequest(index)
@@ -163,6 +169,7 @@ public final class Auctioneer {
         if (needsProfile) {
             bidCount = 0;
         } else {
+            shorten();
             losers.count(index, postings, fundedSlots);
         }
         for (int i = 0; i < bidCount; i++) {
@@ -171,21 +178,6 @@ public final class Auctioneer {
         if (bidCount == 0) {
             candidates.finish();
             ad.finish();
-        }
-        return bidCount;
-    }
-
-    /** Takes back the last bids of an answer that could not arrive in time, and returns how many are left. */
-    public int shorten(ResponseEncoder encoder, ExchangeSettings exchange) {
-        if (bidCount > 1 && !buyer.canDeliver((int) adBytes + bidCount * BYTES_AROUND_AD)) {
-            // Only writing it tells what the ids and URLs take.
-            while (bidCount > 1
-                    && !buyer.canDeliver(HEAD_BYTES
-                            + encoder.encode(bids, bidCount, exchange).length())) {
-                for (int kept = bidCount * 3 / 4; bidCount > kept; bidCount--) {
-                    buyer.cancelLast();
-                }
-            }
         }
         return bidCount;
     }
@@ -244,11 +236,37 @@ public final class Auctioneer {
         return imp.floor.inDollars() ? NoBidReason.BILLING_ID : NoBidReason.CURRENCY;
     }
 
-    /** An ad that is too large gives way to a smaller one, or it would turn the whole answer into a no-bid. */
-    private boolean hasRoomFor(long bytesOfAd) {
-        long answerBytes = adBytes + bytesOfAd + BYTES_AROUND_AD;
-        return answerBytes <= SMALL_ANSWER_BYTES
-                || (adBytes + bytesOfAd <= MOST_AD_BYTES && buyer.canDeliver((int) answerBytes));
+    /** Takes back the last bids of an answer that could not arrive in time. */
+    private void shorten() {
+        while (bidCount > 1 && !canArrive(bidCount, adBytes)) {
+            for (int kept = bidCount * 3 / 4; bidCount > kept; bidCount--) {
+                buyer.cancelLast();
+            }
+        }
+    }
+
+    /**
+     * Whether the answer can take the bid that has just been reserved. An ad that is too large must give way to a smaller one, or
+     * it would silence every request that it matches. Trying is dear, so it is done only each time that the answer doubles.
+     */
+    private boolean keepsLast(long bytesOfAd) {
+        long withIt = adBytes + bytesOfAd;
+        if (bytesOfAd <= SMALL_AD_BYTES || withIt <= 2 * triedAdBytes) {
+            return true;
+        }
+        if (canArrive(bidCount + 1, withIt)) {
+            triedAdBytes = withIt;
+            return true;
+        }
+        buyer.cancelLast();
+        refusedAdBytes = bytesOfAd;
+        work.add(withIt / BYTES_PER_WORK);
+        return false;
+    }
+
+    /** The bound spares most answers from being written twice. */
+    private boolean canArrive(int count, long mostAdBytes) {
+        return buyer.canDeliver((int) mostAdBytes + count * BYTES_AROUND_AD) || buyer.canDeliver(bids, count);
     }
 
     /** Bids on the selected imp and returns null, or says why not. */
@@ -282,7 +300,7 @@ public final class Auctioneer {
                 continue;
             }
             long bytes = bid.adBytes();
-            if (!hasRoomFor(bytes)) {
+            if (adBytes + bytes > MOST_AD_BYTES || bytes >= refusedAdBytes) {
                 bid.fit.ruleOutCreative();
                 work.add(bytes / MOST_AD_BYTES * BYTES_PER_WORK);
                 reason = NoBidReason.TOO_COSTLY;
@@ -291,6 +309,11 @@ public final class Auctioneer {
             Reservation reservation = buyer.reserve(bid);
             if (reservation != null) {
                 bid.setReservation(reservation, buyer.winWindowSeconds());
+                if (!keepsLast(bytes)) {
+                    bid.fit.ruleOutCreative();
+                    reason = NoBidReason.TOO_COSTLY;
+                    continue;
+                }
                 opportunity.pods.take(bid.page(), bid.fit.ad);
                 adBytes += bytes;
                 work.add(bytes / BYTES_PER_WORK);

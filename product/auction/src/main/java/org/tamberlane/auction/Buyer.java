@@ -43,8 +43,13 @@ public interface Buyer {
     /** Whether this request has had its time, so that its remaining imps get no bid. Asked only during a costly request. */
     boolean isOutOfTime();
 
-    /** Whether an answer of about this size would reach the exchange in time. Asked only of large ones. */
+    /** Whether any answer of up to this size would reach the exchange in time. */
     default boolean canDeliver(int answerBytes) {
+        return true;
+    }
+
+    /** Whether the answer with the first of these bids would. It may be written and compressed to find out. */
+    default boolean canDeliver(Bid[] bids, int count) {
         return true;
     }
 

@@ -30,6 +30,29 @@ class CostlyCampaignsTest {
 
         market.deliverableBytes = 14_000;
         assertThat(market.answer(BANNER_IMP, "")).isEqualTo("small");
+        assertThat(market.reservedNanoUsd).hasSize(2);
+
+        market.compression = 2;
+        assertThat(market.answer(BANNER_IMP, "")).isEqualTo("c");
+    }
+
+    @Test
+    void anAdIsJudgedByItsWrittenSizeAndNotByTheMostThatItsMacrosMayTake() {
+        Market market = Market.withCreative(BANNER.replace("<img src=x>", Creative.BILLING_MACRO.repeat(20)));
+        market.deliverableBytes = 14_000;
+        assertThat(market.answer(BANNER_IMP, "")).isEqualTo("c");
+    }
+
+    @Test
+    void largeAdsFillWhatCanArriveAndSmallOnesFollow() {
+        Market market = Market.withCreative(BANNER.replace("<img src=x>", "x".repeat(20_000)))
+                .add("small", "1", "", BANNER);
+        market.deliverableBytes = 50_000;
+
+        assertThat(market.answer(imps(BANNER_IMP)).split(" "))
+                .startsWith("c", "c", "small")
+                .hasSameSizeAs(market.reservedNanoUsd);
+        assertThat(market.response.length()).isLessThanOrEqualTo(50_000);
     }
 
     @Test

@@ -54,6 +54,7 @@ final class Market implements Buyer, Reservation {
     final List<Long> reservedNanoUsd = new ArrayList<>();
     final Map<String, Integer> funnel = new TreeMap<>();
     int deliverableBytes = Integer.MAX_VALUE;
+    int compression = 1;
     ExchangeSettings exchange = ExchangeSettings.standard("default", false);
     long leastCpmNanoUsd;
     /** By format. */
@@ -178,7 +179,6 @@ final class Market implements Buyer, Reservation {
         if (auctioneer.bid(index, exchange, now.toEpochMilli()) == 0) {
             return auctioneer.noBidReason().name();
         }
-        auctioneer.shorten(encoder, exchange);
         written = 0;
         response = auctioneer.writeResponse(encoder, exchange);
         return BID;
@@ -227,6 +227,11 @@ final class Market implements Buyer, Reservation {
     @Override
     public boolean canDeliver(int answerBytes) {
         return answerBytes <= deliverableBytes;
+    }
+
+    @Override
+    public boolean canDeliver(Bid[] bids, int count) {
+        return canDeliver(encoder.encode(bids, count, exchange).length() / compression);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.tamberlane.http;
 
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -206,6 +207,11 @@ final class AnswerQueue implements Responder {
     @Override
     public long sendDelayNanos(int bytes) {
         return socket.sendDelayNanos(bytes);
+    }
+
+    @Override
+    public int answerBytes(byte[] body, int length) {
+        return worker().outbox.mostBytes(body, length, Objects.requireNonNull(request));
     }
 
     @Override

@@ -79,6 +79,11 @@ final class Outbox {
         entry.maybeSent = false;
     }
 
+    /** Of the response that this body would make. */
+    int mostBytes(byte[] body, int length, Request request) {
+        return JsonResponseEncoder.MOST_HEAD_BYTES + encoder.bodyLength(body, length, request);
+    }
+
     private void makeRoom(int length) {
         if (usedBytes >= FULL_BYTES || count == MOST_ENTRIES) {
             flush();

@@ -15,6 +15,9 @@ public interface Responder {
     /** How long TCP would hold back the end of an answer of so many bytes. It passes any deadline if nothing says how long. */
     long sendDelayNanos(int bytes);
 
+    /** The most bytes that {@link #sendBefore} would make of this body. It compresses the body if the client accepts that. */
+    int answerBytes(byte[] body, int length);
+
     /** Says how long after its arrival this request had to be answered, which bounds the worker's naps. */
     void allow(long nanos);
 

@@ -10,6 +10,7 @@ import org.tamberlane.auction.Bid;
 import org.tamberlane.auction.Buyer;
 import org.tamberlane.auction.MatchOutcome;
 import org.tamberlane.auction.Reservation;
+import org.tamberlane.auction.ResponseEncoder;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.url.NoticeUrls;
@@ -112,6 +113,7 @@ final class Reservations implements Buyer {
     private long nowNanos;
     private long sendByNanos;
     private @Nullable Responder connection;
+    private @Nullable ResponseEncoder encoder;
     private long priceBatches;
     /** Of the bid that was last refused. */
     private int refusedWindow;
@@ -141,17 +143,25 @@ final class Reservations implements Buyer {
         return admission.admit(exchange, Objects.requireNonNull(source), nowNanos);
     }
 
-    /** Null if the answer will be compressed, since its size is then known only once it is written. */
+    /** Says how the next answer will be written, and where it will go. */
     @SuppressWarnings("ReferenceEquality")
-    void answerOn(@Nullable Responder next) {
-        if (connection != next) {
-            connection = next;
+    void answerOn(Responder nextConnection, ResponseEncoder nextEncoder) {
+        if (connection != nextConnection || encoder != nextEncoder) {
+            connection = nextConnection;
+            encoder = nextEncoder;
         }
     }
 
     @Override
     public boolean canDeliver(int answerBytes) {
         return connection == null || connection.sendDelayNanos(answerBytes) < sendByNanos - nowNanos;
+    }
+
+    @Override
+    public boolean canDeliver(Bid[] bids, int count) {
+        Output<?> body = Objects.requireNonNull(encoder)
+                .encode(bids, count, Objects.requireNonNull(exchange).auction());
+        return canDeliver(Objects.requireNonNull(connection).answerBytes(body.bytes(), body.length()));
     }
 
     @Override

@@ -387,6 +387,11 @@ class RouterTest {
         }
 
         @Override
+        public int answerBytes(byte[] body, int length) {
+            return length;
+        }
+
+        @Override
         public long sendDelayNanos(int bytes) {
             return 0;
         }

@@ -24,10 +24,8 @@ public final class JsonResponseEncoder {
      * @param deadlineMillis for a proxy to check on its own clock, or {@link Request#NOT_STAMPED}
      */
     public int encode(byte[] body, int length, Request request, boolean last, long deadlineMillis, byte[] out, int at) {
-        int gzippedLength =
-                request.acceptsGzip() && length >= LEAST_GZIPPED_BYTES ? compressor.compress(body, length) : length;
-        boolean gzip = gzippedLength < length;
-        int bodyLength = Math.min(gzippedLength, length);
+        int bodyLength = bodyLength(body, length, request);
+        boolean gzip = bodyLength < length;
         at = put(bodyLength, out, put(request.bodyType().answerHead, out, at));
         if (gzip) {
             at = put(GZIP, out, at);
@@ -41,6 +39,12 @@ public final class JsonResponseEncoder {
         at = put(HEAD_END, out, at);
         System.arraycopy(gzip ? compressor.bytes() : body, 0, out, at, bodyLength);
         return at + bodyLength;
+    }
+
+    /** Less than {@code length} if the body is sent compressed. */
+    public int bodyLength(byte[] body, int length, Request request) {
+        boolean compresses = request.acceptsGzip() && length >= LEAST_GZIPPED_BYTES;
+        return compresses ? Math.min(length, compressor.compress(body, length)) : length;
     }
 
     private static int put(byte[] text, byte[] out, int at) {
