@@ -9,26 +9,36 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
+import org.openqa.selenium.support.ui.ExpectedConditions;
 
 /** The console saves what its user saw and chose, and loses nothing that they typed. */
 @Tag("slow")
 class ConsoleEditsTest extends BrowserTest {
     /** The cells of which some text is clipped, or lies beside the window. */
     private static final String CUT_CELLS = """
-            return [...document.querySelectorAll('td')]
+            return [...document.querySelectorAll('.changes td')]
                 .filter(td => td.scrollWidth > td.clientWidth || td.getBoundingClientRect().right > innerWidth)
                 .map(td => td.textContent)""";
 
     @TempDir
     Path files;
+
+    @AfterEach
+    void widen() {
+        browser.manage().window().setSize(new Dimension(1400, 900));
+    }
 
     @Test
     void anImportOverwritesNothingThatItsPreviewDidNotShow() throws IOException {
@@ -50,6 +60,22 @@ class ConsoleEditsTest extends BrowserTest {
         awaitText("#outcome", "2 changed");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            name     | "mine"                 | "theirs"
+            labels   | ["mine"]               | ["theirs"]
+            end_time | "2090-01-01T00:00:00Z" | "2091-01-01T00:00:00Z"
+            """)
+    void norAColleaguesNameLabelsOrEnd(String field, String mine, String theirs) throws IOException {
+        preview("rows.jsonl", "{\"id\": \"sale\", \"%s\": %s}".formatted(field, mine));
+        awaitText("main", "1 changed");
+        api.patch("sale", "{\"%s\": %s}".formatted(field, theirs)).expect(200);
+
+        press("Import");
+        awaitText("#outcome", "1 row is stale");
+        assertThat(api.get("/v1/campaigns/sale").body()).contains(theirs);
+    }
+
     @Test
     void norWhatIsSavedWhileItIsOnItsWayToTheLog() throws IOException {
         preview("budgets.csv", "id,daily_budget\nsale,120\n");
@@ -64,9 +90,10 @@ class ConsoleEditsTest extends BrowserTest {
         assertThat(api.get("/v1/campaigns/sale").text("daily_budget")).isEqualTo("900.00");
     }
 
-    @Test
-    void everyAmountAndDifferenceOfAPreviewCanBeRead() throws IOException {
-        browser.manage().window().setSize(new Dimension(1280, 800));
+    @ParameterizedTest
+    @ValueSource(ints = {500, 1280})
+    void everyAmountAndDifferenceOfAPreviewCanBeRead(int width) throws IOException {
+        browser.manage().window().setSize(new Dimension(width, 800));
         String sites = "\"a-long-name-of-a-site-%d.example\"".repeat(6).replace("\"\"", "\",\"");
         String targeting = "{\"id\":\"sale\",\"targeting\":{\"properties\":[" + sites + "]}}";
         api.patch("sale", targeting.formatted(1, 2, 3, 4, 5, 6)).expect(200);
@@ -95,9 +122,17 @@ class ConsoleEditsTest extends BrowserTest {
         api.patch("sale", "{\"daily_budget\": 3}");
         browser.executeScript("document.getElementById('save').click(); location.hash = '#/campaigns'");
         awaitText("#notices", "Not saved");
+        click("#sign-out");
+        wait.until(ExpectedConditions.alertIsPresent()).dismiss();
 
         browser.navigate().back();
         assertThat(control("[name=daily_budget]").getDomProperty("value")).isEqualTo("150");
+
+        click("#save");
+        wait.until(ExpectedConditions.alertIsPresent()).accept();
+        accept("Raise the daily budget from $3.00 to $150.00?");
+        awaitText("#outcome", "Saved.");
+        assertThat(text("#notices")).isEmpty();
     }
 
     @Test
@@ -117,6 +152,7 @@ class ConsoleEditsTest extends BrowserTest {
         }
         awaitText("#outcome", "Saved.");
         assertThat(control("[name=daily_budget]").getDomProperty("value")).isEqualTo("50.00");
+        assertThat(text("#notices")).isEmpty();
     }
 
     @Test

@@ -95,8 +95,7 @@ record Writer(Shards shards, Call call, Map<Shard, BulkGate> gates, boolean refu
     /** For a caller who has shown this change to a user: throws if any part that it names was set since the fence. */
     void requireAsPreviewed(Shard shard, Change change) {
         EditPosition position = call.write().fenceAt(shard);
-        if (change.kind() != Change.Kind.NONE
-                && !Collections.disjoint(change.named(), shard.read(books -> setSince(books, change, position)))) {
+        if (change.kind() != Change.Kind.NONE && shard.read(books -> isOvertaken(books, change, position))) {
             throw Edit.withCurrent(
                     new Problem(
                                     Problem.Status.STALE,
@@ -104,6 +103,17 @@ record Writer(Shards shards, Call call, Map<Shard, BulkGate> gates, boolean refu
                             .about(Position.FENCE_HEADER),
                     change.before());
         }
+    }
+
+    private static boolean isOvertaken(Books books, Change change, EditPosition position) {
+        String id = change.after().id();
+        PackedCampaign before = change.before();
+        // Names and labels have no marks, so any edit may have set them.
+        boolean renames = before != null
+                && !before.outline().naming().equals(change.after().outline().naming());
+        return renames
+                ? books.state().isSetSince(id, position)
+                : !Collections.disjoint(change.named(), books.state().setSince(id, position));
     }
 
     /** None if the campaign has changed since the plan, whose values would then be judged by another version's marks. */

@@ -78,6 +78,9 @@ export const table = (headings, rows) =>
     el(
       "table.plain",
       el("thead", el("tr", ...headings.map((text) => el("th", text)))),
-      el("tbody", ...rows.map((row) => el("tr", ...row.map(cell)))),
+      el(
+        "tbody",
+        ...rows.map((row) => el("tr", ...row.map((each, i) => set(cell(each), { "data-heading": headings[i] ?? "" })))),
+      ),
     ),
   );

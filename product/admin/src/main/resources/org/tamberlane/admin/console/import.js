@@ -18,7 +18,7 @@ const summary = ({ created, updated, unchanged }) =>
 
 /** A page at a time. @type {(headings: string[], rows: string[][], cellsOf?: (row: string[]) => any[]) => HTMLElement} */
 function pagedTable(headings, rows, cellsOf = (row) => row) {
-  const element = el("div.stack");
+  const element = el("div.stack.changes");
   /** @type {(from: number) => HTMLElement} */
   function turnTo(from) {
     const to = Math.min(rows.length, from + SHOWN_ROWS);

@@ -18,6 +18,7 @@ import { settingsPage } from "./settings.js";
 /** @typedef {{refreshes: Refresh[], hasUnsavedEdits?: () => boolean, isSaving?: () => boolean}} Page */
 
 const OVERDUE_MILLIS = 3000;
+const LEAVE = "Leave this page? Your changes are not saved.";
 const COLLECTIONS = ["campaigns", "orders", "advertisers"];
 
 const main = document.querySelector("main");
@@ -42,7 +43,7 @@ const isUnfinished = ({ page }) => page.isSaving() || page.hasUnsavedEdits();
 
 const hasAnyUnsavedEdits = () => page?.hasUnsavedEdits?.() || [...leftPages.values()].some(isUnfinished);
 
-const mayLeave = () => !page?.hasUnsavedEdits?.() || confirm("Leave this page? Your changes are not saved.");
+const mayLeave = () => !page?.hasUnsavedEdits?.() || confirm(LEAVE);
 
 /** What is wrong now, by the work that found it. @type {Map<unknown, string>} */
 const troubles = new Map();
@@ -186,7 +187,7 @@ signInForm.onsubmit = (event) => {
   show();
 };
 document.getElementById("sign-out").onclick = () => {
-  if (mayLeave()) {
+  if (!hasAnyUnsavedEdits() || confirm(LEAVE)) {
     signOut();
     show();
   }

@@ -24,6 +24,8 @@ export function banner(subject) {
   function say(/** @type {string} */ tone, /** @type {string} */ text, isUnsettled = false) {
     Object.assign(element, { className: `banner ${tone}`, textContent: text, hidden: false });
     unsettled.delete(element);
+    // The user may have come back to a page that was kept.
+    notice.remove();
     if (element.isConnected && isUnsettled) {
       unsettled.set(element, () => (element.hidden ? unsettled.delete(element) : say(tone, text, true)));
     } else if (!element.isConnected && isSignedIn()) {
