@@ -17,3 +17,8 @@ The order is from reading the Java adapter's source. We first meant to tie the r
 A format that is present but unusable, such as a banner with no size, still counts as first, since the adapter looks only for its presence. It was not run against Prebid Server itself.
 
 **Tests.** `FlawsTest`, `ExchangeRulesTest`, `FleetConfigTest` and `AuctionLogTest`. They were written with the fix. One older test showed a macro going out unfilled in `ext`, and now uses the exchange's macro.
+
+## Tried by another
+
+A model that had not written the fix saved twelve banners and videos on a cluster. An unused `click_url`, consent macros in a `vast_url` and in markup, and JSON or an address as markup each got their warning. Our macros in an `adid` and deep in an `ext` were refused, and sound ads got no new warning.
+VAST that has a comment before its root element is still taken as a banner in silence. Native ads, prefetches and Prebid Server were only read.

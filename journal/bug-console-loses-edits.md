@@ -22,3 +22,17 @@
 A cut in such an import can be refused, as one with a stale version can. The page names the rows, and offers to check the file again.
 
 **Tests.** `ConsoleEditsTest`, in Chromium. The test of cut-off cells measures them on screen, since their text was always in the page. The list of orders costs up to 50 more reads every 5 s, which was not timed.
+
+## Tried by another
+
+A model that had not written the fix worked the console in Chromium, on a cluster with two shards, and looked at it at 1280x800 and at 390 pixels. A colleague's raise or resume refused the import, a refused form came back with its edits, and the list called a spent order spent. It found four faults, which are fixed.
+
+| What happened | Cause | Fix |
+|---|---|---|
+| An import overwrote a name that a colleague had saved after the preview | Format 9 made names and labels parts without marks, while this fix was being written | A row that changes them is refused after any edit of its campaign. Marks for them would cost 16 bytes a campaign |
+| On a phone the preview showed a new budget of 120.00 as "12" | The table scrolled sideways | Changes are stacked there, one value a line |
+| Signing out dropped a kept form without a question | It asked only about the page on screen | It asks about all |
+| From reading: "Not saved" stayed on top after the kept form was saved | A page had never come back before | A page's new outcome removes its notice |
+
+Also from reading, the import's check passed a row whose campaign had any edit between its plan and the check. It now reads the marks regardless. No test makes that race.
+Other tables still scroll sideways on a phone. The double click was not tried again, nor were HTTPS and other browsers.
