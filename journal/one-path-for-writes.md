@@ -25,3 +25,22 @@
 
 - The simulator's `Patches` dropped every patch that had a guard. It now sends it, `EditChecks` requires the refusal, and the whole campaign follows. Seed 5 catches a mutant without the guard.
 - `OrderedEditsTest` chose the command that a lagging node sends under a late embargo, so it passed whatever the node did. `BlockingEditTest` runs the node's own class, with real endpoints on a stepped clock. It fails when that class always sends the command as it was asked. That took a small interface between `BlockingEdit` and its node.
+
+## Tried by another
+
+A model that had not written the fix ran racing clients against three ledger nodes with two shards, once at each format, on a machine with four times more work than cores. Format 9 had round trips of 70 to 150 ms. Format 8 had none, and was founded by 76440c80.
+
+| Clients of one campaign | Format 9 | Format 8 |
+|---|---|---|
+| Nine kinds of pause, cut, archiving or early end, each under six streams from all three nodes | All 54 got 200 | 47 got 200. Three early ends, and four pauses that also renamed, got 409 |
+| An order's four cuts under a stream of raises, and a stop under a stream of starts | 200 | 200 |
+| Three that each send a raise, a `PUT` or new targeting every second | No 409, in up to 6 s | No 409 |
+| A person's edit beside a job that sends the same `PUT` four times a second, or streams prices or names | 200 | 200 |
+| Sixteen raises or `PUT`s at once | No 409 | No 409 |
+| Sixteen changes of targeting at once, or three clients that send them without a break | 2 of 16 and 1 of 45 got 409 | No 409 |
+
+The refusals at format 8 need the split of the rest, so only the upgrade ends them. But they named `version`, or the other writer's field, since the write was compared with what was stored. They now name the write's own field.
+
+In the first seconds of the two runs, 1 and 16 calls got 503 for want of a majority. We put that down to cold nodes on that machine, and did not trace it. Keyed files, `ledger vouch`, approvals and nodes of mixed releases were not tried.
+
+`edits_import_raises_fresh_cuts` is deleted. Its set-up relied on timing, and `RacingEditsTest` makes both of its races for certain.

@@ -194,6 +194,22 @@ class OvertakenWritesTest extends ApiTest {
         assertThat(api.get(path).text("end_time")).isEqualTo("2070-01-01T00:00:00Z");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"name": "Spring #"}                | {"name": "Over", "status": "paused"} | name
+            {"targeting": {"segments": ["s#"]}} | {"end_time": "2020-01-01T00:00:00Z"} | end_time
+            """)
+    void soBeforeTheUpgradeTheirRefusalNamesThemAndABarePauseGetsThrough(String stream, String write, String field)
+            throws IOException {
+        api.close();
+        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.SPLIT_REST - 1);
+        create();
+        beforeEachAttempt("/v1/campaigns/a", stream);
+
+        assertThat(api.patch("a", write).expect(409).text("field")).isEqualTo(field);
+        api.patch("a", "{\"status\": \"paused\"}").expect(200);
+    }
+
     private void beforeEachAttempt(String path, String stream) {
         beforeEachAttempt(
                 path.contains("orders") ? api.shards.getFirst() : api.shardOf("a"),

@@ -50,6 +50,10 @@ public record Difference(
         return differences.stream()
                 .filter(each -> loosened.contains(each.part()))
                 .min(Comparator.comparing(each -> !setSince.contains(each.part())))
+                // Before the rest is split, a new name or an earlier end can be kept out too.
+                .or(() -> differences.stream()
+                        .filter(each -> Part.WHOLE_REST.contains(each.part()))
+                        .findFirst())
                 .map(Difference::field)
                 .orElse("version");
     }

@@ -70,8 +70,10 @@ record Writer(Shards shards, Call call, Map<Shard, BulkGate> gates, boolean refu
         shard.catchUp();
         PackedCampaign stored =
                 shard.read(books -> books.reports().packedCampaign(id)).orElse(change.after());
+        // The stored one also differs in fields that only the others have changed.
+        PackedCampaign before = change.before() == null || change.kind() == Change.Kind.NONE ? stored : change.before();
         return Difference.contestedField(
-                Difference.between(stored.unpack(), change.after().unpack()),
+                Difference.between(before.unpack(), change.after().unpack()),
                 Merge.loosened(change.named(), stored, change.after(), Format.NEWEST),
                 shard.read(books -> books.state().setSince(id, fence)));
     }
