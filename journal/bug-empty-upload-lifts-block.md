@@ -18,4 +18,18 @@ A list also refuses error values in any letter case, formulas, and markup. A hea
 
 **Tests.** `UsersTest.onlyAForcedUploadEmptiesAList`, `ModelsTest.onlyAForcedUploadEmptiesAModel`, `IdFileTest` and `FlawsTest`.
 
-**Limits.** A file whose only line is a heading that we don't know is a list of one id. Nothing tells the two apart.
+## Tried by another
+
+A model that had not written the fix sent a real ledger 49 variants of a list and 62 of a model, as editors and spreadsheets save them. None of them was misread: each gave the same content, or a refusal. Both commands refused an empty file, and took it with `--yes`.
+
+**Found.** It also sent 45 files that a failed export might leave. A query that finds no rows leaves its column's name, and people choose those freely. `hashed_id`, `idfv`, `uuid`, `android_id`, `email`, `_c0` and eight others each replaced a list with one false member, and so would have lifted its block.
+
+| Weighed on paper | Verdict |
+|---|---|
+| Pass over more headings | A first id such as `test-id` would be dropped in silence. |
+| Ask for `force` whenever one id replaces a list | It refuses uploads that work as documented. |
+| **Ask for `force` if every id may be a column's name** | No id is dropped, so the pattern can be wide. A wrong guess costs one 409, and `="ID"` avoids it. |
+
+The test is `UsersTest.aHeadingThatIsNotPassedOverReplacesNoListEither`, which failed first.
+
+**Limits.** A lone word that names no kind of id, such as `visitor`, is still a list of one. Under `id_type`, so is an error's body of one word, such as `Unauthorized`. An unknown heading above real ids is a false member, which matches nobody.

@@ -23,3 +23,14 @@ The wins of an `ifa` in lower case were filed under a hash that a `buyeruid` sha
 | A hash that only users have | Each `buyeruid` would need a second look-up, and older bidders would miss it. So an `ifa` still matches the same text in a list of users. |
 
 **Tests.** `UsersTest.anErasureInAnyCaseDeletesAListedDevice` and `anIdWhoseCapitalsMayMatterNeedsItsType`, `UserHasherTest.aDeviceThatIsListedInMixedCaseIsFoundInAnother` and `LookUpsTest.aDevicesWinsAreFiledWhereItsErasureAndEverySpellingFindThem`. The script now states its lists' types, and keeps the namesake in a list of users.
+
+## Tried by another
+
+A model that had not written the fix listed devices in lower and mixed case with `id_type=device`, and had them win. It asked for them and erased them in other cases, during the runs of [the second feed](second-feed.md#tried-by-another). Blocks, targeting, caps and `members` were all right. A win that is filed under two hashes counted once, also at a bidder of the last release.
+
+It then tried to close the case of a list with no type, and changed nothing. Take two fleets that upload `kx7qa` and then erase `Kx7Qa`. In one it is a device, and in the other the two are different users. Their calls are the same bytes, so the ledger must do the same in both:
+
+- To delete the hash lifts the second fleet's block, which `users_erasure_takes_other_user` shows.
+- To answer 409 fails the second fleet's erasure, though it is complete, until somebody uploads that list again. It also breaks the promise that the answer does not tell who is listed.
+
+Only the uploader can tell the two apart, and `id_type` is how it does.

@@ -14,3 +14,8 @@ Comparing the server's `run_id` would be simpler, but a proxy may answer with se
 **Cost.** During a rebuild, each bidder dials about every 6 s, which is 100 connections a second for 600 bidders. That load was not measured.
 
 **Test.** `ValkeyTest.noFaultOfOneServerLiftsACap` gives the store's port to an empty server, and leaves the old one running.
+
+## Tried by another
+
+A model that had not written the fix gave the address to a stale copy of the store, which lacked a win and an erasure, and left the old server a primary. Then it moved the address back, to what was by then the stale one.
+Capped campaigns bid steadily again after 11 and 13 s, on a loaded machine. No bid passed a cap or a block, and the erased user stayed erased. With a promoted replica, as first reported, 40 of 40 requests got bids. A real change of DNS was not tried.

@@ -58,3 +58,13 @@ The simulator has no users, so there is no mutant. No test covers the lagging re
 **Mistakes that the tests caught.** The first version wrote the new tags after a header of format 7, which drops them in silence. It also took a constructor of `NoticeFields` for a copy, which would have logged an empty row.
 
 **Cost.** About ten bytes for each erasure in snapshots and batches, and about 60 in each ledger node's heap, by estimate. The speed was not measured.
+
+## Tried by another
+
+A model that had not written the fix ran erasures through restores, rebuilds and a mixed fleet, as [the second feed's entry](second-feed.md#tried-by-another) tells, and saw no wrong answer. `users_false_dated_list_lifts_cap` passes.
+
+It also lost the profiles node's folder in a restore. Nobody was targeted, and the audience said why. That held after a second restore from a backup of the waiting books, and after one of the two lists was uploaded again. Once both were, targeting came back. Erasures got 200 meanwhile.
+
+**Found by reading, and left.** A backup of format 8 is restored by that format's rules, so its books don't note which epoch they lost, and any folder ends the wait. That takes a backup from before `ledger upgrade` and a lost folder at once. The manual now says so.
+
+**Not tried:** wrong clocks, beyond that script, a list's end after an outage, and a lagging replica of the first shard.

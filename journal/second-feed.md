@@ -47,3 +47,24 @@ All shards' second feeds together get half of what one shard's first feed may ha
 `OwnStoreTest` asks for the capped user without a pause, from the moment of a joining.
 The code was written before these tests, so they were checked afterwards: with the growths, the bidder's check of their number and the merging of marks taken out of a copy, `SecondFeedTest`, `ProfileRulesTest` and `ChangesTest` failed.
 A `per` that grew from a day to a week was tried once on real processes and Redis, 30 hours after the win by a shifted clock, and gave no bid.
+
+## Tried by another
+
+This work and that on [erasures](erasures-and-dates.md) were merged late, so a model that had written neither ran them together on real processes, with two shards and one Redis.
+From 200 to 4,000 users each had a win, under a UUID, another `ifa` or four `eids` ids. In each round a campaign joined a new order with a cap of one. At the same time 40 of its users were erased, about half of those won again, and some were erased once more.
+Capped users were asked for throughout. Afterwards 80 to 210 answers were compared with a model of caps, blocks and targeting.
+
+| During the round | Wrong answers |
+|---|---|
+| The profiles node was paused again and again, or killed | 0 |
+| The ledger was killed | 0 |
+| The store was flushed, lost five keys, or started from an old dump | 0 |
+| Just after a restore that lost 40 erasures | 0 |
+| After erasures that got 503 while the profiles node was down, with a flush | 0 |
+| Just after `ledger upgrade`, and again after a restore to format 8 | 0 |
+
+A fleet of the last release was also upgraded node by node, in two orders, with erasures and a comparison after each node. No answer was wrong.
+
+**A false alarm.** Twice a campaign made no bid after a restore. One was in the backup, and the other shared an order with such a campaign, so they presumably waited for a win window. The runs passed once they waited too.
+
+**Not tried:** a Valkey cluster, several regions, a profiles node that is its own store, and a `per` that grows over wins older than a day. The second feeds were at most a few batches long, so many erasures came just after them.

@@ -48,3 +48,10 @@ So the check is where the harm would be done. Before a shard expires wins it loo
 
 `LostKeysTest` on a real server and a real cluster, `FeederFaultsTest.anErasedWinLeavesEveryOtherIdWhicheverServerMissesTheBatch`, `CapLengthsTest` and `ShardBooksTest.aRetentionBelowACapExpiresNoWinThatTheCapCounts`.
 With the refusal, the pruning and the kept retention taken out of a copy, their tests failed. `CapLengthsTest` and the test of emptying were not run against such a copy.
+
+## Tried by another
+
+A model that had not written the fix put a string, and then a hash, into a running store. Capped bids stopped, and `/readyz` named the cause. It then deleted profiles before it took the foreign key away. Bids came back within 8 s, and none passed a cap or a block. `users_foreign_key_hides_loss` passes.
+A `per` above the retention got 400 in a campaign's `PUT` and `PATCH`, an import, an order and an advertiser, and one equal to it was taken. [The second feed's entry](second-feed.md#tried-by-another) has the runs with erasures and lost keys.
+
+**Not tried:** a cluster, and a retention that is lowered below a stored cap.
