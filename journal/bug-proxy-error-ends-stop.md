@@ -10,7 +10,7 @@
 
 **Relatives.** From reading: every command does so, an import of cuts included, and also at a 504. So does one node's 401 while a new token has reached only the others' fleet files.
 
-**Fix.** A 502 or 504 counts as that node's failure, as a 503 does. A large file still goes to no other node, since it may be what ended the first. One node's 401 still ends a command.
+**Fix.** A 502 or 504 counts as that node's failure, as a 503 does. A large file still goes to no other node, since it may be what ended the first. One node's 401 was [mended later](bug-one-401-ends-stop.md).
 
 **Test.** `ProxyErrorsTest` fails without the fix.
 

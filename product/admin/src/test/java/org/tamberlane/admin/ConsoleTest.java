@@ -136,6 +136,28 @@ class ConsoleTest extends BrowserTest {
     }
 
     @Test
+    void aNodeThatDoesNotKnowTheTokenEndsNoPauseThatAnotherHas(@TempDir Path dir) throws IOException {
+        try (var nodes = new TestPair(dir)) {
+            nodes.first.put(campaign("sale"));
+            browser.get(nodes.first.uri("/#token=" + TestApi.token("write")).toString());
+            awaitText("main h1", "Fleet");
+            browser.get(nodes.first.uri("/#/campaigns/sale").toString());
+            WebElement pause = control("#pause");
+            nodes.changeFleetOf(nodes.second, "- {name: manager, role: write, file: write}", "");
+            var slow = new CompletableFuture<Boolean>();
+            nodes.first.shardOf("sale").beforeSubmit = _ -> slow.join();
+            try {
+                pause.click();
+                awaitText("#outcome", "Not confirmed yet");
+            } finally {
+                slow.complete(true);
+            }
+
+            awaitText("#outcome", "Paused.");
+        }
+    }
+
+    @Test
     void typingOverASelectedBudgetDoesNotOverwriteAnotherTabsCut() {
         open("write", "campaigns/sale");
         typeBudget("");

@@ -6,17 +6,21 @@ import static org.tamberlane.admin.TestApi.campaign;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.admin.cli.BiddingCommand;
 import org.tamberlane.admin.cli.CampaignsCommand;
 import org.tamberlane.admin.shard.UnavailableException;
@@ -170,6 +174,41 @@ class FrozenNodeTest {
         assertThat(new CommandLine(new BiddingCommand())
                         .execute("stop", "--url", urls(nodes.first, nodes.second), "--token", TestApi.token("operate")))
                 .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "- {name: on-call, role: read, file: operate}"})
+    void aStopGoesOnFromANodeThatDoesNotKnowItsTokenOrItsRole(String entry) throws IOException {
+        nodes.changeFleetOf(nodes.first, "- {name: on-call, role: operate, file: operate}", entry);
+
+        assertThat(bidding("stop", nodes.first)).isZero();
+        assertThat(nodes.second.get("/v1/bidding").text("enabled")).isEqualTo("false");
+    }
+
+    @Test
+    void soDoesALargeImport() throws IOException {
+        nodes.changeFleetOf(nodes.first, "- {name: manager, role: write, file: write}", "");
+
+        assertThat(importAt(100_000, nodes.first)).isZero();
+        nodes.second.get("/v1/campaigns/a").expect(200);
+    }
+
+    @Test
+    void aWrongTokenIsShownToEachNodeOnceAndDoesNotWaitForAFrozenOne() {
+        var calls = new AtomicInteger();
+        nodes.first.serve("/v1/bidding", request -> {
+            calls.incrementAndGet();
+            nodes.first.api.handle(request);
+        });
+        nodes.second.awake = awake;
+        List<String> errors = new ArrayList<>();
+
+        new CommandLine(new BiddingCommand())
+                .setExecutionExceptionHandler((error, _, _) -> errors.add(error.getMessage()) ? 1 : 0)
+                .execute("stop", "--url", urls(nodes.first), "--token", "wrong");
+
+        assertThat(errors).singleElement().asString().contains("not one of the fleet's admin tokens");
+        assertThat(calls).hasValue(1);
     }
 
     private void freezeFirst() {

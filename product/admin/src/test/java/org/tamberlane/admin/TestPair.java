@@ -8,16 +8,24 @@ import org.tamberlane.admin.shard.UnavailableException;
 final class TestPair implements AutoCloseable {
     final TestApi first;
     final TestApi second;
+    private final Path dir;
+    private final String fleet;
 
     TestPair(Path dir) throws IOException {
+        this.dir = dir;
         first = new TestApi(dir);
         second = new TestApi(dir);
         String ledgers = """
                 ledgers: [{name: ledger, region: east, host: 127.0.0.1, http_port: %d, link_port: 1, raft_port: 2},
                           {name: second, region: east, host: 127.0.0.1, http_port: %d, link_port: 3, raft_port: 4}]""".formatted(first.uri("/").getPort(), second.uri("/").getPort());
-        String fleet = TestApi.FLEET.replaceFirst("ledgers: .*", ledgers);
+        fleet = TestApi.FLEET.replaceFirst("ledgers: .*", ledgers);
         first.readFleet(dir, fleet);
         second.readFleet(dir, fleet);
+    }
+
+    /** As while a new fleet file has reached only the other node. */
+    void changeFleetOf(TestApi node, String text, String replacement) throws IOException {
+        node.readFleet(dir, fleet.replace(text, replacement));
     }
 
     void cutOffFirst() {

@@ -27,6 +27,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -75,7 +76,18 @@ public final class AdminClient implements AutoCloseable {
     private final HttpClient http;
     private boolean isLimited;
 
-    private record Attempt(URI url, boolean hasLargeBody, CompletableFuture<HttpResponse<InputStream>> answer) {}
+    private record Attempt(URI url, boolean hasLargeBody, CompletableFuture<HttpResponse<InputStream>> answer) {
+        /** Whether the node refused the token or its role. A new fleet file may have reached only the others. */
+        boolean isDenied() {
+            if (answer.state() != Future.State.SUCCESS) {
+                return false;
+            }
+            HttpResponse<InputStream> response = answer.resultNow();
+            return response.statusCode() == 401
+                    || (response.statusCode() == 403
+                            && response.headers().firstValue(Router.ROLE_HEADER).isEmpty());
+        }
+    }
 
     /** A successful one. */
     record Answer(HttpHeaders headers, InputStream body) {}
@@ -227,10 +239,12 @@ public final class AdminClient implements AutoCloseable {
         private final Set<URI> asked;
         private final Map<URI, Attempt> pending = new HashMap<>();
         private final Map<URI, Long> retryNanos = new HashMap<>();
+        private final Set<Attempt> watched = new HashSet<>();
         private final BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
         private CompletableFuture<?> probe = CompletableFuture.completedFuture(true);
         private long probedNanos = startNanos;
         private boolean asksAll;
+        private boolean wasDenied;
 
         /** The nodes that have failed already are left out. */
         Race(String path, Consumer<HttpRequest.Builder> complete, boolean urgent, Map<URI, String> failures) {
@@ -254,6 +268,9 @@ public final class AdminClient implements AutoCloseable {
                     if (asksAll) {
                         askOthers();
                     }
+                    if (wasDenied) {
+                        pending.values().forEach(this::hangUpIfFrozen);
+                    }
                 } while (!pending.isEmpty() || (!retryNanos.isEmpty() && !hasPassed(RETRY_LIMIT, startNanos)));
                 throw noNode(failures);
             } finally {
@@ -272,8 +289,10 @@ public final class AdminClient implements AutoCloseable {
             pending.remove(attempt.url);
             asksAll = true;
             Answer answer = answerOf(attempt, failures);
-            // One that is down is worth asking again only while another is waited for anyway.
-            if (!attempt.answer.isCompletedExceptionally() || !pending.isEmpty()) {
+            if (attempt.isDenied()) {
+                wasDenied = true;
+            } else if (!attempt.answer.isCompletedExceptionally() || !pending.isEmpty()) {
+                // One that is down is worth asking again only while another is waited for anyway.
                 retryNanos.put(attempt.url, System.nanoTime());
             }
             return answer;
@@ -296,6 +315,14 @@ public final class AdminClient implements AutoCloseable {
                 List.copyOf(retryNanos.entrySet()).stream()
                         .filter(failed -> hasPassed(RETRY_GAP, failed.getValue()))
                         .forEach(failed -> start(failed.getKey()));
+            }
+        }
+
+        /** The token is most likely wrong, and a frozen node must not keep that from its user. */
+        private void hangUpIfFrozen(Attempt attempt) {
+            if (watched.add(attempt)) {
+                Thread watch = watch(attempt.url).keep(() -> attempt.answer.cancel(true));
+                var _ = attempt.answer.whenComplete((_, _) -> watch.interrupt());
             }
         }
 
@@ -370,7 +397,9 @@ public final class AdminClient implements AutoCloseable {
             if (isNodeLost && attempt.hasLargeBody) {
                 throw new UserError(tookTheFile(attempt, reason));
             }
-            if (response.statusCode() != 503 && !isNodeLost) {
+            boolean mayGoOn =
+                    response.statusCode() == 503 || isNodeLost || (attempt.isDenied() && !attempt.hasLargeBody);
+            if (!mayGoOn) {
                 throw response.statusCode() == 409 && problem.has("errors")
                         ? new Conflict(reason)
                         : new UserError(reason);

@@ -19,7 +19,7 @@ import org.tamberlane.node.web.WebRequest;
 /** Finds a request's route, checks its token, waits for room in its lane, and turns failures into problem documents. */
 public final class Router {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
-    static final String ROLE_HEADER = "Admin-Role";
+    public static final String ROLE_HEADER = "Admin-Role";
     public static final String SCOPE_HEADER = "Admin-Scope";
 
     private static final String BEARER = "Bearer ";

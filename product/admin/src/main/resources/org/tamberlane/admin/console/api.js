@@ -36,8 +36,12 @@ const CALL_MILLIS = 30_000;
 /** A key makes no larger file count once, so that goes to one node, once, for as long as it takes. */
 const KEYED_BYTES = 65_536;
 
+/** Whether a node refused the token or its role. A new fleet file may have reached only the others. */
+const isDenial = (/** @type {Response | undefined} */ response) =>
+  response?.status === 401 || (response?.status === 403 && !response.headers.has("Admin-Role"));
+
 /**
- * The first answer that is not a 503, or else the last 503 or failure. An edit's key makes it count once, however many nodes get it.
+ * The first answer that is neither a 503 nor a denial, or else the last 503, denial or failure. An edit's key makes it count once, however many nodes get it.
  * @type {(path: string, token: string, request: RequestInit) => Promise<Response>}
  */
 function fetchAnywhere(path, token, request) {
@@ -51,6 +55,7 @@ function fetchAnywhere(path, token, request) {
     );
   }
   const retryUntil = performance.now() + (request.method ? RETRY_MILLIS : 0);
+  const first = origins[0];
   const deadline = AbortSignal.timeout(CALL_MILLIS);
   /** @type {Map<string, AbortController>} */
   const waiting = new Map();
@@ -90,12 +95,14 @@ function fetchAnywhere(path, token, request) {
         return;
       }
       const nodes = response?.headers.get("Admin-Nodes")?.split(" ") ?? [];
-      const answered = response !== undefined && response.status !== 503;
+      // Signing in is a read, and a mistyped token must be reported at once.
+      const denied = isDenial(response) && (request.method !== undefined || origin !== first);
+      const answered = response !== undefined && response.status !== 503 && !denied;
       if (nodes.length > 0) {
         const safe = nodes.filter((node) => nodes.includes(location.origin) || PRIVATE_ORIGIN.test(node));
         origins = [...new Set([answered ? origin : origins[0], location.origin, ...safe])];
       }
-      lastResponse = response ?? lastResponse;
+      lastResponse = denied ? (lastResponse ?? response) : (response ?? lastResponse);
       if (answered || deadline.aborted) {
         end();
         return;
@@ -112,7 +119,7 @@ function fetchAnywhere(path, token, request) {
       }
     }
 
-    ask(origins[0]);
+    ask(first);
     setTimeout(askOthers, HEAD_START_MILLIS[request.method ? "edit" : "read"]);
   });
 }
