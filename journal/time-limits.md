@@ -48,6 +48,40 @@ Plain Raft with a flat time-out of 0.45 s would pass, and would refuse every edi
 A bulk edit used to ask for a majority only once it had lost the leader, and then twice. It now asks from its first command, by the rule for any edit, and `RollCall` is gone. The price is that 0.35 s of silence from a majority ends an import, which is safe to repeat.
 An import that only creates campaigns stops no bid, so it still goes on while a leader is heard. Silence was counted in whole ticks, which left a refusal as late as 0.49 s, and is now counted in time.
 
+## Writes that waited as reads do
+
+A read waits 10 s for its replica, and never asks for a majority. Eleven calls on the way of a write used that wait. Three ran before anything was sent, so a node without a majority could take 10 s to refuse a pause that also named a model which it did not know, or a cap longer than the retention that it knew.
+The others ran after the books had refused an attempt, or between two steps. All now use `catchUpOrRefuse`. `WriteConditionsTest` has four cases that failed first, on shards in memory.
+
+We meant to put the rule in `ConditionalWrite`, but these waits lie in helpers that are given a shard and no call. Making every `catchUp` ask for a majority would have covered them all, but would cost each read a message to every replica, and refuse reads that may wait today.
+So the rule is a sentence on `Shard`, and the compiler does not enforce it. Reads that follow a commit, such as that of the rates for the answer, still wait 10 s, so that a write which is made does not look refused. So does the one between the pieces of an audience.
+The cost is that a node whose link to the leader is broken, though its Raft port is not, now gives 503 on these paths, as it does for a bulk edit.
+
+## One refusal in seven
+
+The README called these untraced, but [the unreleased work](unreleased-features.md) had traced them, and its note was never carried over. `record_check` times a 503 from its request. The slow ones had arrived while a majority was up, waited for a leader or for their node to catch up, and were refused when a further replica was lost.
+Timed from the loss, 28 of 1,558 took over 0.55 s, and the slowest 0.62 s. Those figures are of that build, and we have not repeated them.
+
+## A majority that is lost 0.23 s in
+
+[A patch](time-limits-last-look.patch) takes 0.25 s of a majority's silence for a loss, in the last 75 ms in which a cut can be refused in time. It meets the case that `QuorumTest` expects to fail. We measured it on virtual time, with three survivors in an election of 1 s, and one hiccup of one of them at each of 100 moments.
+
+| | Today | With the patch |
+|---|---|---|
+| Refusal if the majority is lost after 0.23 or 0.26 s | 0.57 s | 0.47 s |
+| If it is lost after 0.31 s | 0.67 s | 0.67 s |
+| Cuts refused for a hiccup of 0.15 s | 0 | 0 |
+| Of 0.2 s | 0 | 4 |
+| Of 0.24 s | 0 | 10 |
+| Of 0.3 s | 28 | 38 |
+
+It moves the line by one tick, and pays with refusals by nodes that have a majority, at a time when no other node would do better. The cut that it refuses sooner is at a majority already, and holds. So it is not applied.
+
+## Raft's ports, again
+
+We looked for a way to 0.5 s, and built none. The node that took the edit can't judge alone, since it can pass the edit on over the links. So each replica would have to probe its peers as it hears the embargo, and say so in a later note.
+With regions 150 ms apart, the way there and back and one tick take 0.25 s, which leaves under 0.25 s for a probe's silence. That is shorter than the hiccups that we refuse to take for a loss above. In one region 0.35 s would fit, but today's rule waits 0.75 s and allows for starvation, and we had no quiet machine on which to count the false refusals.
+
 ## What stays, and why
 
 An independent reader, a model, pointed out that the first two rows took longer than their arguments called for, at 5 s and 2 s.

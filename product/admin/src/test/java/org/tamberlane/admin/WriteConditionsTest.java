@@ -18,10 +18,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.books.command.BooksSettings;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.node.config.AdminToken;
 
 /** Every route that writes, under each condition. A route that has no row here fails the first test. */
@@ -208,16 +211,46 @@ class WriteConditionsTest {
     @MethodSource("rows")
     void withoutAMajorityItIsRefusedBeforeItWaitsForALeader(Row row) {
         row.set.accept(api);
+        api.shards.forEach(Shard::catchUp);
+        loseMajority();
+
+        row.undo.send(api).expect(503);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            /v1/campaigns/a      | {'status': 'paused', 'bid_model': 'new'}
+            /v1/campaigns/a      | {'frequency_caps': [{'impressions': 1, 'per': '3d'}]}
+            /v1/advertisers/acme | {'frequency_caps': [{'impressions': 1, 'per': '3d'}]}
+            """)
+    void soIsOneThatThisReplicaIsTooFarBehindToJudge(String path, String patch) {
+        api.put(campaign("a")).expect(201);
+        json("PUT", "/v1/advertisers/acme", "{}").succeed(api);
+        api.commit(new TimeCommand.Configure(
+                new BooksSettings(Duration.ofMinutes(5), Duration.ofHours(1), api.shards.size(), Duration.ofDays(2))));
+        api.shards.forEach(Shard::catchUp);
+        loseMajority();
+
+        json("PATCH", path, patch).send(api).expect(503);
+    }
+
+    @Test
+    void soIsOneThatLosesItsMajorityAsTheBooksRefuseIt() {
+        api.put(campaign("a").put("status", "archived")).expect(201);
+        json("DELETE", "/v1/campaigns/a", "").succeed(api);
+        api.shardOf("a").beforeSubmit = _ -> loseMajority();
+
+        api.put(campaign("a")).expect(503);
+    }
+
+    private void loseMajority() {
         for (MemoryShard shard : api.shards) {
-            shard.catchUp();
             shard.hasMajority = false;
             shard.beforeSubmit = _ -> shard.catchUpOrRefuse();
             shard.beforeCatchUp = () -> {
                 throw new IllegalStateException("this would wait for 10 s");
             };
         }
-
-        row.undo.send(api).expect(503);
     }
 
     @Test

@@ -75,7 +75,7 @@ record BulkPlan(Shards shards, Writer writer, Edit.Mode mode, boolean refusesOve
         return id -> {
             Shard shard = shards.of(id);
             if (caughtUp.add(shard)) {
-                shard.catchUp();
+                shard.catchUpOrRefuse();
             }
             return shard.read(books -> books.reports().packedCampaign(id).isPresent());
         };

@@ -19,7 +19,7 @@ public final class CapLengths {
         }
         Shard first = shards.all().getFirst();
         if (longest.compareTo(retentionOf(first)) > 0) {
-            first.catchUp(); // It may just have been raised.
+            first.catchUpOrRefuse(); // It may just have been raised.
         }
         Duration retention = retentionOf(first);
         if (longest.compareTo(retention) > 0) {

@@ -117,9 +117,9 @@ final class Editor implements Call.Arrival, AutoCloseable {
             switch (outcome.kind()) {
                 case STALE -> staleTimes++;
                 // This replica must have the entry that caused the refusal, or the next attempt can't name the reason.
-                case FULL, DELETED -> shard.catchUp();
+                case FULL, DELETED -> shard.catchUpOrRefuse();
                 case AGAINST_GROUP -> {
-                    shard.catchUp();
+                    shard.catchUpOrRefuse();
                     Joinings.requireAllowed(shard, change);
                 }
                 default -> {}

@@ -14,7 +14,7 @@ record ModelBars(Shards shards) {
     void bar(String name) {
         shards.onEach(shard -> {
             shard.submit(new GuardModel(name, Step.BAR, 0));
-            shard.catchUp();
+            shard.catchUpOrRefuse();
             return shard;
         });
     }
@@ -30,13 +30,13 @@ record ModelBars(Shards shards) {
 
     private void lift(Shard shard, String name) {
         Shard home = shards.all().getFirst();
-        shard.catchUp();
+        shard.catchUpOrRefuse();
         shard.read(books -> books.state().models().bar(name)).ifPresent(bar -> {
             var kept = (Result.Edited) home.submit(new GuardModel(name, Step.KEEP, 0));
             if (kept.outcomes().getFirst().stored()) {
                 shard.submit(new GuardModel(name, Step.LIFT, bar));
             } else {
-                home.catchUp();
+                home.catchUpOrRefuse();
             }
         });
     }

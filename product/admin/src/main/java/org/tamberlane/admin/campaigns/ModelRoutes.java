@@ -89,7 +89,7 @@ public final class ModelRoutes {
             throw new InvalidFieldException(
                     "bid_model", "is '" + name + "', and no model has that name; import it first");
         }
-        home.catchUp();
+        home.catchUpOrRefuse();
         return requireModel(shards, change, true);
     }
 

@@ -67,7 +67,7 @@ record Writer(Shards shards, Call call, Map<Shard, BulkGate> gates, boolean refu
     String contestedField(Change change, EditPosition fence) {
         String id = change.after().id();
         Shard shard = shards.of(id);
-        shard.catchUp();
+        shard.catchUpOrRefuse();
         PackedCampaign stored =
                 shard.read(books -> books.reports().packedCampaign(id)).orElse(change.after());
         // The stored one also differs in fields that only the others have changed.

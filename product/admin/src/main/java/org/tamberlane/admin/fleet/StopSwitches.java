@@ -112,7 +112,7 @@ public final class StopSwitches {
     }
 
     private static boolean isRepeat(Shard first, Switch turn) {
-        first.catchUp();
+        first.catchUpOrRefuse();
         return first.read(books -> books.state().knowsKey(turn.key()));
     }
 

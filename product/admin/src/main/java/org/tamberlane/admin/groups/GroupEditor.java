@@ -144,7 +144,7 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
 
     private String contestedField(GroupCommand.Write write, @Nullable Group stored, EditPosition fence) {
         Group before = Objects.requireNonNullElse(stored, write.group());
-        first.catchUp();
+        first.catchUpOrRefuse();
         return Difference.contestedField(
                 Difference.between(before, write.onto(before)),
                 Merge.loosened(before, write.onto(before), Format.NEWEST),

@@ -32,7 +32,10 @@ public interface Shard {
     /** The same for all the campaigns of an advertiser or an order. */
     EmbargoedEdit embargo(GroupId group);
 
-    /** As {@link #catchUp}, but it fails quickly if another node would do better: without a majority, or a link to the leader. */
+    /**
+     * As {@link #catchUp}, but it fails quickly if another node would do better: without a majority, or a link to the leader.
+     * A write that is not made yet must catch up by this alone.
+     */
     void catchUpOrRefuse();
 
     /** Whether {@link #catchUp} can expect an answer now. Writes need no such link, as another replica passes them on. */
