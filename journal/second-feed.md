@@ -63,8 +63,8 @@ Capped users were asked for throughout. Afterwards 80 to 210 answers were compar
 | After erasures that got 503 while the profiles node was down, with a flush | 0 |
 | Just after `ledger upgrade`, and again after a restore to format 8 | 0 |
 
-A fleet of the last release was also upgraded node by node, in two orders, with erasures and a comparison after each node. No answer was wrong.
+A fleet of the last release was also upgraded node by node, in two orders, with erasures and a comparison after each node. No answer was wrong. Nor was any with a profiles node that is its own store, through a kill, a restore and its absence.
 
 **A false alarm.** Twice a campaign made no bid after a restore. One was in the backup, and the other shared an order with such a campaign, so they presumably waited for a win window. The runs passed once they waited too.
 
-**Not tried:** a Valkey cluster, several regions, a profiles node that is its own store, and a `per` that grows over wins older than a day. The second feeds were at most a few batches long, so many erasures came just after them.
+**Not tried:** a Valkey cluster, several regions, and a `per` that grows over wins older than a day. The second feeds were at most a few batches long, so many erasures came just after them.
