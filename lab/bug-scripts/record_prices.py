@@ -12,7 +12,7 @@ from decimal import Decimal
 from typing import Any, NamedTuple
 
 Json = dict[str, Any]
-RANK = {"unpriced": 0, "zero": 1, "uncounted": 2, "whole": 3}
+RANK = {"unpriced": 0, "uncounted": 1, "whole": 2}
 
 
 class Said(NamedTuple):
@@ -39,10 +39,9 @@ def effect(bid: Json, notice: Json) -> Said | None:
     floor, first_price = Decimal(str(bid["floor"])), bid["ask"]["at"] == 1
     if price is None or price > 10**6:
         return Said("unpriced", None, number)
-    is_doubted_zero = price == 0 and (first_price or floor)
-    if is_doubted_zero or (first_price and price < min(floor, Decimal(bid["cpm"]) / 500)):
+    if price == 0 or (first_price and price < min(floor, Decimal(bid["cpm"]) / 500)):
         return Said("unpriced", price, number)
-    return Said("zero" if price == 0 else "whole" if number else "uncounted", price, number)
+    return Said("whole" if number else "uncounted", price, number)
 
 
 def check_refusals(rule: Callable[..., object], bids: Iterable[Json], counted: int) -> None:

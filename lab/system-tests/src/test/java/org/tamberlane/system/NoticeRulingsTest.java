@@ -96,7 +96,7 @@ class NoticeRulingsTest {
                             tuple(id(lostThenWon), 0L, BID),
                             tuple(id(late), 2_000_000L, 0L));
             assertThat(winsCounted("timing=\"late\"")).isEqualTo(5);
-            assertThat(winsCounted("price=\"missing\"")).isEqualTo(2);
+            assertThat(winsCounted("price=\"missing\"")).isEqualTo(3);
         }
     }
 

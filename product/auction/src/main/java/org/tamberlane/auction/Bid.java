@@ -192,22 +192,17 @@ public final class Bid {
         return multiplierMillionths;
     }
 
-    /**
-     * The least price that a notice can state without being doubted. Sellers discount prices and clear under soft floors, so any above zero can
-     * be right. Only a second-price auction with no floor can clear at zero.
-     */
+    /** A notice's price under this is doubted, as a zero always is. Sellers discount prices and clear under soft floors, so it is low. */
     public long leastCpmNanoUsd() {
-        return switch (request.auctionType(deal())) {
-            case Deal.FIRST_PRICE -> Math.max(1, Math.min(fit.floorCpmNanoUsd, fit.cpmNanoUsd / DEEPEST_DISCOUNT));
-            case Deal.FIXED_PRICE -> 1;
-            default -> fit.floorCpmNanoUsd > 0 ? 1 : 0;
-        };
+        return request.auctionType(deal()) == Deal.FIRST_PRICE
+                ? Math.min(fit.floorCpmNanoUsd, fit.cpmNanoUsd / DEEPEST_DISCOUNT)
+                : 0;
     }
 
     /** The same, in billionths of the exchange's currency. */
     public long leastPriceNanos() {
         long least = leastCpmNanoUsd();
-        return least <= 1 ? least : Math.max(1, opportunity.conversion.bidNanos(least));
+        return least == 0 ? 0 : opportunity.conversion.bidNanos(least);
     }
 
     /** How long after the bid the exchange expects to bill it, or 0 if it doesn't say. */

@@ -84,16 +84,16 @@ class BillingTermsTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             'bidfloor':1                                                   | 'at':1   | 5000000
             'bidfloor':0.001                                               | 'at':1   | 1000000
-            'bidfloor':0                                                   | 'at':1   | 1
-            'bidfloor':1                                                   | 'at':2   | 1
+            'bidfloor':0                                                   | 'at':1   | 0
+            'bidfloor':1                                                   | 'at':2   | 0
             'bidfloor':0                                                   | 'at':2   | 0
-            'bidfloor':1                                                   | 'test':0 | 1
+            'bidfloor':1                                                   | 'test':0 | 0
             'bidfloor':1,'pmp':{'deals':[{'id':'d','bidfloor':2}]}         | 'at':1   | 6000000
             'bidfloor':1,'pmp':{'deals':[{'id':'d','at':1}]}               | 'at':2   | 6000000
-            'bidfloor':1,'pmp':{'deals':[{'id':'d','at':2}]}               | 'at':1   | 1
-            'bidfloor':1,'pmp':{'deals':[{'id':'d','at':3,'bidfloor':2}]}  | 'at':2   | 1
+            'bidfloor':1,'pmp':{'deals':[{'id':'d','at':2}]}               | 'at':1   | 0
+            'bidfloor':1,'pmp':{'deals':[{'id':'d','at':3,'bidfloor':2}]}  | 'at':2   | 0
             """)
-    void onlyASecondPriceWithNoFloorCanBeZero(String impFields, String requestFields, long leastCpmNanoUsd) {
+    void onlyAFirstPriceWithAFloorHasALeastPrice(String impFields, String requestFields, long leastCpmNanoUsd) {
         market.add("deal", "3", "'targeting':{'deals':['d']}", BANNER)
                 .answer(BANNER_IMP + "," + impFields, requestFields);
         assertThat(market.leastCpmNanoUsd).isEqualTo(leastCpmNanoUsd);

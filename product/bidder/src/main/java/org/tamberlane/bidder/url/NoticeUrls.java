@@ -180,13 +180,11 @@ public final class NoticeUrls {
     }
 
     private static Notice.Kind kindOf(long cpmNanoUsd, long statedMillionths, Token token) {
-        // A price under the least is a deep discount or a wrong unit.
-        if (cpmNanoUsd < token.leastCpmNanoUsd) {
+        // A price under the least is a deep discount or a wrong unit. Zero may stand in for one that is not known yet.
+        if (cpmNanoUsd == 0 || cpmNanoUsd < token.leastCpmNanoUsd) {
             return Notice.Kind.UNPRICED_WIN;
         }
-        // Zero may only stand in for a price that is not known yet, so a later notice can correct it.
-        boolean isFinal =
-                cpmNanoUsd > 0 && (statedMillionths > 0 || token.quantityMillionths() == Imp.ONE_IN_MILLIONTHS);
+        boolean isFinal = statedMillionths > 0 || token.quantityMillionths() == Imp.ONE_IN_MILLIONTHS;
         return isFinal ? Notice.Kind.WIN : Notice.Kind.WIN_WITHOUT_MULTIPLIER;
     }
 

@@ -43,7 +43,7 @@ class NoticeUrlsTest {
     @ParameterizedTest
     @CsvSource({
         "1.25, WIN, 1250000",
-        "0, WIN_WITHOUT_MULTIPLIER, 0",
+        "0, UNPRICED_WIN, 0",
         "9, WIN, 9000000",
         "MS4yNQ==, WIN, 1250000",
         "MS4yNQ%3D%3D, WIN, 1250000",

@@ -61,7 +61,7 @@ public record Notice(
         /** A win whose price was missing or unreadable, which costs its bid, or one whose price is doubted, which costs that. */
         UNPRICED_WIN,
         FINAL_LOSS,
-        /** A win with a readable price, but not the multiplier that its bid asked for. It costs the number reserved. A believable price of zero counts as one too, as the real price may follow. */
+        /** A win with a readable price, but not the multiplier that its bid asked for. It costs the number reserved. Up to 0.3.0-beta.3, a zero in a second-price auction with no floor was one too. */
         WIN_WITHOUT_MULTIPLIER;
 
         /** Whether a notice of this kind says more of a win's cost than one of the other, and so corrects it. */
