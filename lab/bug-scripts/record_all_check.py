@@ -850,10 +850,9 @@ def check_spend(log, rows, bids, objects, faults, setup):
             for k in line
             if k in ("budget", "limit", "held", "held_long", "charged", "refused") or k.startswith("written_off")
         }
-        v["own"] = v["charged"] - nanos(line.get("charged_earlier", "0"))
         rule(
             "M33 W14 limit, write-offs and held money add up",
-            v["limit"] >= max(v["budget"], v["own"] + v["held"])
+            v["limit"] >= max(v["budget"], v["charged"] + v["held"])
             and 0 <= v["held_long"] <= v["held"]
             and v["written_off"] == sum(v[k] for k in v if k.startswith("written_off_")),
             what,
@@ -1014,7 +1013,7 @@ def check_spend(log, rows, bids, objects, faults, setup):
                 ]
                 rule(
                     "G4 a group's charged and held money is within its highest budgets",
-                    v["own"] + v["held"] <= max(s.get("daily_budget", INF) for s in ever)
+                    v["charged"] + v["held"] <= max(s.get("daily_budget", INF) for s in ever)
                     and nanos(line["total_charged"]) + nanos(line["total_held"])
                     <= max(s.get("total_budget", INF) for s in ever),
                     what,

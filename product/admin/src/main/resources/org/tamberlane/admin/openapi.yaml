@@ -1149,7 +1149,7 @@ components:
         held: {$ref: "#/components/schemas/Dollars", description: "Leased out, or awaiting an outcome"}
         held_long: {$ref: "#/components/schemas/Dollars", description: The part of that which is for billing windows longer than the win window}
         charged: {$ref: "#/components/schemas/Dollars"}
-        charged_earlier: {$ref: "#/components/schemas/SignedDollars", description: "The part of that which earlier, final days' budgets have paid or been refunded"}
+        charged_earlier: {$ref: "#/components/schemas/SignedDollars", description: "The part of that which is for wins of earlier, final days"}
         written_off: {$ref: "#/components/schemas/Dollars"}
         written_off_above_bid: {$ref: "#/components/schemas/Dollars"}
         written_off_after_loss: {$ref: "#/components/schemas/Dollars"}

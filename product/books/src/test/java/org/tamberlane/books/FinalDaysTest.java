@@ -5,9 +5,9 @@ import static org.tamberlane.books.Spool.spooled;
 import static org.tamberlane.books.Story.DOLLAR;
 import static org.tamberlane.escrow.message.Notice.Kind.UNPRICED_WIN;
 import static org.tamberlane.escrow.message.Notice.Kind.WIN;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -35,13 +35,13 @@ class FinalDaysTest {
     private static final GroupId ACME = new GroupId(GroupId.Kind.ADVERTISER, "acme");
 
     private final Story story = new Story(3);
-    private final List<Story> shards = List.of(story, new Story());
+    private final List<Story> shards = Arrays.asList(story, new Story());
     private final Story.Holder holder = story.holder().want(3);
     private final List<Bid> bids = List.of(holder.bid(), holder.bid(), holder.bid());
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 20})
-    void theyAreChargedAsFarAsTheirOwnDayLeftMoneyAndTakeNoneOfTodays(int days) {
+    void theyAreChargedAsFarAsTheirOwnDayLeftMoney(int days) {
         story.pass(2 * Story.UNTIL_CLOSED);
         story.win(story.holder().want(1).bid(), 1);
         passDays(1, days);
@@ -55,7 +55,7 @@ class FinalDaysTest {
         assertThat(story.spend(DAY.toString())).isEqualTo(ofBids);
         assertThat(story.spend().totals()).isEqualTo(new Totals(2 * DOLLAR, 0, 0, DOLLAR, 3, 3));
         assertThat(story.book().budget().lifetimeChargedNanoUsd()).isEqualTo(3 * DOLLAR);
-        assertThat(story.holder().want(5).granted).as("less the write-off").isEqualTo(2);
+        assertThat(story.holder().want(5).granted).isZero();
         assertThat(story.spend().limitNanoUsd()).isEqualTo(3 * DOLLAR);
 
         passDays(days + 1, days + 1);
@@ -81,7 +81,37 @@ class FinalDaysTest {
         bids.forEach(bid -> story.win(bid, 1));
 
         assertThat(story.spend().totals()).isEqualTo(new Totals(3 * DOLLAR, 0, 0, 0, 0, 0));
-        assertThat(story.holder().want(5).granted).isEqualTo(3);
+    }
+
+    @Test
+    void theLineThatShowsThemStaysWithinItsBudget() {
+        passDays(1, 1);
+        story.notify(spooled(WIN, bids.get(0), DOLLAR));
+
+        Story.Holder today = story.holder().want(5);
+        assertThat(today.granted).isEqualTo(2);
+        story.win(today.bid(), 1);
+        story.win(today.bid(), 1);
+        story.notify(spooled(WIN, bids.get(1), DOLLAR));
+
+        assertThat(story.spend().totals().chargedNanoUsd()).isEqualTo(3 * DOLLAR);
+        assertThat(story.spend().limitNanoUsd()).isEqualTo(3 * DOLLAR);
+    }
+
+    @Test
+    void aCreditGivesTodayBackOnlyWhatFinalDaysTookOfIt() {
+        story.notify(new Notice(UNPRICED_WIN, bids.get(0), DOLLAR, 0));
+        passDays(1, 1);
+
+        story.win(bids.get(0), 0.5);
+        story.notify(spooled(UNPRICED_WIN, bids.get(1), DOLLAR));
+        assertThat(story.book().budget().grantableNanoUsd()).isEqualTo(5 * DOLLAR / 2);
+        story.restart();
+        story.win(bids.get(1), 0.25);
+
+        assertThat(story.spend().totals().chargedNanoUsd()).isEqualTo(-DOLLAR / 4);
+        assertThat(story.book().budget().lifetimeChargedNanoUsd()).isEqualTo(3 * DOLLAR / 4);
+        assertThat(story.book().budget().grantableNanoUsd()).isEqualTo(3 * DOLLAR);
     }
 
     @Test
@@ -98,36 +128,47 @@ class FinalDaysTest {
 
     /** No round has given this shard a share of that day, so each win waits for one. */
     @ParameterizedTest
-    @CsvSource({"0, 0", "2, 2", "9, 3"})
-    void aGroupPaysFromWhatAllShardsLeftOfThatDay(long groupBudget, long charged) {
-        assertThat(chargedUnderGroup(groupBudget, 3))
-                .isEqualTo(new Totals(charged * DOLLAR, 0, 0, (3 - charged) * DOLLAR, 3, 3));
+    @CsvSource({"0, 9, 3, 0", "2, 9, 3, 2", "9, 9, 3, 3", "9, 1, 3, 1", "9, 9, 9, 3", "2, 9, 60, 2"})
+    void aGroupPaysFromWhatAllShardsLeftOfThatDayAndHaveToday(long then, long now, int days, long charged) {
+        setGroupBudget(then);
+        passDays(1, days);
+        setGroupBudget(now);
+
+        bids.forEach(this::forward);
+
+        assertThat(story.spend().totals()).isEqualTo(new Totals(charged * DOLLAR, 0, 0, (3 - charged) * DOLLAR, 3, 3));
     }
 
-    /** Expected to fail. */
-    @Test
-    void aGroupStillPaysAfterMoreThanAWeek() {
-        Totals totals = chargedUnderGroup(9, 9);
+    @ParameterizedTest
+    @CsvSource({"9, 3, 2", "9, 30, 2", "8, 3, 2", "8, 30, 0"})
+    void whatAnotherShardSpentOfThatDayIsNotLeft(int formatOfOther, int days, long charged) {
+        var other = new Story(3, formatOfOther);
+        shards.set(1, other);
+        Bid ofOther = other.holder().want(1).bid();
+        other.win(ofOther, 1);
+        setGroupBudget(3);
+        passDays(1, days);
+        setGroupBudget(9);
+        other.upgrade();
 
-        expectToFail(() -> assertThat(totals.chargedNanoUsd()).isEqualTo(3 * DOLLAR));
+        bids.forEach(this::forward);
+
+        assertThat(story.spend().totals()).isEqualTo(new Totals(charged * DOLLAR, 0, 0, (3 - charged) * DOLLAR, 3, 3));
     }
 
-    private Totals chargedUnderGroup(long groupBudget, int days) {
+    private void setGroupBudget(long dollars) {
         Group group =
-                Group.unlimited(ACME, "acme").withLimits(Campaign.Status.ACTIVE, new Money(groupBudget * DOLLAR), null);
+                Group.unlimited(ACME, "acme").withLimits(Campaign.Status.ACTIVE, new Money(dollars * DOLLAR), null);
         shards.forEach(
                 shard -> shard.apply(new GroupCommand.Write(group, Merge.Part.ALL, CampaignWrite.ANY_VERSION, true)));
-        passDays(1, days);
+    }
 
-        for (Bid bid : bids) {
-            for (int rounds = 0; story.notify(spooled(WIN, bid, DOLLAR)) == Receipt.DEFERRED; rounds++) {
-                assertThat(rounds).isLessThan(2);
-                story.restart();
-                holdRound();
-            }
+    private void forward(Bid bid) {
+        if (story.notify(spooled(WIN, bid, DOLLAR)) == Receipt.DEFERRED) {
+            shards.forEach(Story::restart);
+            holdRound();
+            assertThat(story.notify(spooled(WIN, bid, DOLLAR))).isEqualTo(Receipt.SAVED);
         }
-
-        return story.spend().totals();
     }
 
     private void passDays(int from, int to) {

@@ -177,7 +177,7 @@ final class GroupSettlement {
                                 || budget.span
                                         >= books.reports().orderOf(member).firstDay()))
                 .flatMap(history -> history.spend(LocalDate.ofEpochDay(budget.span)))
-                .map(day -> day.committedNanoUsd() + chargedLater)
+                .map(day -> day.totals().chargedNanoUsd() + day.heldNanoUsd() + chargedLater)
                 .orElse(0L);
     }
 

@@ -15,7 +15,7 @@ public record Spend(
         long wins,
         long heldLong,
         long chargedEarlier) {
-    /** What its own daily budget has paid. Earlier, final days have paid the rest. */
+    /** What its own bids' wins were charged. The rest is for those of earlier, final days. */
     public long ownCharged() {
         return charged - chargedEarlier;
     }

@@ -52,8 +52,10 @@ final class BudgetCheck {
     }
 
     /** Spend above a budget that was cut is left to {@link #checkBids}, which knows when each bid was sent. */
-    void checkLedger(Account account, long charged, BudgetHistory history) {
-        if (chargedByCampaign.merge(account.campaignDay.campaign(), charged, Long::sum) > account.totalBudget) {
+    /** The two amounts differ where a win came after its day was final. The daily budget binds both. */
+    void checkLedger(Account account, long ofItsBids, long onItsLine, BudgetHistory history) {
+        long charged = Math.max(ofItsBids, onItsLine);
+        if (chargedByCampaign.merge(account.campaignDay.campaign(), ofItsBids, Long::sum) > account.totalBudget) {
             overspends.add(() -> "the ledger charged %s more than its total budget of %s"
                     .formatted(account.campaignDay.campaign(), Dollars.text(account.totalBudget)));
         }

@@ -163,6 +163,6 @@ final class HeldMoneyCheck {
     }
 
     private static long committed(Spend spend) {
-        return spend.ownCharged() + spend.held();
+        return spend.charged() + spend.held();
     }
 }

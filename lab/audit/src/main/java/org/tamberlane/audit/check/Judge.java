@@ -55,7 +55,7 @@ public final class Judge {
             histories.put(campaign, history);
             budgets.checkBids(account, history, wins.chargedBeforeRun(account.campaignDay));
             if (spend != null) {
-                budgets.checkLedger(account, paid.applyAsLong(spend), history);
+                budgets.checkLedger(account, paid.applyAsLong(spend), spend.charged(), history);
                 heldMoney.checkLimit(spend);
             }
         }
@@ -68,14 +68,8 @@ public final class Judge {
                     group,
                     history,
                     members.stream().mapToLong(wins::chargedBeforeRun).sum());
-            budgets.checkLedger(
-                    group,
-                    members.stream()
-                            .map(spendAfter::get)
-                            .filter(Objects::nonNull)
-                            .mapToLong(paid)
-                            .sum(),
-                    history);
+            List<Spend> spends = members.stream().map(spendAfter::get).filter(Objects::nonNull).toList();
+            budgets.checkLedger(group, spends.stream().mapToLong(paid).sum(), spends.stream().mapToLong(Spend::charged).sum(), history);
         }
         Map<String, List<Poll>> polls = summary.events().polls().stream()
                 .collect(groupingBy(poll -> poll.spend().campaign()));

@@ -46,7 +46,7 @@ final class WriteOffCheck {
         priceAboveBid += writtenOff;
     }
 
-    /** @param ofBid the day whose budget pays, which is not the line's if it was final */
+    /** @param ofBid not the line's day if it was final, and then both must have the money */
     void check(Settlement win, WinLine line, CampaignDay ofBid) {
         priceAboveBid += win.cost() - win.chargeable();
         long uncharged = win.chargeable() - line.charged();
@@ -58,7 +58,7 @@ final class WriteOffCheck {
                     WinCheck.describe(win) + " was written off by a restore, and `ledger settle` has not charged it");
         } else if (!win.wonAfterLoss() && !missedWindow(win)) {
             unjustified.add(() -> WinCheck.describe(win) + " came in time, but was written off");
-        } else if (plainlyHadFreeMoney(line, ofBid)) {
+        } else if (plainlyHadFreeMoney(line, ofBid) && plainlyHadFreeMoney(line, line.campaignDay())) {
             unjustified.add(() -> WinCheck.describe(win) + " was written off though its day had free money");
         } else if (win.wonAfterLoss()) {
             winAfterLoss += uncharged;
@@ -90,9 +90,9 @@ final class WriteOffCheck {
     }
 
     /** What was leased at the time is unknown, so this holds only where the day is nowhere near its budget. */
-    private boolean plainlyHadFreeMoney(WinLine line, CampaignDay ofBid) {
-        Spend spend = spends.get(ofBid);
-        Account account = accounts.get(ofBid);
+    private boolean plainlyHadFreeMoney(WinLine line, CampaignDay day) {
+        Spend spend = spends.get(day);
+        Account account = accounts.get(day);
         return spend != null
                 && account != null
                 && !rebudgeted.contains(spend.campaign())

@@ -17,6 +17,7 @@ final class CampaignModel {
     /** One budget day. */
     static final class DayModel {
         final Limit budget = new Limit();
+        /** Its own wins, and what its line shows for final days unless that is a credit. */
         long chargedNanoUsd;
 
         /** What this day's line shows as charged to final days, less what it credits them. */
@@ -53,7 +54,12 @@ final class CampaignModel {
         boolean wasFinal;
 
         long leftAtEndNanoUsd() {
-            return budget.nanoUsd() - chargedNanoUsd - chargedLaterNanoUsd;
+            return budget.nanoUsd() - (shownNanoUsd() - chargedEarlierNanoUsd) - chargedLaterNanoUsd;
+        }
+
+        /** What its line must show as charged. */
+        long shownNanoUsd() {
+            return chargedNanoUsd + Math.min(0, chargedEarlierNanoUsd);
         }
 
         void risk(Bid bid, long nanoUsd) {
@@ -160,24 +166,17 @@ final class CampaignModel {
             throw new Violation("%s charged a final day %d, which left %d", id, nanoUsd, paying.leftAtEndNanoUsd());
         }
         paying.chargedLaterNanoUsd += nanoUsd;
+        showing.chargedNanoUsd -= Math.max(0, showing.chargedEarlierNanoUsd);
         showing.chargedEarlierNanoUsd += nanoUsd;
+        showing.chargedNanoUsd += Math.max(0, showing.chargedEarlierNanoUsd);
         showing.newlyChargedNanoUsd += Math.max(0, nanoUsd);
+        showing.newlyRefundedNanoUsd += Math.max(0, -nanoUsd);
     }
 
     /** The least that is free of a day's money in mid-entry, where grants follow notices. */
     long surelyFreeNanoUsd(DayModel day) {
-        return Math.min(
-                day.budget.nanoUsd() - day.ledgerCommittedNanoUsd - newlyChargedNanoUsd(), surelyFreeOfTotalNanoUsd());
-    }
-
-    long surelyFreeOfTotalNanoUsd() {
-        return total.nanoUsd() - ledgerCommittedNanoUsd - newlyChargedNanoUsd();
-    }
-
-    private long newlyChargedNanoUsd() {
-        return days.values().stream()
-                .mapToLong(each -> each.newlyChargedNanoUsd)
-                .sum();
+        long newlyCharged = days.values().stream().mapToLong(each -> each.newlyChargedNanoUsd).sum();
+        return Math.min(day.budget.nanoUsd() - day.ledgerCommittedNanoUsd, total.nanoUsd() - ledgerCommittedNanoUsd) - newlyCharged;
     }
 
     CampaignBook book(Books books) {
@@ -186,7 +185,7 @@ final class CampaignModel {
 
     long lifetimeExposureNanoUsd() {
         return days.values().stream()
-                .mapToLong(day -> day.chargedNanoUsd + day.chargedEarlierNanoUsd + day.atRiskNanoUsd)
+                .mapToLong(day -> day.shownNanoUsd() + day.atRiskNanoUsd)
                 .sum();
     }
 }

@@ -198,7 +198,7 @@ public final class ExchangeBooks implements Observer {
                         .spend(campaign.id, LocalDate.ofEpochDay(epochDay))
                         .orElseThrow();
                 Totals totals = spend.totals();
-                if (totals.chargedNanoUsd() != day.chargedNanoUsd + day.chargedEarlierNanoUsd
+                if (totals.chargedNanoUsd() != day.shownNanoUsd()
                         || spend.chargedEarlierNanoUsd() != day.chargedEarlierNanoUsd
                         || totals.writtenOffNanoUsd().longValueExact() != day.writtenOffNanoUsd
                         || totals.wins() != day.wins

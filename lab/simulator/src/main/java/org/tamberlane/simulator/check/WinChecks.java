@@ -174,7 +174,7 @@ final class WinChecks {
             throw new Violation("the late win of %s was written off, though free money covered it", sent.bid.id());
         }
         if (!onItsDay && charged < price) {
-            checkFinalDayLacked(sent, price);
+            checkFinalDayLacked(sent, row, price);
         }
         tally.add(Figure.WINS, 1);
         weigh(new Source(sent.bid), row.timing() == WinRow.Timing.AFTER_LOSS);
@@ -214,13 +214,14 @@ final class WinChecks {
             throw new Violation("the late price of %s was written off, though free money covered it", sent.bid.id());
         }
         if (!onItsDay && fallsShort && cost != before.costNanoUsd()) {
-            checkFinalDayLacked(sent, price - charged);
+            checkFinalDayLacked(sent, row, price - charged);
         }
         tally.add(Figure.CORRECTIONS, 1);
     }
 
-    private static void checkFinalDayLacked(SentBid sent, long nanoUsd) {
-        if (nanoUsd <= sent.day.leftAtEndNanoUsd() && nanoUsd <= sent.campaign.surelyFreeOfTotalNanoUsd()) {
+    private static void checkFinalDayLacked(SentBid sent, WinRow row, long nanoUsd) {
+        CampaignModel.DayModel line = sent.campaign.day(row.day().toEpochDay());
+        if (nanoUsd <= sent.day.leftAtEndNanoUsd() && nanoUsd <= sent.campaign.surelyFreeNanoUsd(line)) {
             throw new Violation("the win of %s was written off, though its final day had left enough", sent.bid.id());
         }
     }

@@ -111,7 +111,7 @@ final class GroupMutants {
                 without(
                                 "a deferred win waits for its turn at the money",
                                 "books/state/DeferredWins",
-                                "!book.membership.isContested(epochDay, unheldNanoUsd)",
+                                "!book.membership.isContested(days, unheldNanoUsd)",
                                 "true")
                         .in(Scenario.LATE_BILLS),
                 without(

@@ -162,6 +162,10 @@ final class NoticeMutants {
                                 new Edit("books/state/FinalDays", "- book.budget.later.nanoUsd(epochDay)", ""))
                         .under(Fault.CUT_PAST_HORIZON),
                 new Mutant(
+                                "a final day's win takes from the budget of the line that shows it",
+                                new Edit("books/state/Budget", "ofLine = line.addChargedEarlier(nanoUsd);", "line.addChargedEarlier(nanoUsd);"))
+                        .under(Fault.CUT_PAST_HORIZON),
+                new Mutant(
                         "a win that is on record is never refused",
                         new Edit(OUTCOMES, "&& !(book != null && isRepeat(notice))", "")),
                 new Mutant(

@@ -131,7 +131,7 @@ record Sum(
             return this;
         }
         BigInteger asked = BigInteger.valueOf(groupsBudget.getAsLong());
-        return withBudget(asked, asked.max(charged.subtract(chargedEarlier).add(held)));
+        return withBudget(asked, asked.max(charged.add(held)));
     }
 
     Sum withBudget(BigInteger otherBudget, BigInteger otherLimit) {

@@ -33,7 +33,7 @@ public record FinalDay(
         this(date, budgetNanoUsd, totalsByExchange, refused, emptyDaysAfter, 0);
     }
 
-    /** What its own budget has paid. */
+    /** What its own bids' wins were charged. */
     public long ownChargedNanoUsd() {
         return totalsByExchange.values().stream()
                         .mapToLong(Totals::chargedNanoUsd)

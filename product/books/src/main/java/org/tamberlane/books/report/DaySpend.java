@@ -9,8 +9,8 @@ import java.util.SortedMap;
  * @param budgetNanoUsd what was asked for
  * @param heldNanoUsd leased out, or bid and awaiting an outcome
  * @param heldLongNanoUsd the part of that which is for billing windows longer than the win window
- * @param chargedEarlierNanoUsd the part of what it is charged that earlier, final days' budgets have paid, less what they
- *     were refunded
+ * @param chargedEarlierNanoUsd the part of what it is charged that is for wins of earlier, final days, less what those were
+ *     refunded
  * @param isFinal whether the day can no longer change
  */
 public record DaySpend(
@@ -31,12 +31,7 @@ public record DaySpend(
 
     /** The limit in force. After a cut below committed money, it follows that money down to the budget. */
     public long limitNanoUsd() {
-        return Math.max(budgetNanoUsd, committedNanoUsd());
-    }
-
-    /** What is charged or held against its own budget. */
-    public long committedNanoUsd() {
-        return totals().chargedNanoUsd() - chargedEarlierNanoUsd + heldNanoUsd;
+        return Math.max(budgetNanoUsd, totals().chargedNanoUsd() + heldNanoUsd);
     }
 
     /** Whether it has neither budget nor money, as a deleted campaign's days have not. */

@@ -22,7 +22,7 @@ public record GroupDays(Map<Long, Integer> daysByBudget, BigInteger budget, BigI
                 Map.of(groupsBudget, 1 << (date.getDayOfMonth() - 1)),
                 day.budget(),
                 day.limit(),
-                day.charged().subtract(day.chargedEarlier()));
+                day.charged());
     }
 
     GroupDays plus(GroupDays other) {

@@ -40,7 +40,7 @@ public record MonthSpend(
         return new MonthSpend(
                 key,
                 BigInteger.valueOf(budget),
-                BigInteger.valueOf(Math.max(budget, charged - chargedEarlier)),
+                BigInteger.valueOf(Math.max(budget, charged)),
                 BigInteger.valueOf(charged),
                 totals.minus(new Totals(charged, 0, 0, 0, 0, 0)),
                 BigInteger.valueOf(refused.nanoUsd()),

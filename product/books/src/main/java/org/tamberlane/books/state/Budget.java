@@ -3,6 +3,7 @@ package org.tamberlane.books.state;
 import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.campaign.GroupId;
 import org.tamberlane.escrow.wire.Format;
 
 /** What a campaign's daily and total budgets leave, and what counts against them. The running figures are in {@link Sums}. */
@@ -170,27 +171,47 @@ public final class Budget {
         return later.nanoUsd(epochDay);
     }
 
-    /** For {@link FinalDays}, which checks the budgets. A negative amount is a refund. */
-    void chargeFinal(int epochDay, long nanoUsd) {
+    /**
+     * For {@link FinalDays}, which checks the budgets. A negative amount is a refund.
+     *
+     * @param line the open day that shows it
+     */
+    void chargeFinal(int epochDay, Day line, long nanoUsd) {
         book.beforeChange();
-        sums.rows.add(row, Sums.LIFETIME_CHARGED, nanoUsd);
-        if (nanoUsd != 0 && timeline.format() >= Format.FINAL_DAYS_PAY && book.changeableDay(epochDay) == null) {
-            later = later.plus(epochDay, nanoUsd);
-            giveBackUnspent(epochDay, -nanoUsd);
+        long ofLine = 0;
+        if (nanoUsd != 0 && timeline.format() >= Format.FINAL_DAYS_PAY) {
+            ofLine = line.addChargedEarlier(nanoUsd);
+            move(line, ofLine, 0);
+            if (book.changeableDay(epochDay) == null) {
+                billFinal(epochDay, nanoUsd);
+            }
         }
+        sums.rows.add(row, Sums.LIFETIME_CHARGED, nanoUsd - ofLine);
         book.membership.recount();
     }
 
+    private void billFinal(int epochDay, long nanoUsd) {
+        later = later.plus(epochDay, nanoUsd);
+        noteUnspent(book.day(epochDay));
+        unspent.giveBack(epochDay, -nanoUsd);
+        for (GroupBook group : book.groups()) {
+            // An order gets nothing back for a day before the campaign joined, as it may not have counted that day.
+            if (nanoUsd > 0 || group.group().id().kind() == GroupId.Kind.ADVERTISER || epochDay >= book.firstDayInOrder) {
+                group.addFinalBill(epochDay, nanoUsd);
+            }
+        }
+    }
+
     /** Takes back some of what a final day was charged. Returns false if final days were not charged that much. */
-    boolean refundFinal(int epochDay, long nanoUsd) {
+    boolean refundFinal(int epochDay, Day line, long nanoUsd) {
         long ofOpenDays = book.days.all().stream()
                 .filter(day -> !day.isFinal(timeline.oldestStampMillis()))
-                .mapToLong(Day::chargedNanoUsd)
+                .mapToLong(Day::ownChargedNanoUsd)
                 .sum();
         if (nanoUsd > 0 && nanoUsd > lifetimeChargedNanoUsd() - ofOpenDays) {
             return false;
         }
-        chargeFinal(epochDay, -nanoUsd);
+        chargeFinal(epochDay, line, -nanoUsd);
         return true;
     }
 

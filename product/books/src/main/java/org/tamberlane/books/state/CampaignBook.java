@@ -348,7 +348,7 @@ public final class CampaignBook extends Page {
                             day.totalsByExchange(),
                             day.refused(),
                             skipped,
-                            day.chargedEarlierNanoUsd);
+                            day.chargedEarlierNanoUsd());
                     records.add(history, timeline.format(), number(), ended);
                     if (skipped > 0 && Days.mayFollowLeap(day.epochDay() + 1, zone(), timeline)) {
                         skip = new Skip(day.epochDay(), day.budgetNanoUsd());
@@ -360,7 +360,7 @@ public final class CampaignBook extends Page {
                                         day.totalsByExchange(),
                                         day.refused(),
                                         0,
-                                        day.chargedEarlierNanoUsd));
+                                        day.chargedEarlierNanoUsd()));
                     } else if (timeline.format() >= Format.MONTHLY_TOTALS) {
                         addTo(months, ended);
                     }

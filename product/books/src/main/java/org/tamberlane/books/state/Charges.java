@@ -154,7 +154,7 @@ final class Charges {
 
     /**
      * Takes a further notice of a win that no open day may pay for, as its own is final or it may be a repeat. What a
-     * price adds is paid from what its final day left if that covers it all, or else written off. What it takes off a charge
+     * price adds is charged if {@link FinalDays} can pay it all, or else written off. What it takes off a charge
      * goes back to that day and the total budget.
      *
      * @param day the one that shows the difference
@@ -174,7 +174,7 @@ final class Charges {
         if (same.totals().equals(before.totals())) {
             return same;
         }
-        return book.budget.refundFinal(notice.day(), before.chargedNanoUsd() - charged)
+        return book.budget.refundFinal(notice.day(), day, before.chargedNanoUsd() - charged)
                 ? RecordedWin.of(notice, day.epochDay(), charged, before.timing())
                 : before;
     }

@@ -60,7 +60,7 @@ final class Corrections {
         boolean keeps = false;
         if (unpaid) {
             boolean surelyOnce = !state.doubtful() && known.isCompleteFor(notice);
-            LongPredicate chargeFinal = more -> surelyOnce && finalDays.charge(book, notice.day(), more);
+            LongPredicate chargeFinal = more -> surelyOnce && finalDays.charge(book, notice.day(), day, more);
             after = charges.correctUnpaid(before, notice, book, day, chargeFinal);
         } else if (totals.shows(day, before, notice)) {
             Charges.Corrected corrected = charges.correct(

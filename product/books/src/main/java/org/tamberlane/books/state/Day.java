@@ -39,7 +39,7 @@ public final class Day {
     final ExchangeTotals credits = new ExchangeTotals();
 
     /** See {@link DaySpend#chargedEarlierNanoUsd}. */
-    long chargedEarlierNanoUsd;
+    private long chargedEarlierNanoUsd;
 
     private Refused refused = Refused.NONE;
     private long doubtedNanoUsd;
@@ -189,6 +189,18 @@ public final class Day {
 
     public long chargedEarlierNanoUsd() {
         return chargedEarlierNanoUsd;
+    }
+
+    /** What its own bids' wins have been charged. */
+    long ownChargedNanoUsd() {
+        return chargedNanoUsd() - Math.max(0, chargedEarlierNanoUsd);
+    }
+
+    /** Returns how much more that takes of its budget, which gains nothing by a credit for another day. */
+    long addChargedEarlier(long nanoUsd) {
+        long before = Math.max(0, chargedEarlierNanoUsd);
+        chargedEarlierNanoUsd += nanoUsd;
+        return Math.max(0, chargedEarlierNanoUsd) - before;
     }
 
     public Refused refused() {

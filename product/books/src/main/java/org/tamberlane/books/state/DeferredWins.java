@@ -11,6 +11,7 @@ import org.tamberlane.books.wins.BidKey;
 import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -23,8 +24,25 @@ public final class DeferredWins extends Page {
     /** Any further win stays with its bidder, which offers it again. */
     private static final int MOST_WINS = 20_000;
 
-    /** @param afterRound no round up to this one knew of it */
-    private record Win(Notice notice, int epochDay, long afterRound) {
+    private static final Tag<Boolean> OF_FINAL_DAY = Tag.ofFlag(1);
+
+    /**
+     * @param days whose budgets it counts in: that of its line, and then its bid's if that is final and may pay
+     * @param afterRound no round up to this one knew of it
+     */
+    private record Win(Notice notice, List<Integer> days, long afterRound) {
+        void write(WireWriter out) {
+            out.record(notice, Notice::write).number(days.getFirst()).number(afterRound);
+            out.tagged(OF_FINAL_DAY, days.size() > 1);
+        }
+
+        static Win read(WireReader in) {
+            Notice notice = in.record(Notice::read);
+            int line = in.index();
+            long afterRound = in.amount();
+            return new Win(notice, in.tagged(OF_FINAL_DAY) ? List.of(line, notice.bid().day()) : List.of(line), afterRound);
+        }
+
         long nanoUsd() {
             return countedNanoUsd(new NoticeFields().set(notice));
         }
@@ -59,8 +77,8 @@ public final class DeferredWins extends Page {
      *
      * @param unheldNanoUsd what it would be charged from free money
      */
-    boolean defer(NoticeFields notice, CampaignBook book, int epochDay, long unheldNanoUsd) {
-        if (isConcluding(epochDay) && !book.membership.isContested(epochDay, unheldNanoUsd)) {
+    boolean defer(NoticeFields notice, CampaignBook book, List<Integer> days, long unheldNanoUsd) {
+        if (concluded != null && concluded.days.containsAll(days) && !book.membership.isContested(days, unheldNanoUsd)) {
             return false;
         }
         if (wins.size() < MOST_WINS
@@ -70,14 +88,9 @@ public final class DeferredWins extends Page {
                     .mapToLong(group -> group.rounds().newest())
                     .max()
                     .orElseThrow();
-            add(new Win(notice.notice(), epochDay, newest));
+            add(new Win(notice.notice(), days, newest));
         }
         return true;
-    }
-
-    /** Whether a round has decided the win that is on offer, for this day's budgets. */
-    boolean isConcluding(int epochDay) {
-        return concluded != null && concluded.epochDay == epochDay;
     }
 
     /** Offers the books each win that this round allowed for in all its groups. */
@@ -86,7 +99,7 @@ public final class DeferredWins extends Page {
         try {
             for (Win win : List.copyOf(wins.values())) {
                 if (win.afterRound < round
-                        && campaignOf(win).groups().stream().noneMatch(group -> group.lacksCeilingFor(win.epochDay))) {
+                        && campaignOf(win).groups().stream().noneMatch(group -> win.days.stream().anyMatch(group::lacksCeilingFor))) {
                     count(win, -win.nanoUsd());
                     wins.remove(BidKey.of(win.notice.bid()));
                     concluded = win;
@@ -100,16 +113,12 @@ public final class DeferredWins extends Page {
 
     @Override
     protected void write(WireWriter out) {
-        out.records(
-                wins.values(),
-                (item, win) -> item.record(win.notice, Notice::write)
-                        .number(win.epochDay)
-                        .number(win.afterRound));
+        out.records(wins.values(), (item, win) -> win.write(item));
     }
 
     /** @param keep false to only parse them */
     void read(WireReader in, boolean keep) {
-        List<Win> stored = in.records(item -> new Win(item.record(Notice::read), item.index(), item.amount()));
+        List<Win> stored = in.records(Win::read);
         if (keep) {
             stored.forEach(this::add);
         }
@@ -123,7 +132,7 @@ public final class DeferredWins extends Page {
     private void count(Win win, long nanoUsd) {
         beforeChange();
         totalNanoUsd += nanoUsd;
-        campaignOf(win).membership.defer(win.epochDay, nanoUsd);
+        campaignOf(win).membership.defer(win.days, nanoUsd);
     }
 
     private CampaignBook campaignOf(Win win) {

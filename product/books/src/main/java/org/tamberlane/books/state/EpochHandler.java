@@ -95,6 +95,9 @@ final class EpochHandler {
             if (timeline.format() < Format.FENCED_USERS && format >= Format.FENCED_USERS) {
                 userEdits.markAll();
             }
+            if (timeline.format() < Format.FINAL_DAYS_PAY && format >= Format.FINAL_DAYS_PAY) {
+                campaigns.groups.all().forEach(GroupBook::startKeepingOldBills);
+            }
             boolean hardensGroups = timeline.format() < Format.HARD_GROUPS && format >= Format.HARD_GROUPS;
             boolean startsCapGrowths = timeline.format() < Format.CAP_GROWTHS && format >= Format.CAP_GROWTHS;
             timeline.setFormat(format);

@@ -8,7 +8,8 @@ import org.tamberlane.escrow.wire.Format;
 
 /**
  * Pays for a win that comes after its day is final, from what that day's budgets left. The day's own line can't change, so a
- * later line shows the charge, and {@link LaterCharges} remembers whose budget has paid it.
+ * later line shows the charge, and {@link LaterCharges} remembers whose budget has paid it. No line may be charged above its
+ * budget, so the charge takes from that line's budgets too.
  */
 final class FinalDays {
     private final Timeline timeline;
@@ -19,26 +20,24 @@ final class FinalDays {
         this.history = history;
     }
 
-    /** Returns false, and charges nothing, unless the day is final and every budget over it is known to have that much left. */
-    boolean charge(CampaignBook book, int epochDay, long nanoUsd) {
-        if (!ownBudgetsCover(book, epochDay, nanoUsd) || !groupsCover(book, epochDay, nanoUsd)) {
+    /** Returns false, and charges nothing, unless the day is final and every budget over it and the line has that much left. */
+    boolean charge(CampaignBook book, int epochDay, Day line, long nanoUsd) {
+        if (!ownBudgetsCover(book, epochDay, line, nanoUsd)
+                || nanoUsd > book.budget.uncommittedNanoUsd(line)
+                || !book.groups().stream().allMatch(group -> group.hasUnspent(epochDay, nanoUsd, false))) {
             return false;
         }
-        book.budget.chargeFinal(epochDay, nanoUsd);
+        book.budget.chargeFinal(epochDay, line, nanoUsd);
         return true;
     }
 
-    boolean ownBudgetsCover(CampaignBook book, int epochDay, long nanoUsd) {
+    boolean ownBudgetsCover(CampaignBook book, int epochDay, Day line, long nanoUsd) {
         return timeline.format() >= Format.FINAL_DAYS_PAY
                 && nanoUsd > 0
                 && nanoUsd <= book.terms.totalNanoUsd() - book.budget.lifetimeCommittedNanoUsd()
+                && nanoUsd <= line.budgetNanoUsd() - line.committedNanoUsd()
                 && book.budget.later.knows(epochDay)
                 && nanoUsd <= leftAtEndNanoUsd(book, epochDay) - book.budget.later.nanoUsd(epochDay);
-    }
-
-    static boolean groupsCover(CampaignBook book, int epochDay, long nanoUsd) {
-        return nanoUsd <= book.membership.uncommittedNanoUsd(GroupBalance.LIFETIME)
-                && book.groups().stream().allMatch(group -> group.hasUnspent(epochDay, nanoUsd, false));
     }
 
     /** It is far below zero unless the campaign has had that day, and that is final and within the history. */
@@ -46,7 +45,7 @@ final class FinalDays {
         long unknown = -Day.MOST_WRITE_OFFS_NANO_USD;
         Day day = book.day(epochDay);
         if (day != null) {
-            return day.isFinal(timeline.oldestStampMillis()) ? day.budgetNanoUsd() - day.chargedNanoUsd() : unknown;
+            return day.isFinal(timeline.oldestStampMillis()) ? day.budgetNanoUsd() - day.ownChargedNanoUsd() : unknown;
         }
         FinalDay stored = book.records.recall(history, LocalDate.ofEpochDay(epochDay));
         return stored == null ? unknown : stored.budgetNanoUsd() - stored.ownChargedNanoUsd();

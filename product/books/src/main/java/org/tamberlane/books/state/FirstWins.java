@@ -54,9 +54,8 @@ final class FirstWins {
             win = charges.charge(notice, lost.contains(notice), book, day);
         } else {
             long price = RecordedWin.priceNanoUsd(notice);
-            boolean isPaid = surelyNew && finalDays.charge(book, notice.day(), price);
+            boolean isPaid = surelyNew && finalDays.charge(book, notice.day(), day, price);
             win = RecordedWin.of(notice, day.epochDay(), isPaid ? price : 0, Timing.AFTER_WINDOW);
-            day.chargedEarlierNanoUsd += win.chargedNanoUsd();
         }
         if (notice.stampMillis() < timeline.oldestStampMillis() || wasRefused || win.isCorrectable()) {
             known.put(notice, WinState.of(win, win.timing() == Timing.IN_WINDOW, !surelyNew));

@@ -2,6 +2,7 @@ package org.tamberlane.books.state;
 
 import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongRBTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.time.LocalDate;
@@ -33,6 +34,7 @@ import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -51,6 +53,7 @@ public final class GroupBook extends Page {
     private static final long HOLD_MILLIS = 10_000;
 
     private static final long NOT_HELD = Long.MAX_VALUE;
+    private static final Tag<Integer> FIRST_OLD_BILL_DAY = Tag.ofIndex(1);
 
     final int number;
     final List<CampaignBook> members = new ArrayList<>();
@@ -69,8 +72,14 @@ public final class GroupBook extends Page {
     private final EndedDates ended = new EndedDates();
     private final SortedMap<Integer, Long> shareBySpan = new TreeMap<>();
 
-    /** What the members' days were billed that have moved to the history, while others' of that date may be open. */
-    private final SortedMap<Integer, Long> finalBillByDay = new TreeMap<>();
+    /**
+     * What the members' days were billed that have moved to the history. Under a daily budget it goes as far back as the
+     * history, for the wins that come after their day is final.
+     */
+    private final SortedMap<Integer, Long> finalBillByDay = new Int2LongRBTreeMap();
+
+    /** The bills of earlier days may have been dropped before {@link Format#FINAL_DAYS_PAY}. */
+    private int firstOldBillDay;
 
     /** The prices of the {@link DeferredWins}. */
     private final Int2LongMap deferredBySpan = new Int2LongArrayMap();
@@ -193,9 +202,8 @@ public final class GroupBook extends Page {
         return Set.copyOf(deferredBySpan.keySet());
     }
 
-    void defer(int epochDay, long nanoUsd) {
-        add(deferredBySpan, epochDay, nanoUsd);
-        add(deferredBySpan, GroupBalance.LIFETIME, nanoUsd);
+    void defer(int span, long nanoUsd) {
+        add(deferredBySpan, span, nanoUsd);
         sumBySpan.forEach(this::copyTo);
     }
 
@@ -216,7 +224,7 @@ public final class GroupBook extends Page {
         return ceilings == null
                 || (!ceilings.own().containsKey(epochDay)
                         && budgetNanoUsd(epochDay) != UNLIMITED
-                        && epochDay > today() - KEPT_DAYS);
+                        && hasLineFor(epochDay));
     }
 
     void setCeilings(GroupCommand.@Nullable Ceilings ofRound) {
@@ -226,7 +234,25 @@ public final class GroupBook extends Page {
     /** Whether a past day is known to have left this much of the share. */
     boolean hasUnspent(int epochDay, long nanoUsd, boolean countsWriteOffs) {
         return budgetNanoUsd(epochDay) == UNLIMITED
-                || (epochDay >= today() - KEPT_DAYS && nanoUsd <= leftNanoUsd(epochDay, countsWriteOffs));
+                || (knowsBillOf(epochDay) && nanoUsd <= leftNanoUsd(epochDay, countsWriteOffs));
+    }
+
+    private boolean knowsBillOf(int span) {
+        int today = today();
+        return span >= today - KEPT_DAYS
+                || (timeline.format() >= Format.FINAL_DAYS_PAY
+                        && budgetNanoUsd(span) != UNLIMITED
+                        && span >= Math.max(firstOldBillDay, today - timeline.settings().historyDays()));
+    }
+
+    private boolean hasLineFor(int span) {
+        return span > today() - KEPT_DAYS || timeline.format() >= Format.FINAL_DAYS_PAY;
+    }
+
+    /** At the upgrade to {@link Format#FINAL_DAYS_PAY}. */
+    void startKeepingOldBills() {
+        beforeChange();
+        firstOldBillDay = Math.max(0, today() - KEPT_DAYS);
     }
 
     /** Whether a round could be due, which is far cheaper to tell than the {@link #balance}. */
@@ -239,17 +265,17 @@ public final class GroupBook extends Page {
         return balance(List.of());
     }
 
-    /** With lines for these spans too, as far as every shard still knows their bills. Another may limit one that this does not. */
+    /** With lines for these spans too. Another shard may limit one that this does not. A day whose bill is forgotten has no money. */
     public GroupBalance balance(Collection<Integer> moreSpans) {
         int today = today();
         List<Line> lines = Stream.concat(
                         Stream.of(today - 1, today, today + 1, GroupBalance.LIFETIME), moreSpans.stream())
                 .distinct()
-                .filter(span -> span > today - KEPT_DAYS)
+                .filter(this::hasLineFor)
                 .filter(span -> budgetNanoUsd(span) != UNLIMITED || moreSpans.contains(span))
                 .map(span -> new Line(
                         span,
-                        budgetNanoUsd(span),
+                        knowsBillOf(span) ? budgetNanoUsd(span) : 0,
                         budgetNanoUsd(span) == UNLIMITED ? 0 : shareNanoUsd(span),
                         takenNanoUsd(span, true),
                         committedNanoUsd(span),
@@ -476,6 +502,7 @@ public final class GroupBook extends Page {
         storedAmounts().forEach(amounts -> Amounts.writeBySpan(out, amounts));
         out.number(soundFromVersion).number(heldFromMillis).number(heldUntilMillis);
         ended.write(out);
+        out.tagged(FIRST_OLD_BILL_DAY, firstOldBillDay);
     }
 
     static GroupBook read(WireReader in, int number, Timeline timeline, Zones zones) {
@@ -491,6 +518,7 @@ public final class GroupBook extends Page {
         if (in.more()) {
             book.ended.read(in);
         }
+        book.firstOldBillDay = in.tagged(FIRST_OLD_BILL_DAY);
         return book;
     }
 
@@ -601,15 +629,20 @@ public final class GroupBook extends Page {
             today = (int)
                     Math.min(today, zone().dateAt(timeline.reachedWallMillis()).toEpochDay());
         }
-        for (SortedMap<Integer, Long> amounts : List.of(shareBySpan, finalBillByDay)) {
-            amounts.headMap(today - KEPT_DAYS).keySet().removeIf(day -> !isInUse(day));
-        }
-        Integer oldest =
-                dailyBudgetFrom.floorKey(today - KEPT_DAYS - timeline.settings().historyDays());
+        int firstRecent = today - KEPT_DAYS;
+        int firstOfHistory = firstRecent - timeline.settings().historyDays();
+        boolean keepsOldBills = timeline.format() >= Format.FINAL_DAYS_PAY && !dailyBudgetFrom.isEmpty();
+        forgetBefore(firstRecent, shareBySpan);
+        forgetBefore(keepsOldBills ? firstOfHistory : firstRecent, finalBillByDay);
+        Integer oldest = dailyBudgetFrom.floorKey(firstOfHistory);
         if (oldest != null) {
             dailyBudgetFrom.headMap(oldest).clear();
         }
         sumBySpan.forEach(this::copyTo);
+    }
+
+    private void forgetBefore(int epochDay, SortedMap<Integer, Long> amounts) {
+        amounts.headMap(epochDay).keySet().removeIf(day -> !isInUse(day));
     }
 
     private long startMillis() {

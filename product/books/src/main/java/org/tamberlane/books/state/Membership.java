@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
+import java.util.stream.Stream;
 import org.tamberlane.books.command.GroupBalance;
 
 /**
@@ -15,7 +16,7 @@ final class Membership {
     private final CampaignBook book;
     private final Int2ObjectMap<Counted> countedBySpan = new Int2ObjectArrayMap<>();
 
-    private final Int2LongMap deferredByDay = new Int2LongArrayMap();
+    private final Int2LongMap deferredBySpan = new Int2LongArrayMap();
 
     /** Its order and its advertiser, as far as they have records. */
     List<GroupBook> groups = List.of();
@@ -49,15 +50,17 @@ final class Membership {
         for (int span : countedBySpan.keySet().toIntArray()) {
             withdraw(span);
         }
-        all.stream().filter(group -> !groups.contains(group)).forEach(group -> deferredByDay.forEach(group::defer));
+        all.stream().filter(group -> !groups.contains(group)).forEach(group -> deferredBySpan.forEach(group::defer));
         groups = all;
         recount();
     }
 
     /** Counts the price of one of the {@link DeferredWins}, or takes it back. */
-    void defer(int epochDay, long nanoUsd) {
-        GroupBook.add(deferredByDay, epochDay, nanoUsd);
-        groups.forEach(group -> group.defer(epochDay, nanoUsd));
+    void defer(List<Integer> days, long nanoUsd) {
+        for (int span : withLifetime(days)) {
+            GroupBook.add(deferredBySpan, span, nanoUsd);
+            groups.forEach(group -> group.defer(span, nanoUsd));
+        }
     }
 
     /** Whether the other shards already allow for this much more, be it charged or written off. */
@@ -71,11 +74,14 @@ final class Membership {
     }
 
     /** Whether its groups have the money for a deferred win, but the round has offered it to another shard's first. */
-    boolean isContested(int epochDay, long nanoUsd) {
-        return nanoUsd > Math.min(uncommittedNanoUsd(epochDay), uncommittedNanoUsd(GroupBalance.LIFETIME))
-                && groups.stream()
-                        .allMatch(group ->
-                                group.mayCover(epochDay, nanoUsd) && group.mayCover(GroupBalance.LIFETIME, nanoUsd));
+    boolean isContested(List<Integer> days, long nanoUsd) {
+        List<Integer> spans = withLifetime(days);
+        return spans.stream().anyMatch(span -> nanoUsd > uncommittedNanoUsd(span))
+                && groups.stream().allMatch(group -> spans.stream().allMatch(span -> group.mayCover(span, nanoUsd)));
+    }
+
+    private static List<Integer> withLifetime(List<Integer> days) {
+        return Stream.concat(days.stream(), Stream.of(GroupBalance.LIFETIME)).toList();
     }
 
     /** Must follow each change of what the campaign has charged, held or written off. */

@@ -1,5 +1,6 @@
 package org.tamberlane.books.state;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Finding;
 import org.tamberlane.books.history.History;
@@ -126,33 +127,23 @@ final class Outcomes {
 
     /** Whether the notice has joined the {@link DeferredWins}, as it would add to a bill that the other shards don't allow for. */
     private boolean defers(NoticeFields notice, CampaignBook book, @Nullable Day ofBid, boolean isRefused) {
-        int epochDay = (ofBid == null ? book.today() : ofBid).epochDay();
-        if (ofBid == null && !isRefused && !campaigns.groups.deferred().isConcluding(epochDay)) {
-            // Its final day pays if it can, perhaps with other shards' shares. Only what is left over counts today.
-            long price = Math.min(unheldNanoUsd(notice, null, false), RecordedWin.priceNanoUsd(notice));
-            if (finalDays.ownBudgetsCover(book, notice.day(), price)) {
-                if (defersOn(notice.day(), notice, book, null, false)) {
-                    return true;
-                }
-                if (notice.kind() != Notice.Kind.UNPRICED_WIN && FinalDays.groupsCover(book, notice.day(), price)) {
-                    return false;
-                }
-            }
-        }
-        return defersOn(epochDay, notice, book, ofBid, isRefused);
-    }
-
-    private boolean defersOn(
-            int epochDay, NoticeFields notice, CampaignBook book, @Nullable Day ofBid, boolean isRefused) {
-        if (book.membership.sharesCover(epochDay, DeferredWins.countedNanoUsd(notice))) {
+        Day line = ofBid == null ? book.today() : ofBid;
+        boolean finalDayMayPay = ofBid == null
+                && !isRefused
+                && finalDays.ownBudgetsCover(
+                        book,
+                        notice.day(),
+                        line,
+                        Math.min(unheldNanoUsd(notice, null, false), RecordedWin.priceNanoUsd(notice)));
+        long counted = DeferredWins.countedNanoUsd(notice);
+        if (book.membership.sharesCover(line.epochDay(), counted)
+                && (!finalDayMayPay || book.membership.sharesCover(notice.day(), counted))) {
             return false;
         }
         long unheld = unheldNanoUsd(notice, ofBid, isRefused);
+        List<Integer> days = finalDayMayPay ? List.of(line.epochDay(), notice.day()) : List.of(line.epochDay());
         return unheld > 0
-                && campaigns
-                        .groups
-                        .deferred()
-                        .defer(notice, book, epochDay, Math.min(unheld, RecordedWin.priceNanoUsd(notice)));
+                && campaigns.groups.deferred().defer(notice, book, days, Math.min(unheld, RecordedWin.priceNanoUsd(notice)));
     }
 
     /** What a notice adds to the bill that no held money pays for. */

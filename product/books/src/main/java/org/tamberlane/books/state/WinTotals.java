@@ -96,7 +96,6 @@ final class WinTotals {
         Totals more = change;
         if (unpaid) {
             more = change.newWriteOffs().plus(new Totals(Math.max(0, change.chargedNanoUsd()), 0, 0, 0, 0, 0));
-            day.chargedEarlierNanoUsd += timeline.format() >= Format.FINAL_DAYS_PAY ? change.chargedNanoUsd() : 0;
         }
         String exchange = countedUnder(notice, day);
         if (!more.equals(change)) {
