@@ -4,7 +4,7 @@ import org.tamberlane.escrow.wire.WireReader;
 
 /** Steps through {@link PackedNotices}, and makes no garbage for a notice. Its texts are valid until the next step. */
 public final class NoticeCursor extends NoticeFields {
-    private final NoticeRun run = new NoticeRun(true);
+    private final NoticeRun run = new NoticeRun();
     private WireReader in = new WireReader(new byte[0]);
     private int left;
 

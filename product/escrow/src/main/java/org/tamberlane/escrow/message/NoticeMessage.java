@@ -30,7 +30,7 @@ public sealed interface NoticeMessage extends Message {
 
         @Override
         public void write(WireWriter out, int format) {
-            notices.write(out.number(batch), format);
+            notices.write(out.number(batch));
         }
 
         static Notices read(WireReader in, int shard, int format) {

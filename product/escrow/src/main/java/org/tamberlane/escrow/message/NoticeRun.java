@@ -5,7 +5,6 @@ import static org.tamberlane.escrow.message.NoticeFields.NUMBERS;
 import static org.tamberlane.escrow.message.NoticeFields.OTHER_COST;
 
 import java.util.Arrays;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.MalformedException;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -42,9 +41,8 @@ public final class NoticeRun {
 
     private boolean restarts;
 
-    /** It writes each bid's source only if asked to, since a reader older than {@link Format#SOURCES} would refuse it. */
-    public NoticeRun(boolean withSources) {
-        this(withSources ? 0 : 1 << NoticeFields.SOURCE);
+    public NoticeRun() {
+        this(0);
     }
 
     private NoticeRun(int omitted) {
@@ -59,7 +57,7 @@ public final class NoticeRun {
                 | 1 << NoticeFields.FORWARDED);
     }
 
-    /** Makes the next notice that is written the first of a run, for a reader of {@link Format#JOINED_RUNS}. */
+    /** Makes the next notice that is written the first of a run. */
     public void restart() {
         forget(written);
         restarts = true;

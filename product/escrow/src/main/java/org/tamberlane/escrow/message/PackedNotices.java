@@ -22,7 +22,7 @@ public final class PackedNotices extends AbstractList<Notice> {
     /** Packs notices as they come, and can then start again. */
     public static final class Packer {
         private final WireWriter out = new WireWriter();
-        private final NoticeRun run = new NoticeRun(true);
+        private final NoticeRun run = new NoticeRun();
         private Summary summary = new Summary();
 
         public void add(NoticeFields notice) {
@@ -50,7 +50,7 @@ public final class PackedNotices extends AbstractList<Notice> {
         int losses;
         long textBytes;
         boolean textsFit = true;
-        int leastFormat = Format.RECORDS;
+        int leastFormat = Format.JOINED_RUNS;
         long oldestStampMillis = Long.MAX_VALUE;
 
         // Of the first notice.
@@ -138,12 +138,8 @@ public final class PackedNotices extends AbstractList<Notice> {
         return new PackedNotices(restarting(in.since(start)), summary);
     }
 
-    public WireWriter write(WireWriter out, int format) {
-        if (format >= Format.JOINED_RUNS) {
-            return out.number(size()).raw(bytes, 0, bytes.length);
-        }
-        NoticeRun run = new NoticeRun(false);
-        return format >= Format.PACKED_MESSAGES ? out.list(unpack(), run::write) : out.records(unpack(), Notice::write);
+    public WireWriter write(WireWriter out) {
+        return out.number(size()).raw(bytes, 0, bytes.length);
     }
 
     public NoticeCursor cursor() {

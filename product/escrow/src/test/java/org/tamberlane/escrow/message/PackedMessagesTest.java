@@ -17,6 +17,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.MalformedException;
+import org.tamberlane.escrow.wire.WireWriter;
 
 class PackedMessagesTest {
     private static final String A_UUID = "0f8fad5b-d9cb-469f-a165-70867728950e";
@@ -65,16 +66,9 @@ class PackedMessagesTest {
     }
 
     @Example
-    void aReaderOfFormatThreeGetsRecords() {
-        List<Message> drawn = drawMessages(new Random(1));
-        assertThat(Wire.encode(drawn.getFirst(), Format.RECORDS))
-                .as("notices with fields that it would drop")
+    void noticesSayThatTheyHaveFieldsWhichTheReaderWouldDrop() {
+        assertThat(Wire.encode(drawMessages(new Random(1)).getFirst(), Format.OLDEST_LIVE))
                 .startsWith(Format.STATED_PRICES);
-        for (Message message :
-                List.of(new NoticeMessage.Notices(0, 1, List.of(usual(new Random(1), true))), drawn.getLast())) {
-            assertThat(Wire.encode(message, Format.RECORDS)).startsWith(Format.RECORDS);
-            assertThat(Wire.encode(message, Format.PACKED_MESSAGES)).startsWith(Format.PACKED_MESSAGES);
-        }
     }
 
     @Example
@@ -92,7 +86,7 @@ class PackedMessagesTest {
             var batch = new NoticeMessage.Notices(
                     0, 1, Stream.generate(() -> usual(random, wins)).limit(100).toList());
 
-            assertThat(packed(batch).length).isLessThan(Wire.encode(batch).length * 2 / 5);
+            assertThat(packed(batch).length).isLessThan(new WireWriter().records(batch.notices(), Notice::write).size() * 2 / 5);
         }
     }
 

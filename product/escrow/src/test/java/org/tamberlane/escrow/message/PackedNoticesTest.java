@@ -10,16 +10,17 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.notice.WinSums;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
 
 class PackedNoticesTest {
     private static final List<String> PIECES = List.of("a", "b", "é", "è", "€", "😀", "😁", "x".repeat(60));
 
     private final SplittableRandom random = new SplittableRandom(1);
 
-    /** As a broker does, whose bidders may write any format. */
+    /** As a broker does, whose bidders' spools may hold any format. */
     @ParameterizedTest
     @ValueSource(ints = {Format.RECORDS, Format.PACKED_MESSAGES, Format.JOINED_RUNS})
     void batchesThatAreJoinedReadAsTheirNoticesInOrder(int format) {
@@ -76,7 +77,13 @@ class PackedNoticesTest {
     }
 
     private static PackedNotices carry(List<Notice> notices, int format) {
-        return ((Notices) Wire.decode(Wire.encode(new Notices(0, 1, notices), format))).notices();
+        var out = new WireWriter();
+        switch (format) {
+            case Format.RECORDS -> out.records(notices, Notice::write);
+            case Format.PACKED_MESSAGES -> out.list(notices, new NoticeRun()::write);
+            default -> PackedNotices.of(notices).write(out);
+        }
+        return PackedNotices.read(new WireReader(out.toBytes()), format);
     }
 
     private static boolean isLoss(Notice notice) {
