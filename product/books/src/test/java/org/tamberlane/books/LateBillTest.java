@@ -92,6 +92,28 @@ class LateBillTest {
         assertThat(story.book().budget().grantableNanoUsd()).isEqualTo(2 * DOLLAR);
     }
 
+    /** The first zero may come under the older rules, which count it twice until its window ends. */
+    @ParameterizedTest
+    @CsvSource({"9, 2, 3", "8, 1, 2"})
+    void aZeroCountsForItsWholeBidOnceUntilItIsCorrected(int formatOfFirst, long atFirst, long corrected) {
+        story = new Story(5, formatOfFirst);
+        Story.Holder holder = story.holder().want(3);
+        List<Bid> bids = List.of(holder.bid(), holder.bid(), holder.bid());
+        for (Bid bid : bids) {
+            story.notify(new Notice(Notice.Kind.UNPRICED_WIN, bid, 0, 0));
+            story.upgrade();
+            story.restart();
+        }
+        assertThat(story.book().budget().grantableNanoUsd()).isEqualTo(atFirst * DOLLAR);
+
+        story.win(bids.get(1), 0.5);
+        story.win(bids.get(2), 0.5);
+        assertThat(story.book().budget().grantableNanoUsd()).isEqualTo(corrected * DOLLAR);
+
+        story.pass(400_000);
+        assertThat(story.book().budget().grantableNanoUsd()).isEqualTo(3 * DOLLAR);
+    }
+
     @Test
     void aDoubtedPriceCorrectsAMissingOneAndABelievableOneEndsTheDoubt() {
         Bid bid = story.holder().want(1).bid();

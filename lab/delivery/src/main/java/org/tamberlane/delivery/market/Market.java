@@ -223,7 +223,7 @@ public final class Market {
             line.bidsByRegion[bidder.region()]++;
             line.bidsByLease[(int) (bid.brokerLease() % line.bidsByLease.length)]++;
             if (slowMillis > 0 && line.zeroFirst) {
-                notifyAfter(noticeMillis, bidder, new Notice(Notice.Kind.WIN_WITHOUT_MULTIPLIER, bid, 0, 0));
+                notifyAfter(noticeMillis, bidder, new Notice(Notice.Kind.UNPRICED_WIN, bid, 0, 0));
             }
             if (wins) {
                 notifyAfter(winMillis, bidder, new Notice(Notice.Kind.WIN, bid, paid, 0));

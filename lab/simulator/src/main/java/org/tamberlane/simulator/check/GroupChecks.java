@@ -459,7 +459,7 @@ public final class GroupChecks implements Observer {
     }
 
     private static long countedTwice(Day day) {
-        return Math.min(day.doubtedNanoUsd(), day.heldNanoUsd());
+        return Math.min(day.unheldDoubtedNanoUsd(), day.heldNanoUsd());
     }
 
     private static Sums sum(List<String> campaigns, int span, Function<Span, Sums> money) {

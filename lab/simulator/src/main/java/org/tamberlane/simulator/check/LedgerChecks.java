@@ -40,13 +40,17 @@ final class LedgerChecks {
             }
             checkNoRise(campaign, day.ledgerCommittedNanoUsd, booked.committedNanoUsd(), day.budget);
             if (booked.heldNanoUsd() > day.ledgerHeldNanoUsd + day.newlyRefundedNanoUsd) {
-                checkGrant(campaign, booked.committedNanoUsd() + day.lateWriteOffsNanoUsd, day.budget);
+                checkGrant(campaign, booked.committedNanoUsd() + day.lateWriteOffsNanoUsd - heldInDoubt(booked), day.budget);
             }
             day.ledgerHeldNanoUsd = booked.heldNanoUsd();
             day.ledgerCommittedNanoUsd = booked.committedNanoUsd();
             day.newlyChargedNanoUsd = 0;
             refunded += day.newlyRefundedNanoUsd;
             day.newlyRefundedNanoUsd = 0;
+            long ofOpenBids = day.atRiskNanoUsdByLease.values().stream().reduce(0L, Long::sum);
+            if (heldInDoubt(booked) > Math.max(0, booked.heldNanoUsd() - ofOpenBids)) {
+                throw new Violation("%s counts %d of its unpriced wins as held, and holds less for them", campaign.id, heldInDoubt(booked));
+            }
             day.wasFinal |= booked.isFinal(books.state().timeline().oldestStampMillis());
             checkCovered(campaign, booked.epochDay(), books);
         }
@@ -58,6 +62,7 @@ final class LedgerChecks {
             long writeOffs = campaign.days.values().stream()
                     .mapToLong(day -> day.lateWriteOffsNanoUsd)
                     .sum();
+            writeOffs -= book.recentDays().stream().mapToLong(LedgerChecks::heldInDoubt).sum();
             checkGrant(campaign, book.budget().lifetimeCommittedNanoUsd() + writeOffs, campaign.total);
         }
         campaign.ledgerHeldNanoUsd = held;
@@ -97,6 +102,11 @@ final class LedgerChecks {
             throw new Violation(
                     "%s has bids of %d open, but the ledger holds %d", campaign.id, day.atRiskNanoUsd, held);
         }
+    }
+
+    /** What the model counts among the write-offs, and the books among the held money. */
+    private static long heldInDoubt(Day booked) {
+        return booked.doubtedNanoUsd() - booked.unheldDoubtedNanoUsd();
     }
 
     private static void checkGrant(CampaignModel campaign, long withWriteOffsNanoUsd, Limit limit) {

@@ -113,7 +113,7 @@ final class Exchange implements Observer {
             boolean multiplied = bid.quantityMillionths() != ONE_IMPRESSION;
             if (dice.chance(zeroRate)) {
                 world.scheduler()
-                        .after(delayMillis(windowMillis), new Delivery(Notice.Kind.WIN_WITHOUT_MULTIPLIER, bid, 0));
+                        .after(delayMillis(windowMillis), new Delivery(zeroKind(bid), bid, 0));
             }
             long unpricedNotices = cost;
             do {
@@ -139,6 +139,11 @@ final class Exchange implements Observer {
                                 () -> dice.pick(world.bidders()).take(notice, _ -> {}));
             } while (dice.chance(repeatRate));
         }
+    }
+
+    /** A bidder of 0.3.0-beta.3 believes some zeros. */
+    private static Notice.Kind zeroKind(Bid bid) {
+        return bid.number() % 2 == 0 ? Notice.Kind.UNPRICED_WIN : Notice.Kind.WIN_WITHOUT_MULTIPLIER;
     }
 
     private void billLate(Bid bid, long windowMillis) {

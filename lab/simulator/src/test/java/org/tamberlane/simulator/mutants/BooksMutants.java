@@ -66,6 +66,9 @@ final class BooksMutants {
                 new Mutant(
                         "the money that a win keeps returns after its window", new Edit(TIME, "kept.closeDue();", "")),
                 new Mutant(
+                        "an unpriced win counts for its bid after its window too",
+                        new Edit("books/state/KeptMoney", "dropDoubted(period);", "")),
+                new Mutant(
                         "a late price is written off as late, and counts",
                         new Edit(
                                 CHARGES,

@@ -73,7 +73,7 @@ final class Charges {
                             win.mayBeRepriced() ? notice.reservedNanoUsd() : price);
             if (win.mayBeRepriced() && timeline.format() >= Format.KEPT_FOR_CORRECTIONS) {
                 resolve(account, notice, notice.reservedNanoUsd());
-                kept.keep(notice, notice.reservedNanoUsd() - price);
+                kept.keep(notice, win, notice.reservedNanoUsd() - price);
             } else {
                 resolve(account, notice, price);
             }
@@ -113,7 +113,7 @@ final class Charges {
         // The day is first charged all that the win may have, and then gets back what it does not need.
         long paid = before.chargedNanoUsd();
         if (keeps && isInTime(notice)) {
-            paid += kept.charge(notice, notice.reservedNanoUsd() - paid);
+            paid += kept.charge(notice, before, notice.reservedNanoUsd() - paid);
         } else if (price > paid
                 && ofItsDay
                 && before.timing() == Timing.AFTER_WINDOW
@@ -145,7 +145,7 @@ final class Charges {
                 reprices ? notice.kind() : before.basis(),
                 reprices ? Stated.by(notice) : before.stated());
         if (keeps && after.mayBeRepriced()) {
-            kept.keep(notice, paid - after.chargedNanoUsd());
+            kept.keep(notice, after, paid - after.chargedNanoUsd());
         } else {
             book.budget.move(day, after.chargedNanoUsd() - paid, 0);
         }

@@ -25,6 +25,7 @@ public final class Day {
     static final long MOST_WRITE_OFFS_NANO_USD = 2_000_000_000_000_000_000L;
 
     private static final Tag<Long> CHARGED_EARLIER = Tag.ofLong(1);
+    private static final Tag<Long> KEPT_DOUBTED = Tag.ofLong(2);
 
     private final int epochDay;
     private final long startMillis;
@@ -43,6 +44,9 @@ public final class Day {
 
     private Refused refused = Refused.NONE;
     private long doubtedNanoUsd;
+
+    /** The part of that which is also held, as {@link KeptMoney}. It must not count twice. */
+    private long keptDoubtedNanoUsd;
 
     /** Null unless a restore has written off some of its wins. */
     @Nullable
@@ -281,6 +285,16 @@ public final class Day {
         sumLateWriteOffs();
     }
 
+    void addKeptDoubted(long nanoUsd) {
+        keptDoubtedNanoUsd += nanoUsd;
+        sumLateWriteOffs();
+    }
+
+    /** What its unpriced wins count for beyond their price and the money that is held for them. */
+    public long unheldDoubtedNanoUsd() {
+        return Math.max(0, doubtedNanoUsd - keptDoubtedNanoUsd);
+    }
+
     private static long boundedSum(long nanoUsd, long moreNanoUsd) {
         long most = MOST_WRITE_OFFS_NANO_USD;
         return Math.clamp(nanoUsd + Math.clamp(moreNanoUsd, -most, most), -most, most);
@@ -294,7 +308,7 @@ public final class Day {
     /** Must follow each change of what its totals show as written off for want of money. */
     void sumLateWriteOffs() {
         Totals all = totals.toMap().values().stream().reduce(Totals.NONE, Totals::plus);
-        BigInteger late = all.uncoveredNanoUsd().add(BigInteger.valueOf(refused.nanoUsd() + doubtedNanoUsd));
+        BigInteger late = all.uncoveredNanoUsd().add(BigInteger.valueOf(refused.nanoUsd() + unheldDoubtedNanoUsd()));
         if (unsettled != null && all.restoreNanoUsd().signum() == 0) {
             unsettled = unsettled.oncePaid();
         }
@@ -322,6 +336,7 @@ public final class Day {
         out.number(0).number(0).optional(unsettled, (item, each) -> each.write(item));
         out.number(lastLongStampMillis).number(keptLongNanoUsd).number(doubtedNanoUsd);
         out.tagged(CHARGED_EARLIER, chargedEarlierNanoUsd);
+        out.tagged(KEPT_DOUBTED, keptDoubtedNanoUsd);
     }
 
     static Day read(WireReader in, Sums sums) {
@@ -359,6 +374,7 @@ public final class Day {
             day.addDoubted(in.more() ? in.amount() : 0);
         }
         day.chargedEarlierNanoUsd = in.tagged(CHARGED_EARLIER);
+        day.addKeptDoubted(in.tagged(KEPT_DOUBTED));
         return day;
     }
 }

@@ -9,13 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.SnapshotReader;
+import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -28,9 +32,24 @@ final class KeptMoney {
     /** Stands for all the periods that have closed. */
     private static final long CLOSED = -1;
 
+    private static final Tag<List<Map.Entry<CampaignDay, Long>>> DOUBTED = Tag.ofList(
+            1,
+            (out, each) -> out.number(each.getKey().campaign).number(each.getKey().day).number(each.getValue()),
+            in -> Map.entry(new CampaignDay(in.index(), in.index()), in.amount()));
+
     private record Owner(AccountId account, int day) {
         Owner(NoticeFields notice) {
             this(new AccountId(notice.brokerLease(), notice.campaign(), notice.generation()), notice.day());
+        }
+    }
+
+    private record CampaignDay(int campaign, int day) implements Comparable<CampaignDay> {
+        private static final Comparator<CampaignDay> ORDER =
+                Comparator.comparingInt(CampaignDay::campaign).thenComparingInt(CampaignDay::day);
+
+        @Override
+        public int compareTo(CampaignDay other) {
+            return ORDER.compare(this, other);
         }
     }
 
@@ -49,6 +68,9 @@ final class KeptMoney {
     private static final class Period extends Page {
         final long number;
         private final Map<Group, Int2LongOpenHashMap> nanoUsdByCampaign = new HashMap<>();
+
+        /** The part that is for unpriced wins, whose days count the same money as doubted. */
+        final SortedMap<CampaignDay, Long> doubted = new TreeMap<>();
 
         Period(long number) {
             this.number = number;
@@ -78,6 +100,11 @@ final class KeptMoney {
             }
         }
 
+        void addDoubted(CampaignDay day, long nanoUsd) {
+            beforeChange();
+            doubted.merge(day, nanoUsd, (before, more) -> before + more == 0 ? null : before + more);
+        }
+
         /** In an order that depends only on the content. The action may change its own owner's amount. */
         void forEach(ObjLongConsumer<Owner> action) {
             for (Group group :
@@ -104,6 +131,7 @@ final class KeptMoney {
                 out.number(account.brokerLease()).number(account.campaign()).number(account.generation());
                 out.number(owner.day).number(nanoUsd);
             });
+            out.tagged(DOUBTED, List.copyOf(doubted.entrySet()));
         }
     }
 
@@ -119,23 +147,29 @@ final class KeptMoney {
     }
 
     /** Turns money that the bid's day has been charged into held money. */
-    void keep(NoticeFields notice, long nanoUsd) {
+    void keep(NoticeFields notice, RecordedWin win, long nanoUsd) {
         var owner = new Owner(notice);
         Period period = periodOf(notice);
         move(owner, -nanoUsd, nanoUsd);
         period.add(owner, nanoUsd);
         if (period.number == CLOSED) {
             lapse(period, owner);
+        } else if (win.unpriced() && timeline.format() >= Format.DOUBTED_ONCE) {
+            addDoubted(period, new CampaignDay(notice.campaign(), notice.day()), nanoUsd);
         }
     }
 
     /** Charges the bid's day with up to this much of what was kept, and returns how much that was. */
-    long charge(NoticeFields notice, long mostNanoUsd) {
+    long charge(NoticeFields notice, RecordedWin win, long mostNanoUsd) {
         var owner = new Owner(notice);
         Period period = periodOf(notice);
         long nanoUsd = Math.clamp(mostNanoUsd, 0, period.get(owner));
         move(owner, nanoUsd, -nanoUsd);
         period.add(owner, -nanoUsd);
+        if (win.unpriced()) {
+            var day = new CampaignDay(notice.campaign(), notice.day());
+            addDoubted(period, day, -Math.min(nanoUsd, period.doubted.getOrDefault(day, 0L)));
+        }
         return nanoUsd;
     }
 
@@ -148,6 +182,7 @@ final class KeptMoney {
         for (Period period : List.copyOf(periods.tailMap(CLOSED, false).values())) {
             if (!timeline.isOpen(period.number)) {
                 periods.remove(period.number);
+                dropDoubted(period);
                 period.forEach((owner, nanoUsd) ->
                         periodOf(owner.account.generation(), period.number).add(owner, nanoUsd));
             }
@@ -160,6 +195,7 @@ final class KeptMoney {
     }
 
     void releaseAll() {
+        periods.values().forEach(this::dropDoubted);
         periods.values().forEach(period -> period.forEach((owner, nanoUsd) -> move(owner, 0, -nanoUsd)));
         periods.clear();
     }
@@ -177,6 +213,21 @@ final class KeptMoney {
             for (int owners = in.index(); owners > 0; owners--) {
                 period.add(new Owner(new AccountId(in.amount(), in.index(), in.index()), in.index()), in.amount());
             }
+            in.tagged(DOUBTED).forEach(each -> period.doubted.put(each.getKey(), each.getValue()));
+        }
+    }
+
+    private void dropDoubted(Period period) {
+        new TreeMap<>(period.doubted).forEach((day, nanoUsd) -> addDoubted(period, day, -nanoUsd));
+    }
+
+    private void addDoubted(Period period, CampaignDay day, long nanoUsd) {
+        if (nanoUsd != 0) {
+            period.addDoubted(day, nanoUsd);
+            CampaignBook book = Objects.requireNonNull(campaigns.get(day.campaign));
+            book.beforeChange();
+            book.openDay(day.day).addKeptDoubted(nanoUsd);
+            book.budget.copyToSums();
         }
     }
 

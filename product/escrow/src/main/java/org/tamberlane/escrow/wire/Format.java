@@ -262,6 +262,9 @@ public final class Format {
     /** What a final day left of its budgets pays for its wins that come later. */
     public static final int FINAL_DAYS_PAY = 9;
 
+    /** An unpriced win counts for its bid once, where its kept money and its doubt both counted until its window ended. */
+    public static final int DOUBTED_ONCE = 9;
+
     /** A period's second closing waits for a silent broker, as its first does. */
     public static final int SECOND_GRACE = 9;
 
