@@ -13,15 +13,42 @@
 | Take the money from `UnspentBudgets`, as refused wins do | Our first plan. It knows only seven days. It also deducts write-offs and doubted prices, which a late win of an open day ignores. So a zero that had counted for its whole bid could not have been charged its own real price. |
 | **Read what the day left from its own record, and keep only what has been charged to it since** | Chosen. It reaches as far back as the history. Nearly every campaign stores nothing for it. |
 
-Today's line has the charge in `charged`, so the win log still sums to the spend and an invoice needs no new rule. The new column `charged_earlier` says how much of that is outside today's budget, and `limit` leaves it out. A price that comes after its day is final is paid in the same way. That case became common when [late repeats](refused-wins.md) began to be taken.
+Today's line has the charge in `charged`, so the win log still sums to the spend and an invoice needs no new rule. The new column `charged_earlier` says how much of it is for final days. A price that comes after its day is final is paid in the same way. That case became common when [late repeats](refused-wins.md) began to be taken.
 
-**Groups.** A shard may have none of that day's share while another has plenty. So such a win is deferred against its own day first, and a round gathers what all shards left. If that is too little, it is deferred a second time, against today, where its write-off will count. A win that is concluded for today skips the first step, or the two would alternate for ever.
-
-**Left open.** A group keeps its days' shares and bills for seven days. A win under a group's daily budget that is older than that is still written off. Its room would have to be summed from every member's history in every shard, which no single entry of the log can do.
+At first the charge stood outside today's budget, and groups paid only for a week. [Both have changed](#tried-by-another).
 
 **Cost.** Each such win reads up to a dozen records of the history while the books wait. We did not time it.
 
 **Tests.** `FinalDaysTest`. The simulator requires the charge whenever its model of the day has room, and forbids one beyond that. The audit counts these charges against the day of the bid.
+
+## Tried by another
+
+A model that had not written the fix judged it as a program would that knows only the last release's manual. It found two faults.
+
+**A line could be charged above its budget and its limit.** With a budget of $3, $2 of yesterday's wins left today all its money, so the line could end at $5. Every checker that we have reads that as an overspend, and each had been taught to subtract the new column. A user's checker had not. The upgrade step that said so was a weaker promise, since the budgets are audited by `charged`.
+
+Four things are wanted: no final line changes, the win log sums to the lines, no line passes its budget, and the win is charged. While the current day is spent, no line that exists can give all four.
+
+| Option | Verdict |
+|---|---|
+| Keep the charge outside today's budget | No. It breaks the first promise that anyone checks. |
+| Raise that line's `budget` or `limit` by it | No. `budget` is what was asked for, and the manual says never to audit by `limit`. |
+| A second line for the final day | No. A program that sums a day's lines would see a final day change. |
+| Answer 503 until a day has room | No. A campaign that has ended never has, and the spool would offer the win for ever. |
+| Write it off, and charge it by a correction on the first day with room | It would give all four. It needs a bounded queue of such wins in the books, and rounds for their groups at midnight. Not built. |
+| **Charge it only if both days have the money, and take it from both** | Chosen. The release wrote such a win off and counted that against today, so today loses nothing that it had. |
+
+So a win is still written off if the current day has too little free. `FinalDaysTest.theyAreChargedThoughTodayIsSpent` is expected to fail. `limit` and the checkers' rules are as in the release again, and the audit holds both a day's line and its own bids to its budget.
+
+A credit must not give today money that it never paid. So a line's budget carries its `charged_earlier` only while that is above zero, whatever the order of charges and credits.
+
+Under groups, a win used to be deferred twice, for its own day and then for today. It now counts in both at once, and one round decides it.
+
+**An order could be refunded what it had never counted.** A credit went to the order's bill for that day, even if the campaign had joined later, and another member's late win could then have passed the order's budget. We found this by reading. Such a credit now skips the order.
+
+**A group's days older than a week** now pay too. We had thought that their room must be summed from every member's history. But each shard already sums its members' final days, and merely dropped the sums after seven days. A group that has a daily budget now keeps them as long as the history, at about 40 bytes for each day on which it spent in that shard. Shares still go after a week, as a round can hand them out again. A shard that has forgotten a day, because it was upgraded later, says that its budget is zero. Leaving its line out would have kept the win deferred for ever.
+
+**On real processes,** two shards had three campaigns under an advertiser's $1.50 a day. Twelve wins of $0.10 waited on a killed bidder until their day was final, and one campaign spent its $1 of the new day first. Four were then charged and eight written off, and the advertiser's line came to $1.40. We did not trace the last $0.10, which an idle lease may have held. After a kill of the ledger no final line had changed, and the win log summed to each line. We did not try a restore or a fleet of two releases, and the unit tests were not run against the first fix, whose own tests asserted the opposite.
 
 ## A long bid after its window was shortened
 

@@ -28,3 +28,7 @@ Two bytes in the token of a bid with a multiplier, and about 12 in such a notice
 ## Tests
 
 `MultiplierTest.aDoubtedPriceIsForALaterMultiplier` was an expected failure. `aPriceAndAMultiplierThatComeApartAreRoundedOnceInEitherOrder` holds 400 random wins to exact arithmetic. The simulator's `MULTIPLIERS` now sends the two figures apart, and has a mutant for each fault. It bills 0.7 impressions there, because its earlier half could never show a second rounding: dividing a rounded-up amount by a whole number and rounding up again gives the same as rounding once. The checkers' rule "rounded once" is binding.
+
+## Tried by another
+
+A model that had not written the fix read it, and found no fault. It ran the unit tests again once [every zero was doubted](bug-zero-price-charged-at-bid.md#tried-by-another), which sends more wins down this path. It did not try two pairs of price keys on real processes.

@@ -41,3 +41,7 @@ One more note of about 7 bytes for each refused bid, and one more look-up for ea
 `RefusedNoticesTest` has a case for each of the first four faults, and `NoticeCommitterTest` shows that a win which is `GONE` is not kept. `RefusedWinsTest` follows a hash through its days. The simulator now requires that no win on record is refused, and compares each campaign's count with its model after every entry. The record checkers hold the count between the bids that surely were refused and those that may have been.
 
 On real processes, `record_charged_win_gets_410` now gave 514 of 2,089 wins a 410, and none of those was charged. A run of `record_load.py` over a midnight held these rules, but showed two stale ones in its checker. A late repeat had corrected a win of a final day, which before only a spool could do. The promise check, too, took any 204 past the horizon for a fault. We found that by reading it.
+
+## Tried by another
+
+A model that had not written the fix read it, and found no fault. On real processes it repeated eight wins after their day was final, past a horizon of 25 s. All got 204, and none counted as refused. It did not try the `*.refused` files or a restore.

@@ -5,6 +5,7 @@ import static org.tamberlane.books.Spool.spooled;
 import static org.tamberlane.books.Story.DOLLAR;
 import static org.tamberlane.escrow.message.Notice.Kind.UNPRICED_WIN;
 import static org.tamberlane.escrow.message.Notice.Kind.WIN;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -96,6 +97,42 @@ class FinalDaysTest {
 
         assertThat(story.spend().totals().chargedNanoUsd()).isEqualTo(3 * DOLLAR);
         assertThat(story.spend().limitNanoUsd()).isEqualTo(3 * DOLLAR);
+    }
+
+    /** Expected to fail. No line that exists can show the charge within its budget. */
+    @Test
+    void theyAreChargedThoughTodayIsSpent() {
+        passDays(1, 1);
+        Story.Holder today = story.holder().want(3);
+        IntStream.range(0, 3).forEach(_ -> story.win(today.bid(), 1));
+
+        story.notify(spooled(WIN, bids.get(0), DOLLAR));
+        passDays(2, 2);
+
+        expectToFail(
+                () -> assertThat(story.book().budget().lifetimeChargedNanoUsd()).isEqualTo(4 * DOLLAR));
+    }
+
+    @Test
+    void anOrderIsRefundedNothingForADayBeforeItsMemberJoined() {
+        Group order = Group.unlimited(GroupId.order("spring"), "acme")
+                .withLimits(Campaign.Status.ACTIVE, new Money(DOLLAR), null);
+        story.apply(new GroupCommand.Write(order, Merge.Part.ALL, CampaignWrite.ANY_VERSION, false));
+        story.put(inOrder("other"));
+        story.win(story.holder("other", 0).want(1).bid(), 1);
+        story.notify(new Notice(UNPRICED_WIN, bids.get(0), DOLLAR, 0));
+        passDays(1, 4);
+        story.put(inOrder(Story.ID));
+
+        story.win(bids.get(0), 0.25);
+
+        assertThat(story.spend().chargedEarlierNanoUsd()).isEqualTo(-3 * DOLLAR / 4);
+        assertThat(story.books.state().groups().get(order.id()).committedNanoUsd((int) DAY.toEpochDay()))
+                .isEqualTo(DOLLAR);
+    }
+
+    private static Campaign inOrder(String id) {
+        return Story.campaign(id, 3, null, "UTC", null, null).withOrder("spring");
     }
 
     @Test

@@ -68,8 +68,15 @@ public final class Judge {
                     group,
                     history,
                     members.stream().mapToLong(wins::chargedBeforeRun).sum());
-            List<Spend> spends = members.stream().map(spendAfter::get).filter(Objects::nonNull).toList();
-            budgets.checkLedger(group, spends.stream().mapToLong(paid).sum(), spends.stream().mapToLong(Spend::charged).sum(), history);
+            List<Spend> spends = members.stream()
+                    .map(spendAfter::get)
+                    .filter(Objects::nonNull)
+                    .toList();
+            budgets.checkLedger(
+                    group,
+                    spends.stream().mapToLong(paid).sum(),
+                    spends.stream().mapToLong(Spend::charged).sum(),
+                    history);
         }
         Map<String, List<Poll>> polls = summary.events().polls().stream()
                 .collect(groupingBy(poll -> poll.spend().campaign()));

@@ -175,8 +175,11 @@ final class CampaignModel {
 
     /** The least that is free of a day's money in mid-entry, where grants follow notices. */
     long surelyFreeNanoUsd(DayModel day) {
-        long newlyCharged = days.values().stream().mapToLong(each -> each.newlyChargedNanoUsd).sum();
-        return Math.min(day.budget.nanoUsd() - day.ledgerCommittedNanoUsd, total.nanoUsd() - ledgerCommittedNanoUsd) - newlyCharged;
+        long newlyCharged = days.values().stream()
+                .mapToLong(each -> each.newlyChargedNanoUsd)
+                .sum();
+        return Math.min(day.budget.nanoUsd() - day.ledgerCommittedNanoUsd, total.nanoUsd() - ledgerCommittedNanoUsd)
+                - newlyCharged;
     }
 
     CampaignBook book(Books books) {

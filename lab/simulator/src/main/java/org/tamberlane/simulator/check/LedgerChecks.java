@@ -40,7 +40,10 @@ final class LedgerChecks {
             }
             checkNoRise(campaign, day.ledgerCommittedNanoUsd, booked.committedNanoUsd(), day.budget);
             if (booked.heldNanoUsd() > day.ledgerHeldNanoUsd + day.newlyRefundedNanoUsd) {
-                checkGrant(campaign, booked.committedNanoUsd() + day.lateWriteOffsNanoUsd - heldInDoubt(booked), day.budget);
+                checkGrant(
+                        campaign,
+                        booked.committedNanoUsd() + day.lateWriteOffsNanoUsd - heldInDoubt(booked),
+                        day.budget);
             }
             day.ledgerHeldNanoUsd = booked.heldNanoUsd();
             day.ledgerCommittedNanoUsd = booked.committedNanoUsd();
@@ -49,7 +52,9 @@ final class LedgerChecks {
             day.newlyRefundedNanoUsd = 0;
             long ofOpenBids = day.atRiskNanoUsdByLease.values().stream().reduce(0L, Long::sum);
             if (heldInDoubt(booked) > Math.max(0, booked.heldNanoUsd() - ofOpenBids)) {
-                throw new Violation("%s counts %d of its unpriced wins as held, and holds less for them", campaign.id, heldInDoubt(booked));
+                throw new Violation(
+                        "%s counts %d of its unpriced wins as held, and holds less for them",
+                        campaign.id, heldInDoubt(booked));
             }
             day.wasFinal |= booked.isFinal(books.state().timeline().oldestStampMillis());
             checkCovered(campaign, booked.epochDay(), books);
@@ -62,7 +67,9 @@ final class LedgerChecks {
             long writeOffs = campaign.days.values().stream()
                     .mapToLong(day -> day.lateWriteOffsNanoUsd)
                     .sum();
-            writeOffs -= book.recentDays().stream().mapToLong(LedgerChecks::heldInDoubt).sum();
+            writeOffs -= book.recentDays().stream()
+                    .mapToLong(LedgerChecks::heldInDoubt)
+                    .sum();
             checkGrant(campaign, book.budget().lifetimeCommittedNanoUsd() + writeOffs, campaign.total);
         }
         campaign.ledgerHeldNanoUsd = held;

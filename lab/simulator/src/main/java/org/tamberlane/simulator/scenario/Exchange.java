@@ -112,8 +112,7 @@ final class Exchange implements Observer {
             long reservedCountCost = dice.chance(0.3) ? cost / 2 : Math.max(cost, (cost + unpricedCost) / 2);
             boolean multiplied = bid.quantityMillionths() != ONE_IMPRESSION;
             if (dice.chance(zeroRate)) {
-                world.scheduler()
-                        .after(delayMillis(windowMillis), new Delivery(zeroKind(bid), bid, 0));
+                world.scheduler().after(delayMillis(windowMillis), new Delivery(zeroKind(bid), bid, 0));
             }
             long unpricedNotices = cost;
             do {

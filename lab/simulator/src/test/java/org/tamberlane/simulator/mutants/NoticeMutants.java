@@ -163,7 +163,10 @@ final class NoticeMutants {
                         .under(Fault.CUT_PAST_HORIZON),
                 new Mutant(
                                 "a final day's win takes from the budget of the line that shows it",
-                                new Edit("books/state/Budget", "ofLine = line.addChargedEarlier(nanoUsd);", "line.addChargedEarlier(nanoUsd);"))
+                                new Edit(
+                                        "books/state/Budget",
+                                        "ofLine = line.addChargedEarlier(nanoUsd);",
+                                        "line.addChargedEarlier(nanoUsd);"))
                         .under(Fault.CUT_PAST_HORIZON),
                 new Mutant(
                         "a win that is on record is never refused",

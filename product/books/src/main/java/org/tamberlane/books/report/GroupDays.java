@@ -19,10 +19,7 @@ public record GroupDays(Map<Long, Integer> daysByBudget, BigInteger budget, BigI
 
     static GroupDays of(LocalDate date, long groupsBudget, MonthSpend day) {
         return new GroupDays(
-                Map.of(groupsBudget, 1 << (date.getDayOfMonth() - 1)),
-                day.budget(),
-                day.limit(),
-                day.charged());
+                Map.of(groupsBudget, 1 << (date.getDayOfMonth() - 1)), day.budget(), day.limit(), day.charged());
     }
 
     GroupDays plus(GroupDays other) {

@@ -196,7 +196,9 @@ public final class Budget {
         unspent.giveBack(epochDay, -nanoUsd);
         for (GroupBook group : book.groups()) {
             // An order gets nothing back for a day before the campaign joined, as it may not have counted that day.
-            if (nanoUsd > 0 || group.group().id().kind() == GroupId.Kind.ADVERTISER || epochDay >= book.firstDayInOrder) {
+            if (nanoUsd > 0
+                    || group.group().id().kind() == GroupId.Kind.ADVERTISER
+                    || epochDay >= book.firstDayInOrder) {
                 group.addFinalBill(epochDay, nanoUsd);
             }
         }

@@ -40,7 +40,8 @@ public final class DeferredWins extends Page {
             Notice notice = in.record(Notice::read);
             int line = in.index();
             long afterRound = in.amount();
-            return new Win(notice, in.tagged(OF_FINAL_DAY) ? List.of(line, notice.bid().day()) : List.of(line), afterRound);
+            return new Win(
+                    notice, in.tagged(OF_FINAL_DAY) ? List.of(line, notice.bid().day()) : List.of(line), afterRound);
         }
 
         long nanoUsd() {
@@ -78,7 +79,9 @@ public final class DeferredWins extends Page {
      * @param unheldNanoUsd what it would be charged from free money
      */
     boolean defer(NoticeFields notice, CampaignBook book, List<Integer> days, long unheldNanoUsd) {
-        if (concluded != null && concluded.days.containsAll(days) && !book.membership.isContested(days, unheldNanoUsd)) {
+        if (concluded != null
+                && concluded.days.containsAll(days)
+                && !book.membership.isContested(days, unheldNanoUsd)) {
             return false;
         }
         if (wins.size() < MOST_WINS
@@ -99,7 +102,8 @@ public final class DeferredWins extends Page {
         try {
             for (Win win : List.copyOf(wins.values())) {
                 if (win.afterRound < round
-                        && campaignOf(win).groups().stream().noneMatch(group -> win.days.stream().anyMatch(group::lacksCeilingFor))) {
+                        && campaignOf(win).groups().stream()
+                                .noneMatch(group -> win.days.stream().anyMatch(group::lacksCeilingFor))) {
                     count(win, -win.nanoUsd());
                     wins.remove(BidKey.of(win.notice.bid()));
                     concluded = win;

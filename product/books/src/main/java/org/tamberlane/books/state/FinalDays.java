@@ -1,7 +1,6 @@
 package org.tamberlane.books.state;
 
 import java.time.LocalDate;
-import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.history.FinalDay;
 import org.tamberlane.books.history.History;
 import org.tamberlane.escrow.wire.Format;

@@ -242,7 +242,10 @@ public final class GroupBook extends Page {
         return span >= today - KEPT_DAYS
                 || (timeline.format() >= Format.FINAL_DAYS_PAY
                         && budgetNanoUsd(span) != UNLIMITED
-                        && span >= Math.max(firstOldBillDay, today - timeline.settings().historyDays()));
+                        && span
+                                >= Math.max(
+                                        firstOldBillDay,
+                                        today - timeline.settings().historyDays()));
     }
 
     private boolean hasLineFor(int span) {

@@ -34,7 +34,8 @@ final class KeptMoney {
 
     private static final Tag<List<Map.Entry<CampaignDay, Long>>> DOUBTED = Tag.ofList(
             1,
-            (out, each) -> out.number(each.getKey().campaign).number(each.getKey().day).number(each.getValue()),
+            (out, each) ->
+                    out.number(each.getKey().campaign).number(each.getKey().day).number(each.getValue()),
             in -> Map.entry(new CampaignDay(in.index(), in.index()), in.amount()));
 
     private record Owner(AccountId account, int day) {

@@ -143,7 +143,10 @@ final class Outcomes {
         long unheld = unheldNanoUsd(notice, ofBid, isRefused);
         List<Integer> days = finalDayMayPay ? List.of(line.epochDay(), notice.day()) : List.of(line.epochDay());
         return unheld > 0
-                && campaigns.groups.deferred().defer(notice, book, days, Math.min(unheld, RecordedWin.priceNanoUsd(notice)));
+                && campaigns
+                        .groups
+                        .deferred()
+                        .defer(notice, book, days, Math.min(unheld, RecordedWin.priceNanoUsd(notice)));
     }
 
     /** What a notice adds to the bill that no held money pays for. */

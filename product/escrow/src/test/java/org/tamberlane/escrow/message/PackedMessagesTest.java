@@ -86,7 +86,12 @@ class PackedMessagesTest {
             var batch = new NoticeMessage.Notices(
                     0, 1, Stream.generate(() -> usual(random, wins)).limit(100).toList());
 
-            assertThat(packed(batch).length).isLessThan(new WireWriter().records(batch.notices(), Notice::write).size() * 2 / 5);
+            assertThat(packed(batch).length)
+                    .isLessThan(new WireWriter()
+                                    .records(batch.notices(), Notice::write)
+                                    .size()
+                            * 2
+                            / 5);
         }
     }
 
