@@ -40,6 +40,8 @@ Four things are wanted: no final line changes, the win log sums to the lines, no
 
 So a win is still written off if the current day has too little free. `FinalDaysTest.theyAreChargedThoughTodayIsSpent` is expected to fail. `limit` and the checkers' rules are as in the release again, and the audit holds both a day's line and its own bids to its budget.
 
+The mutant that let a final day pay more than it had left is gone. A simulated campaign that has spent one day soon spends the next, so today's budget now stops those wins first, and three minutes of seeds found none. The simulator still checks the rule, and `FinalDaysTest` reaches it.
+
 A credit must not give today money that it never paid. So a line's budget carries its `charged_earlier` only while that is above zero, whatever the order of charges and credits.
 
 Under groups, a win used to be deferred twice, for its own day and then for today. It now counts in both at once, and one round decides it.

@@ -51,8 +51,7 @@ final class BudgetCheck {
         history.acknowledgedCuts().forEach(cut -> time(cut, points, account));
     }
 
-    /** Spend above a budget that was cut is left to {@link #checkBids}, which knows when each bid was sent. */
-    /** The two amounts differ where a win came after its day was final. The daily budget binds both. */
+    /** Spend above a budget that was cut is left to {@link #checkBids}, which knows when each bid was sent. The two amounts differ where a win came after its day was final. */
     void checkLedger(Account account, long ofItsBids, long onItsLine, BudgetHistory history) {
         long charged = Math.max(ofItsBids, onItsLine);
         if (chargedByCampaign.merge(account.campaignDay.campaign(), ofItsBids, Long::sum) > account.totalBudget) {

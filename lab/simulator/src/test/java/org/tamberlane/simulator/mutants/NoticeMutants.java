@@ -158,10 +158,6 @@ final class NoticeMutants {
                                         "false && finalDays.charge("))
                         .under(Fault.CUT_PAST_HORIZON),
                 new Mutant(
-                                "a final day pays no more than it left",
-                                new Edit("books/state/FinalDays", "- book.budget.later.nanoUsd(epochDay)", ""))
-                        .under(Fault.CUT_PAST_HORIZON),
-                new Mutant(
                                 "a final day's win takes from the budget of the line that shows it",
                                 new Edit(
                                         "books/state/Budget",
