@@ -18,4 +18,4 @@
 
 **Cost.** If every replica stalls with the node and stays silent 0.15 s longer, a cut that might have been noted is refused.
 
-**Left open.** A stall that covers the 0.5 s itself still makes the answer late, as does a pause in an edit that cuts nothing. Since the breach in CI is not proven to be this one, the runner counts a 503 of under 1 s in that job as an expected failure, and prints each breach's evidence.
+**Left open.** A pause that [ends after 0.33 s](time-limits.md#a-pause-that-ends-late) restarts the wait. A stall that covers the 0.5 s itself still makes the answer late, as does a pause in an edit that cuts nothing. Since the breach in CI is not proven to be this one, the runner counts a 503 of under 1 s in that job as an expected failure, and prints each breach's evidence.

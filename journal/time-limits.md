@@ -48,6 +48,26 @@ Plain Raft with a flat time-out of 0.45 s would pass, and would refuse every edi
 A bulk edit used to ask for a majority only once it had lost the leader, and then twice. It now asks from its first command, by the rule for any edit, and `RollCall` is gone. The price is that 0.35 s of silence from a majority ends an import, which is safe to repeat.
 An import that only creates campaigns stops no bid, so it still goes on while a leader is heard. Silence was counted in whole ticks, which left a refusal as late as 0.49 s, and is now counted in time.
 
+## A pause that ends late
+
+[The first fix](bug-hiccup-delays-refusal.md) refused a cut once a round trip had passed since its node's pause, but only up to 0.5 s. So a pause that ended after about 0.33 s left no such moment, and the whole 0.34 s began again. We found this by reading, and six cases on virtual time confirmed it. The answer then came after 0.67 to 0.76 s by our arithmetic.
+
+A round trip is more than the node needs. A replica that is prompt answers at once, so its note has arrived by 0.34 s, and has only to be read. Only where the other replicas or the links stood still too, as on one machine, does waiting help.
+
+| Wait after waking, if no replica has been heard at all | Verdict |
+|---|---|
+| A round trip, as it was | Late for any pause that ends after 0.33 s |
+| Count only the time awake, for every edit | One rule, but it shortens the wait of a starved ledger that is whole, which is [bug 80](bug-80-slow-ledger-refuses-edits.md). Not built |
+| **A round trip, or 50 ms in the last 75 ms before the limit** | In [a patch](time-limits-late-pause.patch), with its tests. It is in time for a pause that ends by 0.42 s, and changes nothing after 0.5 s |
+
+An edit that cuts nothing would still wait anew after a pause, since a late majority is enough for it.
+
+**The patch is not applied,** because the simulator has not run with it, and a changed refusal can move the seeds that its mutants need. The tests of escrow and the ledger pass with it.
+On real processes we had only eight shared processors. At a load average of about 140, `ledger_cuts_in_election` had 56 of 60 cuts refused, most of them before the 0.425 s at which the new rule starts. At a load of 30 to 60 it had none.
+At the higher load `admin_slow_503` and `record_slow_refusal` missed their limits too, and a script with a late pause took 0.38 to 1.23 s. We ran no control beside them, so they show nothing either way.
+
+This gap fits the slow refusal that CI once saw in `promise-clients`, but so does a stall across the limit, which nothing can mend. We did not reproduce that failure, so the runner still excuses it.
+
 ## Writes that waited as reads do
 
 A read waits 10 s for its replica, and never asks for a majority. Eleven calls on the way of a write used that wait. Three ran before anything was sent, so a node without a majority could take 10 s to refuse a pause that also named a model which it did not know, or a cap longer than the retention that it knew.
