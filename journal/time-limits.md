@@ -84,7 +84,7 @@ Timed from the loss, 28 of 1,558 took over 0.55 s, and the slowest 0.62 s. Those
 
 ## A majority that is lost 0.23 s in
 
-[A patch](time-limits-last-look.patch) takes 0.25 s of a majority's silence for a loss, in the last 75 ms in which a cut can be refused in time. It meets the case that `QuorumTest` expects to fail. We measured it on virtual time, with three survivors in an election of 1 s, and one hiccup of one of them at each of 100 moments.
+[A second patch](time-limits-last-look.patch), which applies on top of [the first](time-limits-late-pause.patch), takes 0.25 s of a majority's silence for a loss, in the last 75 ms in which a cut can be refused in time. It meets the case that `QuorumTest` expects to fail. We measured it on virtual time, with three survivors in an election of 1 s, and one hiccup of one of them at each of 100 moments.
 
 | | Today | With the patch |
 |---|---|---|
