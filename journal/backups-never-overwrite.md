@@ -35,3 +35,11 @@ Within such a range nothing else is believed: no block of the lost ledger, and n
 An epoch that began before format 9 names its own tag from the upgrade on. Nothing says at which offset that was, so there a block of format 8 is still believed if it names the ledger, and an older one always. Rewriting them would change bytes that all replicas and backups share.
 
 **Tests.** `BlockLogTest`, and `LedgerTest.aWinLogFromAnotherRestoreOfTheSameBackupIsRepaired`.
+
+## Tried by another
+
+A model that had not written the fix ran the script of the nightly job. The job now exits 1, and the campaign is still paused in the file.
+
+It found that the runbook's first step of an upgrade failed: it gave a folder to `ledger backup`, and the release that runs at that point takes none. The step now names a file.
+This build's command did back up a ledger of 76440c80 into a folder. One node restored that file at format 9 with its 175 wins, and bid again.
+A first restore on three nodes had no leader 15 s after they had started, under a load of 130 on eight processors, and the script gave up. That was not repeated on three nodes. Blocks of another restore were only read, not tried.

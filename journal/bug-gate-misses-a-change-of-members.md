@@ -53,3 +53,8 @@ The model accepts only this one stall, and `aLeaderIsElectedThoughOnlyANodeThatJ
 The same tester found that an empty disk that started while five nodes were listed went on waiting for three peers after the file listed three. `Lineage` now counts by the present file.
 It could not use the number that it already followed, which includes the members that the file leaves out, because an empty disk takes its first file for the members. A founding still goes by the file at the start, since that is Raft's first list.
 `LineageTest.anEmptyDiskCountsAgainWhenTheFleetFileChanges` has it.
+
+## Tried by another
+
+A model that had not written the fix read `Poll` and `Lineage`, and ran the finder's random changes of members on real processes with a new seed, 731904, for four minutes.
+Twelve changes met 32 cuts, 5 kills, 4 freezes, 2 empty disks and 2 old ones. Every member had each of 6,601 acknowledged wins once, and none of 32 terms had two leaders. Two members, and the stall above, were not tried.

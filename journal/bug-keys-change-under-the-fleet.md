@@ -42,3 +42,12 @@ Such a notice can't be verified, so it is not kept, and only a repeat brings it.
 ## Tests
 
 `KeyCheckTest`, `ConfigCommandTest` and `ConfigWatchTest` have each case, and `CredentialsTest` the refusal and the revocation on real processes. The cut-off bidder was not tried on real processes.
+
+## Tried by another
+
+A model that had not written the fix rotated keys twice by the steps of 76440c80's runbook, [during an upgrade under load](format-8-is-the-oldest-live.md#tried-by-another), with a wait of 70 s.
+The old release began the first rotation, and this one removed the key from a file that named no signer. The second ran while one bidder of each release bid. No step was refused, and none of 4,090 wins.
+Old nodes started and reloaded with the new `signing.fingerprints`, the old `config check` passed it, and new nodes started with the old file.
+
+Two limits were seen by reading. The first `config keygen` of this release can't know when a listed key last signed, so it starts the whole wait for each.
+And the wait uses the `max_billing_window` of that run, so one that was lowered just before makes it too short. `--revoke` was not tried.

@@ -25,3 +25,9 @@ A follower that could not read its leader's snapshot already stopped, but its la
 A leader names its own revision at once. So in a roll between revisions, the first later leader stops every earlier replica of that shard, and if those are a majority, the shard waits until they are switched.
 A later build can avoid that by itself: it can name the revision in force until all members have said that they know the next. A member that says nothing has revision 1.
 The last release has no such check, so a later rule must also wait for format 9, at which that release stops.
+
+## On real processes
+
+Two of three ledger nodes ran a build with `REVISION = 2`. The third exited at their first step with "the shard's revision 2 is unknown; this version reads up to 1, so run a later one", and again at its next start.
+The later build then started on that folder and listed all 10 wins. The earlier one refused the snapshot that it wrote, and a backup, with the same words.
+A snapshot that a leader sends was tried only in `ReplicaTest`.
