@@ -719,6 +719,7 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-keys-change-under-the-fleet](bug-keys-change-under-the-fleet.md) | Keys that went, or changed, while the fleet still needed them |
 | [bug-large-file-ignores-key](bug-large-file-ignores-key.md) | A large file took an idempotency key and ignored it |
 | [bug-lone-count-puts-time-ahead](bug-lone-count-puts-time-ahead.md) | One machine's count put the ledger's time 9 s ahead |
+| [bug-one-401-ends-stop](bug-one-401-ends-stop.md) | One node's 401 ends a stop, though a majority is in reach |
 | [bug-small-false-answers](bug-small-false-answers.md) | Four small answers were guesses |
 | [bug-store-address-moves](bug-store-address-moves.md) | A bidder stays with a store that is no longer fed |
 | [bug-wins-wait-behind-repeats](bug-wins-wait-behind-repeats.md) | Wins waited unread behind repeats, where a kill could take them |
@@ -728,6 +729,7 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [format-8-is-the-oldest-live](format-8-is-the-oldest-live.md) | Format 8 is the oldest that a shard runs at |
 | [joined-prices](joined-prices.md) | The books guessed prices from costs |
 | [large-bids](large-bids.md) | A large bid's last byte |
+| [later-revisions](later-revisions.md) | A replica stops at a revision that it does not know |
 | [one-path-for-writes](one-path-for-writes.md) | One path for every admin write |
 | [refused-wins](refused-wins.md) | One receipt meant three things |
 | [second-feed](second-feed.md) | A cap that grows gets its older wins |

@@ -1,6 +1,6 @@
 # More open faults
 
-Readers and testers, which were models, listed these. Each costs bids or time, or holds money back. Most come from reading, and have no test unless one is named. The [README](../README.md#known-issues) has the other known issues, [admitted-faults](admitted-faults.md) has the first readers' list as it stood at 76440c80, and [unreleased-features](unreleased-features.md#faults-that-it-saw-and-did-not-fix) has a few more.
+Readers and testers, which were models, listed these. Nearly all cost only bids or time, or hold money back. Most come from reading, and have no test unless one is named. The [README](../README.md#known-issues) has the other known issues, [admitted-faults](admitted-faults.md) has the first readers' list as it stood at 76440c80, and [unreleased-features](unreleased-features.md#faults-that-it-saw-and-did-not-fix) has a few more.
 
 ## Wins and money
 
@@ -8,15 +8,21 @@ Readers and testers, which were models, listed these. Each costs bids or time, o
 - A loss that the ledger can't take is not kept, so its money stays held.
 - A refused win of a group's final day counts against today, unless its own shard's share of that day covers it.
 - A leader that has read a snapshot since a bidder's death keeps small paced campaigns from bidding for minutes (`PacingTest`). One that has read it just after midnight can let a rush take 1.7% of a budget, and not 1.5%, which has no test.
+- A win on a page, or in a spool file, whose every copy and sums can't be read claims nothing meanwhile, so it may be charged late or written off.
+- A signing key's wait uses `max_billing_window` as it is when `config keygen` runs, so lowering that just before a rotation makes the wait too short.
 
 ## Cuts and writes
 
 - An import of over 64 KiB goes to one node, and waits 5 s if that freezes.
+- `/v1/changes` lists an edit that was made while the ledger awaited its time under the time at which the ledger stood.
+- VAST with a comment before its root is taken as a banner's markup with no warning.
 - An endless stream of cuts keeps a group's money from being divided again.
 
 ## Users
 
 - A cluster's slot whose keys are half moved [stops the feeder](bug-moving-slot-stops-all-caps.md), and so the capped campaigns.
+- A backup of format 8 is restored by that format's rules, so an empty profiles folder still ends its wait for erasures.
+- An upload of one word that is no known heading, such as `visitor`, is taken as a list of one id.
 - A large store takes hours to rebuild.
 
 ## Crashes, stalls and access

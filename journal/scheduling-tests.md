@@ -36,3 +36,24 @@ We expected pinning to change only who disturbs whom. But a JVM counts the proce
 An open bug's script used to get a second try if its set-up failed beside the others. That is gone. `PlainAdminUpgradeTest` mixed in nodes of 8187283, which no longer have to run beside this build, so only its check of the flag remains.
 
 `GarbageTest` failed once in `--quick` on processors that were shared with other load, and not in 72 further runs. [The auction's entry](auction-steps.md) has the likely cause.
+
+## Planning by recorded times
+
+By 76440c80 there were 126 jobs, a run took 34 minutes, and the tree recorded no job's time. The goal was 20 minutes again, with no change to any fault test's limits, timing, workload, seed or processors.
+
+`lab/runner` now records each job's time, starts the longest first, lets a job pass a waiting one only if it can't delay it, and puts the modules that time nothing on one shared set of processors.
+The first whole run that recorded times had 24 processors and no times to go by, and took 48 minutes.
+
+| Work in that run | Processor-minutes |
+|---|---|
+| Timed jobs, as reserved | 808 |
+| Untimed jobs, as they used to be reserved | 313, of which the mutants' part is an estimate |
+| Untimed jobs, as used | 169, of which the mutants took about 117 |
+
+**The goal is out of reach on 32 processors.** The timed jobs alone need 25 minutes of them, and the build 2 more. Played through the new schedule, these times give 31 minutes for the tests.
+We had guessed that the timed jobs reserved about 740 and the untimed ones far less, and that the mutants were slow because of their searches. But nearly all are caught within 40 seeds. Each loads the product anew, so the time probably goes to compiling it, and storing each mutant's seed would gain little.
+
+What is left to try: the mutants without the optimising compiler; the console's and the ledger's classes that meet no fault on the shared set; and a local cluster's `drain_notice`, which now adds 4 s to each stop.
+Making a job of each method that starts a cluster was not built, since the longest job takes 11 minutes and does not bound the run.
+
+A skip in CI must now give a reason from a list, where whole classes used to be excused. `OverloadFaultsTest` fails at its 60 s again, and it and the two jobs of the promise check that an open bug can fail are reported as expected failures, each under its reason.
