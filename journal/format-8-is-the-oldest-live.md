@@ -34,7 +34,7 @@ The plain layout of notices and renewals is still written, since spools and bidd
 ## Tried by another
 
 A model that had not written the fix upgraded a bidding fleet of 76440c80 with its own fleet file: three ledger nodes, two shards, a broker, a profiles node and two bidders. Wins went to either bidder, up to 10 s late.
-After each of 14 restarts, every ledger node took edits, a longer cap and an erasure. An old ledger node was rebuilt from an empty disk beside two new ones. A bidder, the profiles node and a ledger node went back and forward before `ledger upgrade`, which was refused while old nodes ran.
+After each of 16 restarts, every ledger node took edits, a longer cap and an erasure. An old ledger node was rebuilt from an empty disk beside two new ones. A bidder, the profiles node and a ledger node went back and forward before `ledger upgrade`, which was refused while old nodes ran.
 All three replicas had each of the 4,090 acknowledged wins once. Their win logs and histories had the same bytes while the fleet was mixed, after going back, and at format 9. No win was refused, and a full cap was never lifted.
 
 Not tried: several regions, orders, and a fleet that had been restored at format 8.
