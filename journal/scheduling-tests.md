@@ -50,7 +50,7 @@ The first whole run that recorded times had 24 processors and no times to go by,
 | Untimed jobs, as they used to be reserved | 313, of which the mutants' part is an estimate |
 | Untimed jobs, as used | 169, of which the mutants took about 117 |
 
-**The goal is out of reach on 32 processors.** The timed jobs alone need 25 minutes of them, and the build 2 more. Played through the new schedule, these times give 31 minutes for the tests.
+**The goal is out of reach on 32 processors.** The timed jobs alone need 25 minutes of them, and the build 2 more. Played through the new schedule, these times give 31 minutes for the tests. A whole run on 32 idle processors then took 32 minutes, build included, where 76440c80 took 32 to 34 with fewer tests.
 We had guessed that the timed jobs reserved about 740 and the untimed ones far less, and that the mutants were slow because of their searches. But nearly all are caught within 40 seeds. Each loads the product anew, so the time probably goes to compiling it, and storing each mutant's seed would gain little.
 
 What is left to try: the mutants without the optimising compiler; the console's and the ledger's classes that meet no fault on the shared set; and a local cluster's `drain_notice`, which now adds 4 s to each stop.
