@@ -33,7 +33,7 @@ def shrink(source: Path, folder: Path, share: float) -> Plan:
         region |= {"bidders": region["bidders"][:1], "generators": region["generators"][:1], "weights": []}
         for phase in region["phases"]:
             phase |= {name: round(phase.get(name, 0) * share) for name in ("rate", "replays", "new_connections")}
-    fields |= {"bidder_threads": 1, "processors": {}, "exchange_options": ["--threads", "1"]}
+    fields |= {"bidder_threads": 1, "bidders_per_machine": 1, "processors": {}, "exchange_options": ["--threads", "1"]}
     folder.mkdir(parents=True)
     (folder / "plan.json").write_text(json.dumps(fields))
     return Plan.read(folder)

@@ -52,13 +52,14 @@ class Sampler:
         process = Path(f"/proc/{self.machine.pid(node.name)}")
         _, user, kernel = times(process)
         resident_pages = int((process / "statm").read_text().split()[1])
-        usage = {"nodes": 1, "cpu": user + kernel, "kernel": kernel, "megabytes": resident_pages * 4096 / 1e6}
+        usage = Counter({"nodes": 1, "cpu": user + kernel, "kernel": kernel, "megabytes": resident_pages * 4096 / 1e6})
         for thread in (process / "task").iterdir():
             with suppress(FileNotFoundError, ProcessLookupError):
                 name, user, kernel = times(thread)
                 key = "thread " + re.sub(r"[-#\d]+$|@.*", "", name)
-                usage[key] = usage.get(key, 0) + user + kernel
-        return usage
+                queued = int((thread / "schedstat").read_text().split()[1]) / 1e9
+                usage.update({key: user + kernel, f"kernel {key}": kernel, f"queued {key}": queued, f"count {key}": 1})
+        return dict(usage)
 
     @staticmethod
     def metrics(node: Node) -> dict[str, float]:
@@ -87,4 +88,6 @@ def times(folder: Path) -> tuple[str, float, float]:
 
 def machine_times() -> dict[str, float]:
     ticks = Path("/proc/stat").read_text().split()[1:]
-    return {name: int(count) / TICKS_PER_SECOND for name, count in zip(MACHINE_TIMES, ticks)}
+    processors = {name: int(count) / TICKS_PER_SECOND for name, count in zip(MACHINE_TIMES, ticks)}
+    busiest_disk_millis = max(int(line.split()[12]) for line in Path("/proc/diskstats").read_text().splitlines())
+    return processors | {"disk": busiest_disk_millis / 1000}

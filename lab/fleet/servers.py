@@ -5,12 +5,14 @@ import subprocess
 import sys
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from itertools import count
 from pathlib import Path
 
 import load
 from machine import Machine, get_when_ready
-from plan import EXCHANGES, FILES_PORT, Plan
+from plan import EXCHANGES, FILES_PORT, Node, Plan
+from sampling import machine_times
 
 SENTINEL_SIZES = ("970x250", "160x600", "300x600", "336x280")
 VICTIM_SIZE = "320x100"
@@ -92,13 +94,20 @@ def start_bidders(machine: Machine) -> None:
     """All machines start theirs together, once the campaigns are loaded."""
     plan = machine.plan
     get_when_ready(f"http://{plan.auditor}:{FILES_PORT}/loaded")
-    started = time.monotonic()
+    started, before = time.monotonic(), machine_times()
     for node in machine.nodes("bidder"):
         ports = ["--bid-port", str(node.port), "--http-port", str(node.status_port)]
         machine.start_tamberlane(node.name, "bidder", "--config", str(plan.fleet_file), "--name", node.name, *ports)
-    for node in machine.nodes("bidder"):
+
+    def seconds_until_ready(node: Node) -> float:
         get_when_ready(f"http://127.0.0.1:{node.status_port}/readyz")
-    print(f"The bidders on {machine.host} were ready after {time.monotonic() - started:.1f} s.")
+        return time.monotonic() - started
+
+    with ThreadPoolExecutor(len(machine.nodes("bidder"))) as waiters:
+        ready = list(waiters.map(seconds_until_ready, machine.nodes("bidder")))
+    used = {name: seconds - before[name] for name, seconds in machine_times().items()}
+    (machine.out / "ready.json").write_text(json.dumps({"seconds": ready, "machine": used}))
+    print(f"The bidders on {machine.host} were ready after {max(ready):.1f} s.")
 
 
 def start_floors(machine: Machine) -> None:
