@@ -15,8 +15,19 @@ from typing import Any
 from urllib.parse import urlsplit
 
 HOME = Path(__file__).resolve().parents[2]
-BUILD_HELP = "a built checkout or an unpacked release, which JVM options may follow: '. -XX:UseAVX=2'"
+BUILD_HELP = "a checkout or an unpacked release, which features and JVM options may follow: '. +all -XX:UseAVX=2'"
+FEATURES = ("+pricing", "+caps", "+log")
 INDEXING_SECONDS = 120
+
+# A local cluster would do without the optimising compiler on four processors, and cut the warm-up short.
+AS_IF_ALONE = "-XX:ActiveProcessorCount=5 -Dtamberlane.brief-warm-up=false"
+
+
+def features_of(name: str) -> set[str]:
+    words = {word for word in name.split()[1:] if word.startswith("+")}
+    if unknown := words - {"+all", *FEATURES}:
+        raise SystemExit(f"{name}: {min(unknown)} is none of +all, {', '.join(FEATURES)}")
+    return set(FEATURES) if "+all" in words else words
 
 
 class Build:
@@ -29,8 +40,9 @@ class Build:
         self.pids: dict[str, int] = {}
         self.paths: dict[str, str] = {}
         self.port = self.campaigns = 0
-        source, _, own_options = name.partition(" ")
-        self.java_options = f"{java_options} {own_options}"
+        source, *words = name.split()
+        self.features = features_of(name)
+        self.java_options = " ".join([java_options, *(word for word in words if not word.startswith("+"))])
         home = Path(source).resolve()
         subprocess.run([home / "bin/tamberlane", "--version"], stdout=subprocess.DEVNULL, check=True)
         shutil.copytree(home / "bin", folder / "bin")
@@ -38,10 +50,23 @@ class Build:
 
     def start(self, campaigns: Path, https: bool) -> None:
         shape = "--regions 1 --ledgers 1 --bidder-threads 1 --win-window 10s --states-gdpr"
-        self.run("cluster", "up", *shape.split(), *(["--https"] if https else []))
-        self.run("campaigns", "import", str(campaigns))
+        wanted = {"--https": https, "--profiles": "+caps" in self.features, "--auction-log": "+log" in self.features}
+        self.run("cluster", "up", *shape.split(), *(option for option in wanted if wanted[option]))
+        if "+pricing" in self.features:
+            for model in campaigns.parent.glob("*.csv"):
+                self.run("models", "import", model.stem, str(model), "--default", "0.8")
+        self.run("campaigns", "import", str(self.with_features(campaigns)))
         self.campaigns = campaigns.read_bytes().count(b"\n")
         self.await_bidder()
+
+    def with_features(self, campaigns: Path) -> Path:
+        """A copy with the fields that `tamberlane workload --features` wrote beside the file."""
+        lines = campaigns.read_text().splitlines()
+        for feature in self.features - {"+log"}:
+            for index, fields in enumerate(campaigns.with_name(f"{feature[1:]}.jsonl").read_text().splitlines()):
+                lines[index] = json.dumps(json.loads(lines[index]) | json.loads(fields))
+        (self.folder / campaigns.name).write_text("\n".join(lines))
+        return self.folder / campaigns.name
 
     def describe(self) -> Any:
         return json.loads((self.cluster / "cluster.json").read_text())

@@ -2,11 +2,11 @@
 
 import json
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from builds import HOME
+from builds import HOME, features_of
 
 AMPLE_MONEY = {"daily_budget": "100000000", "pacing": "asap"}
 SIZES = ["300x250", "728x90", "320x50", "320x480", "160x600", "300x600", "970x250", "640x480", "1920x1080"]
@@ -34,9 +34,12 @@ class Request(NamedTuple):
     body: bytes
 
 
-def generate(folder: Path, workload: str, seed: int, count: int, size: int = 0) -> Iterator[Request]:
-    """Also writes the workload's campaigns.jsonl into the folder."""
+def generate(
+    folder: Path, workload: str, seed: int, count: int, size: int = 0, builds: Iterable[str] = ()
+) -> Iterator[Request]:
+    """Also writes the workload's campaigns.jsonl into the folder, and the features if any of the builds has some."""
     options = f"--seed {seed} --requests {count} --request-bytes {size}".split()
+    options += ["--features"] if any(map(features_of, builds)) else []
     subprocess.run([HOME / "bin/tamberlane", "workload", folder, "--workload", workload, *options], check=True)
     return read_requests(folder / "requests.tsv")
 

@@ -89,7 +89,9 @@ class Load:
         dearer = sum([options.https or options.gzip, options.request_bytes > 4000, 2 * field])
         self.rate = options.rate or 24_000 // (1 + dearer)
         self.win_share = (0.35 if field else 0.055) if options.win_share is None else options.win_share
-        requests = list(inputs.generate(folder, options.workload, options.seed, REQUESTS, options.request_bytes))
+        requests = list(
+            inputs.generate(folder, options.workload, options.seed, REQUESTS, options.request_bytes, options.builds)
+        )
         if options.samples:
             samples = list(inputs.read_samples(options.samples).values())
             drawn = random.Random(options.seed).choices(samples, k=len(requests))

@@ -73,6 +73,10 @@ public final class Meter implements AutoCloseable {
         }
     }
 
+    boolean has(String role) {
+        return !seconds.isEmpty() && seconds.getFirst().keySet().stream().anyMatch(server -> server.role.equals(role));
+    }
+
     void awaitSecond(long second) throws InterruptedException {
         while (seconds.size() <= second && thread.isAlive()) {
             Thread.sleep(10);

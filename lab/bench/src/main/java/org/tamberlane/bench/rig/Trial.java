@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tamberlane.exchange.play.Exchange;
 import org.tamberlane.exchange.play.Plan;
 import org.tamberlane.exchange.record.Part;
@@ -17,7 +18,7 @@ import org.tamberlane.exchange.summary.Tally;
 
 /** One finished run of the exchanges: what they saw and what it cost the servers, second by second. */
 public record Trial(Part part, Series series, Meter meter, Duration generatorCpu) {
-    public static final List<String> ROLES = List.of("bidder", "broker", "ledger");
+    private static final List<String> ROLES = List.of("bidder", "broker", "ledger");
 
     /** What is done to the servers while the exchanges play. */
     public interface Script {
@@ -49,6 +50,13 @@ public record Trial(Part part, Series series, Meter meter, Duration generatorCpu
                 / meter.cpuSeconds(role, fromSecond, toSecond);
     }
 
+    /** The usual ones, and {@code profiles} if the cluster has such nodes. */
+    public List<String> roles() {
+        return meter.has("profiles")
+                ? Stream.concat(ROLES.stream(), Stream.of("profiles")).toList()
+                : ROLES;
+    }
+
     public List<Tally> seconds(int fromSecond, int toSecond) {
         return IntStream.range(fromSecond, toSecond)
                 .mapToObj(second -> series.between(second, second + 1))
@@ -57,7 +65,7 @@ public record Trial(Part part, Series series, Meter meter, Duration generatorCpu
 
     private Map<String, Number> usage(int second) {
         var usage = new LinkedHashMap<String, Number>();
-        for (String role : ROLES) {
+        for (String role : roles()) {
             usage.put(role + "_cores", meter.cpuSeconds(role::equals, second, second + 1));
             usage.put(role + "_mb", meter.peakMegabytes(role, second, second));
         }

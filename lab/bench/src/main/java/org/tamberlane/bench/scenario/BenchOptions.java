@@ -42,8 +42,9 @@ public final class BenchOptions {
         SCENARIOS.put("admin", new AdminTimings());
         SCENARIOS.put("patches", new Patches());
         SCENARIOS.put("reprice", new Reprice());
-        SCENARIOS.put("priced", new Priced(false));
-        SCENARIOS.put("model-swaps", new Priced(true));
+        SCENARIOS.put("priced", Featured.PRICED);
+        SCENARIOS.put("model-swaps", Featured.MODEL_SWAPS);
+        SCENARIOS.put("full", Featured.FULL);
         SCENARIOS.put("leader-no-brokers", new Outage(Faults::leaderLosesBrokers));
         SCENARIOS.put("leader-region-off", new Outage(Faults::leadersRegionCutOff));
         SCENARIOS.put("region-heals", new Outage(Faults::farRegionHeals));
@@ -172,6 +173,9 @@ public final class BenchOptions {
         if (chosen.containsKey("midnight") && chosen.size() > 1) {
             throw new UserError("midnight shifts the nodes' clocks, so it runs alone");
         }
+        if (chosen.containsKey("full") && chosen.size() > 1) {
+            throw new UserError("full needs profiles nodes and an auction log, so it runs alone");
+        }
         return chosen;
     }
 
@@ -191,6 +195,7 @@ public final class BenchOptions {
         if (shards != null) {
             cluster.shards(shards);
         }
+        scenarios().values().forEach(scenario -> scenario.adapt(cluster));
         return cluster.build();
     }
 

@@ -25,6 +25,10 @@ final class Figures {
         bench.console().keep("capacity", capacity);
     }
 
+    static String plural(String role) {
+        return role.endsWith("s") ? role : role + "s";
+    }
+
     static void keepLatency(String prefix, Tally tally, Console console) {
         console.keep(prefix + "p50", tally.answerMillis(50));
         console.keep(prefix + "p99", tally.answerMillis(99));
@@ -47,8 +51,9 @@ final class Figures {
         keepLatency("", tally, console);
         console.keep("rate", tally.get(REQUESTS) / (double) seconds);
         console.keep("bidder_mb", (double) trial.meter().peakMegabytes("bidder", from, to));
-        Trial.ROLES.forEach(role ->
-                console.keep(role + "_cores", trial.meter().cpuSeconds(role::equals, from, to) / seconds));
+        trial.roles()
+                .forEach(role ->
+                        console.keep(role + "_cores", trial.meter().cpuSeconds(role::equals, from, to) / seconds));
         console.figure(
                 "Each second",
                 "%,d requests, %,d bids, %,d wins, %,d loss notices",
@@ -61,17 +66,17 @@ final class Figures {
         console.figure(
                 "Cores in use",
                 "%s",
-                Trial.ROLES.stream()
+                trial.roles().stream()
                         .map(role -> String.format(
                                 Locale.ROOT,
-                                "%ss %.2f",
-                                role,
+                                "%s %.2f",
+                                plural(role),
                                 trial.meter().cpuSeconds(role::equals, from, to) / seconds))
                         .collect(joining(", ")));
         console.figure(
                 "Largest resident memory",
                 "%s",
-                Trial.ROLES.stream()
+                trial.roles().stream()
                         .map(role -> role + " " + trial.meter().peakMegabytes(role, from, to) + " MB")
                         .collect(joining(", ")));
     }

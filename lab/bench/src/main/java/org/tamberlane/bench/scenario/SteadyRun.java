@@ -69,7 +69,7 @@ record SteadyRun(
 
     void printSpeed(Console console) {
         Figures.printLoad(trial, from, to, console);
-        Trial.ROLES.forEach(role -> printThreads(role, console));
+        trial.roles().forEach(role -> printThreads(role, console));
         printFleetCosts(console);
         double generator =
                 trial.series().total().sent() * 1e9 / trial.generatorCpu().toNanos();
@@ -83,7 +83,7 @@ record SteadyRun(
     private void printThreads(String role, Console console) {
         double nanosPerMillicore = 1e6 * (to - from);
         console.figure(
-                "Threads of " + role + "s",
+                "Threads of " + Figures.plural(role),
                 "%s millicores",
                 threads.getLast().since(threads.getFirst(), role).entrySet().stream()
                         .filter(thread -> thread.getValue() >= nanosPerMillicore)

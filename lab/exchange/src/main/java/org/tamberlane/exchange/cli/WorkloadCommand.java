@@ -6,12 +6,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.tamberlane.command.Subcommand;
+import org.tamberlane.exchange.Json;
 import org.tamberlane.exchange.campaigns.CampaignLines;
 import org.tamberlane.exchange.net.Text;
 import org.tamberlane.exchange.openrtb.RequestBody;
 import org.tamberlane.exchange.play.Target;
 import org.tamberlane.exchange.workload.Arrivals;
+import org.tamberlane.exchange.workload.Features;
 import org.tamberlane.exchange.workload.Request;
 import org.tamberlane.exchange.workload.Workload;
 import picocli.CommandLine.Command;
@@ -27,7 +30,8 @@ public final class WorkloadCommand implements Subcommand, Callable<Integer> {
 
     @Parameters(
             paramLabel = "DIR",
-            description = "Gets campaigns.jsonl, and requests.tsv with an exchange's name and a body on each line.")
+            description =
+                    "Gets workload.json, campaigns.jsonl, and requests.tsv with an exchange's name and a body on each line.")
     private Path dir;
 
     @Option(names = "--requests", paramLabel = "N", required = true, description = "How many.")
@@ -36,12 +40,22 @@ public final class WorkloadCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--request-bytes", paramLabel = "N", description = "Pads each to about this size.")
     private int requestBytes;
 
+    @Option(
+            names = "--features",
+            description =
+                    "Lets users come back, and also writes the models as NAME.csv, and each campaign's further fields in pricing.jsonl and caps.jsonl.")
+    private boolean withFeatures;
+
     @Mixin
     private WorkloadOptions options;
 
     @Override
     public Integer call() throws IOException {
-        var workload = new Workload(options.spec());
+        var workload = new Workload(withFeatures ? Features.withUsers(options.spec()) : options.spec());
+        Json.MAPPER.writeValue(dir.resolve("workload.json").toFile(), workload.spec());
+        if (withFeatures) {
+            write(new Features(workload));
+        }
         Files.write(
                 dir.resolve("campaigns.jsonl"),
                 workload.campaigns().parallelStream()
@@ -56,10 +70,35 @@ public final class WorkloadCommand implements Subcommand, Callable<Integer> {
                 Arrivals.Arrival arrival = arrivals.next((long) micros);
                 Request request = workload.request(arrival.stream(), arrival.number());
                 line.clear().add(request.finalLosses() ? Target.FINAL_LOSSES : Target.DEFAULT);
-                RequestBody.write(workload.spec().seed(), "request-" + i, request, requestBytes, line.add("\t"));
+                RequestBody.write(
+                        workload.spec().seed(),
+                        "request-" + i,
+                        request,
+                        requestBytes,
+                        "\"USD\"",
+                        0,
+                        workload.userId(request),
+                        line.add("\t"));
                 out.write(line.add("\n").toString());
             }
         }
         return 0;
+    }
+
+    private void write(Features features) throws IOException {
+        for (Features.Model model : Features.MODELS) {
+            Files.writeString(dir.resolve(model.name() + ".csv"), features.rows(model));
+        }
+        int campaigns = features.workload().spec().campaigns();
+        Files.write(
+                dir.resolve("pricing.jsonl"),
+                IntStream.range(0, campaigns)
+                        .mapToObj(i -> features.pricing(i).toString())
+                        .toList());
+        Files.write(
+                dir.resolve("caps.jsonl"),
+                IntStream.range(0, campaigns)
+                        .mapToObj(i -> features.caps(i).toString())
+                        .toList());
     }
 }

@@ -19,7 +19,11 @@ public final class Dice {
         PAGE,
         ROUTE,
         WINDOW,
-        USER
+        USER,
+        MODEL,
+        PRICING,
+        CAPS,
+        USER_ID
     }
 
     public Dice(long seed, Subject subject, long stream, long number) {

@@ -1,6 +1,7 @@
 package org.tamberlane.exchange.workload;
 
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
@@ -36,7 +37,9 @@ public record Workload(WorkloadSpec spec) {
             return "";
         }
         double place = new Dice(spec.seed(), Dice.Subject.USER, request.stream(), request.number()).fraction();
-        return "user-" + (int) (place * place * spec.users());
+        int user = (int) (place * place * spec.users());
+        var id = new Dice(spec.seed(), Dice.Subject.USER_ID, 0, user);
+        return spec.uuidUsers() ? new UUID(id.bits(), id.bits()).toString() : "user-" + user;
     }
 
     /** The {@code exp} of a request's imps, or zero if they state none. */

@@ -26,6 +26,7 @@ import org.tamberlane.exchange.Json;
  * @param longWindowShare of requests, whose imps state {@code longWindowSeconds} as their {@code exp}, and whose wins come at any time within that
  * @param groupBudgetShare puts every campaign under an order and an advertiser, each with this share of its campaigns' daily budgets
  * @param users how many people the requests are for, or 0 for a new one each time
+ * @param uuidUsers those people's ids are UUIDs
  * @param frequencyCap the impressions a day that each campaign allows a user, or 0 for any number
  * @param field present in the {@code field} workload
  */
@@ -47,6 +48,7 @@ public record WorkloadSpec(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int longWindowSeconds,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) double groupBudgetShare,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int users,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean uuidUsers,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int frequencyCap,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldSpec field) {
     public static final int VERSION = 1;
@@ -83,7 +85,7 @@ public record WorkloadSpec(
     /** The default workload. Benchmarks of different versions are compared on it, so it must not change. */
     public static WorkloadSpec standard(long seed) {
         return new WorkloadSpec(
-                VERSION, seed, 40_000, false, 0.055, 0.25, 8, 0.02, 0.1, 0.15, 0, 0, false, 0, 0, 0, 0, 0, null);
+                VERSION, seed, 40_000, false, 0.055, 0.25, 8, 0.02, 0.1, 0.15, 0, 0, false, 0, 0, 0, 0, false, 0, null);
     }
 
     /** Traffic as it comes to a real bidder: sessions, pages, crowds and rivals. */
