@@ -11,18 +11,16 @@ import org.tamberlane.auction.text.Output;
 /** Encodes responses in protobuf, by way of their JSON, so that the index keeps each ad once. Belongs to one thread. */
 public final class ProtobufEncoder implements ResponseEncoder {
     private final JsonEncoder encoder = new JsonEncoder();
-    private final Transcoder transcoder = new Transcoder();
-    private final ProtobufValues request;
+    private final Transcoder transcoder;
 
     /** @param request holds the request that is being answered */
     public ProtobufEncoder(ProtobufValues request) {
-        this.request = request;
+        transcoder = new Transcoder(request);
     }
 
     @Override
     public Output<?> encode(Bid[] bids, int count, ExchangeSettings exchange) {
         Output<?> json = encoder.encode(bids, count, exchange);
-        transcoder.follow(request);
         return transcoder.transcode(Shape.BID_RESPONSE, json.bytes(), 0, json.length());
     }
 }

@@ -149,6 +149,7 @@ public final class Field {
 
     /** {@link #NONE} if no reader acts on that name. */
     public static int named(String name) {
-        return FieldNames.find(Arrays.copyOf(name.getBytes(US_ASCII), name.length() + Long.BYTES), 0, name.length());
+        return FieldNames.findDecoded(
+                Arrays.copyOf(name.getBytes(US_ASCII), name.length() + 2 * Long.BYTES), name.length());
     }
 }

@@ -1,9 +1,9 @@
 package org.tamberlane.auction.json;
 
-import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.text.Decimals;
 import org.tamberlane.auction.text.Effort;
 import org.tamberlane.auction.text.MalformedRequest;
+import org.tamberlane.auction.text.Padding;
 import org.tamberlane.auction.text.Text;
 import org.tamberlane.auction.text.Values;
 import org.tamberlane.auction.text.Words;
@@ -15,7 +15,7 @@ import org.tamberlane.auction.text.Words;
 public final class JsonValues extends Values {
 
     /** A document is read in place if its array has this many bytes after it, and otherwise from a copy. */
-    public static final int PADDING_BYTES = Sweeps.BLOCK;
+    public static final int PADDING_BYTES = Padding.BYTES;
 
     private static final int WHOLE_NUMBER_EFFORT = 6;
     private static final Text ABSENT = new Text();
@@ -31,7 +31,7 @@ public final class JsonValues extends Values {
     private final Escapes escapes = new Escapes();
     private final Text text = new Text();
     private final Text literal = new Text();
-    private byte[] copy = {};
+    private final Padding padding = new Padding();
 
     /** The mark at which the next value starts, or the one that follows the last value. */
     private int at;
@@ -57,14 +57,10 @@ public final class JsonValues extends Values {
         return openObject(SweepsTrial.best(), bytes, offset, length);
     }
 
-    boolean openObject(Sweeps sweeps, byte[] bytes, int offset, int length) {
-        if (bytes.length - offset - length < PADDING_BYTES) {
-            if (copy.length < length + PADDING_BYTES) {
-                copy = new byte[2 * Integer.highestOneBit(length + PADDING_BYTES)];
-            }
-            System.arraycopy(bytes, offset, copy, 0, length);
-            return openObject(sweeps, copy, 0, length);
-        }
+    @SuppressWarnings("ReferenceEquality")
+    boolean openObject(Sweeps sweeps, byte[] source, int from, int length) {
+        byte[] bytes = padding.around(source, from, length);
+        int offset = bytes == source ? from : 0;
         boolean marked = length >= 3 && Words.part(bytes, offset, 3) == BYTE_ORDER_MARK;
         outline.draw(sweeps, bytes, offset, marked ? offset + 3 : offset, offset + length);
         at = Outline.FIRST;
@@ -116,7 +112,7 @@ public final class JsonValues extends Values {
 
     @Override
     public int bytesSince(int position) {
-        return outline.places[at] - outline.places[position];
+        return outline.place(at) - outline.place(position);
     }
 
     @Override
@@ -136,7 +132,7 @@ public final class JsonValues extends Values {
         // PHP writes an empty object as [].
         return mark == '['
                 ? outline.marks[at + 1] != ']'
-                : mark != '{' && (mark != '"' || outline.places[at] + 1 != outline.places[at + 1]);
+                : mark != '{' && (mark != '"' || outline.place(at) + 1 != outline.place(at + 1));
     }
 
     @Override
@@ -155,8 +151,8 @@ public final class JsonValues extends Values {
         if (mark != '[' && mark != '"') {
             return false;
         }
-        int from = outline.places[at];
-        Text value = text.view(outline.bytes, from, outline.places[after(at, mark) - 1] - from);
+        int from = outline.place(at);
+        Text value = text.view(outline.bytes, from, outline.place(after(at, mark) - 1) - from);
         int brace = value.find('{', 0);
         // A macro that was left unfilled has no colon.
         return brace < value.length() && value.find(':', brace) < value.length();
@@ -166,39 +162,27 @@ public final class JsonValues extends Values {
     public int nextField() {
         effort.spend(1);
         byte[] marks = outline.marks;
-        int[] places = outline.places;
         int mark = at;
         // A field is a brace or a comma, two quotes, a colon and a value.
         while (marks[mark + 1] == '"') {
-            int from = places[mark + 1] + 1;
-            int to = places[mark + 2];
-            int field = FieldNames.find(outline.bytes, from, to - from);
+            int first = marks[mark + 4];
+            int field = FieldNames.find(outline.bytes, outline.place(mark + 1) + 1);
             if (field == Field.NONE && outline.escapesLetters) {
-                Text name = escapes.decode(outline.bytes, from, to, text);
-                field = FieldNames.find(name.bytes(), 0, name.length());
+                field = escapedField(mark + 1);
             }
-            mark += 4;
-            int first = marks[mark];
             if (field != Field.NONE && first != 'n') {
-                at = mark;
+                at = mark + 4;
                 return field;
             }
-            mark = after(mark, first);
+            mark = after(mark + 4, first);
         }
         at = marks[mark] == '{' ? mark + 2 : mark + 1;
         return Field.NONE;
     }
 
-    /** As {@link #nextField}, also at an object's start, for fields of any name. Null at its end. */
-    public @Nullable Text nextName() {
-        if (outline.marks[at + 1] != '"') {
-            at += outline.marks[at] == '{' ? 2 : 1;
-            return null;
-        }
-        int from = outline.places[at + 1] + 1;
-        text.view(outline.bytes, from, outline.places[at + 2] - from);
-        at += 4;
-        return text;
+    private int escapedField(int quote) {
+        escapes.decode(outline.bytes, outline.place(quote) + 1, outline.place(quote + 1), text);
+        return FieldNames.findDecoded(text.bytes(), text.length());
     }
 
     @Override
@@ -246,7 +230,7 @@ public final class JsonValues extends Values {
     /** A string without its quotes and escapes, or another scalar as written. Empty if absent. Valid until the next read. */
     Text scalar() {
         int start = at;
-        int[] places = outline.places;
+
         if (outline.marks[start] != '"') {
             boolean scalar = atScalar();
             doubt |= !scalar;
@@ -255,8 +239,8 @@ public final class JsonValues extends Values {
             return scalar ? literal.view(outline.marks, start, at - start) : ABSENT;
         }
         at = start + 2;
-        int from = places[start] + 1;
-        int to = places[start + 1];
+        int from = outline.place(start) + 1;
+        int to = outline.place(start + 1);
         if (outline.hasBackslash(from, to)) {
             escapes.decode(outline.bytes, from, to, text);
         } else {

@@ -9,6 +9,7 @@ import static org.tamberlane.auction.json.Sweeps.OVERLAP;
 import static org.tamberlane.auction.json.Sweeps.QUOTES;
 import static org.tamberlane.auction.json.Sweeps.SPACES;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.tamberlane.auction.text.MalformedRequest;
 import org.tamberlane.auction.text.Words;
@@ -22,6 +23,7 @@ final class Outline {
     static final int FIRST = OVERLAP;
 
     private static final int LEAST_BYTES = 1 << 14;
+    private static final int LAP_BLOCKS = (1 << Character.SIZE) / BLOCK;
 
     /** A larger outline's arrays are given up for the next one that fits in this. */
     private static final int KEPT_MARKS = 1 << 16;
@@ -37,8 +39,13 @@ final class Outline {
     /** From {@link #FIRST} to {@link #end}, after commas and before zeros. */
     byte[] marks = {};
 
-    /** Each mark's index in the bytes. */
-    int[] places = {};
+    /** Each mark's distance from the start, in 16 bits, which halves the stores that gather them. They start again with each <em>lap</em>. */
+    private char[] places = {};
+
+    /** The first mark after each whole lap. */
+    private final IntArrayList lapEnds = new IntArrayList();
+
+    private int firstLapEnd;
 
     int end;
 
@@ -66,11 +73,37 @@ final class Outline {
         int needed = end + 2 * BLOCK;
         if (needed > marks.length || (marks.length > KEPT_MARKS && needed <= KEPT_MARKS)) {
             marks = new byte[Math.max(needed + needed / 8, LEAST_BYTES)];
-            places = new int[marks.length];
+            places = new char[marks.length];
             Arrays.fill(marks, 0, FIRST, (byte) ',');
         }
         sweeps.gather(source, start, blocks, masks, marks, places);
         Words.put(marks, end, 0);
+        countLaps(blocks);
+    }
+
+    /** The mark's index in the bytes. */
+    int place(int mark) {
+        int place = from + places[mark];
+        return mark < firstLapEnd ? place : place + lapOf(mark) * LAP_BLOCKS * BLOCK;
+    }
+
+    private int lapOf(int mark) {
+        int lap = 0;
+        while (lap < lapEnds.size() && mark >= lapEnds.getInt(lap)) {
+            lap++;
+        }
+        return lap;
+    }
+
+    private void countLaps(int blocks) {
+        lapEnds.clear();
+        for (int block = 0, mark = FIRST; block < (blocks & -LAP_BLOCKS); ) {
+            mark += Long.bitCount(masks[BLOCK_MASKS * block + KEPT]);
+            if (++block % LAP_BLOCKS == 0) {
+                lapEnds.add(mark);
+            }
+        }
+        firstLapEnd = lapEnds.isEmpty() ? Integer.MAX_VALUE : lapEnds.getInt(0);
     }
 
     boolean hasBackslash(int start, int stop) {
@@ -85,7 +118,7 @@ final class Outline {
 
     MalformedRequest malformedAt(int mark) {
         return new MalformedRequest(
-                mark >= end ? "the JSON ends too soon" : "not JSON at byte " + (places[mark] - origin));
+                mark >= end ? "the JSON ends too soon" : "not JSON at byte " + (place(mark) - origin));
     }
 
     /** Returns how many there are. */

@@ -2,7 +2,7 @@ package org.tamberlane.auction.json;
 
 /**
  * The passes over a document that treat every byte alike. A mask has a bit for each of 64 bytes, the first in its lowest
- * bit. Each pass may read and write up to 64 places past the end, and use the last 64 of the marks as it likes.
+ * bit. Each pass may read and write up to 64 places past the end.
  */
 interface Sweeps {
     int BLOCK = Long.SIZE;
@@ -43,14 +43,14 @@ interface Sweeps {
 
     void maskWindows(byte[] marks, int windows, long[] masks);
 
-    /** Copies each {@link #KEPT} byte to the marks and its index to the places, after the first {@link #OVERLAP}. */
-    default void gather(byte[] bytes, int from, int blocks, long[] masks, byte[] marks, int[] places) {
+    /** Copies each {@link #KEPT} byte to the marks and the low bits of its distance from the start to the places, after the first {@link #OVERLAP}. */
+    default void gather(byte[] bytes, int from, int blocks, long[] masks, byte[] marks, char[] places) {
         int count = OVERLAP;
         for (int block = 0; block < blocks; block++) {
             for (long kept = masks[BLOCK_MASKS * block + KEPT]; kept != 0; kept &= kept - 1) {
                 int place = from + BLOCK * block + Long.numberOfTrailingZeros(kept);
                 marks[count] = bytes[place];
-                places[count++] = place;
+                places[count++] = (char) (place - from);
             }
         }
     }

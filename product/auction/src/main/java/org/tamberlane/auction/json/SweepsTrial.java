@@ -53,7 +53,7 @@ final class SweepsTrial {
     private static boolean makesNoGarbage(Sweeps sweeps, int blocks) {
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         byte[] bytes = new byte[Sweeps.BLOCK * (blocks + 2)];
-        int[] places = new int[bytes.length];
+        char[] places = new char[bytes.length];
         long[] masks = new long[Sweeps.WINDOW_MASKS * blocks];
         long before = threads.getCurrentThreadAllocatedBytes();
         sweeps.maskWindows(bytes, blocks, masks);

@@ -2,8 +2,7 @@ package org.tamberlane.auction.json;
 
 import java.util.List;
 import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.Vector;
+import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
@@ -11,13 +10,19 @@ import jdk.incubator.vector.VectorSpecies;
 /**
  * Sweeps on the processor's widest vectors. No branch here may depend on the bytes: one that a rare request took for the
  * first time would send the method back to the interpreter, where vectors are slow.
+ *
+ * <p>They avoid shorthands such as {@code or} and {@code add}, whose type profiles all widths share. A sweep that is compiled
+ * before it has a profile of its own would take those, and box a vector for good.
  */
 final class VectorSweeps implements Sweeps {
     private static final VectorSpecies<Byte> BYTES =
             ByteVector.SPECIES_PREFERRED.length() > BLOCK ? ByteVector.SPECIES_512 : ByteVector.SPECIES_PREFERRED;
-    private static final VectorSpecies<Integer> INTS = BYTES.withLanes(int.class);
+    private static final VectorSpecies<Short> SHORTS = BYTES.withLanes(short.class);
     private static final int WIDTH = BYTES.length();
     private static final ByteVector INDEXES = ByteVector.zero(BYTES).addIndex(1);
+    private static final ByteVector BRACE_BITS = ByteVector.broadcast(BYTES, BRACE_BIT);
+    private static final ByteVector ZERO_DIGITS = ByteVector.broadcast(BYTES, (byte) '0');
+    private static final ByteVector SECOND_HALF = INDEXES.or((byte) (WIDTH / 2));
 
     /** Holds each kind of white space in the lane that its lowest bits choose, and in the others what is never there. */
     private static final ByteVector WHITE_SPACE = INDEXES.add((byte) 1)
@@ -45,7 +50,7 @@ final class VectorSweeps implements Sweeps {
     }
 
     static List<Sweeps> slowestFirst() {
-        var narrow = new VectorSweeps(INTS.length() < Byte.SIZE ? 1 : Byte.SIZE);
+        var narrow = new VectorSweeps(Byte.SIZE);
         return WIDTH == BLOCK ? List.of(narrow, new VectorSweeps(BLOCK)) : List.of(narrow);
     }
 
@@ -77,14 +82,20 @@ final class VectorSweeps implements Sweeps {
             int first = WINDOW_MASKS * window;
             for (int at = 0; at < BLOCK; at += WIDTH) {
                 var some = ByteVector.fromArray(BYTES, marks, STRIDE * window + at);
-                ByteVector asBraces = some.or(BRACE_BIT);
+                ByteVector asBraces = some.lanewise(VectorOperators.OR, BRACE_BITS);
                 put(some.eq((byte) '"').toLong(), at, masks, first + QUOTES);
                 put(some.eq((byte) ':').toLong(), at, masks, first + COLONS);
                 put(some.eq((byte) ',').toLong(), at, masks, first + COMMAS);
                 put(asBraces.eq((byte) '{').toLong(), at, masks, first + OPENINGS);
                 put(asBraces.eq((byte) '}').toLong(), at, masks, first + CLOSINGS);
                 put(some.eq(asBraces).toLong(), at, masks, first + BRACES);
-                put(some.sub((byte) '0').compare(VectorOperators.ULT, (byte) 10).toLong(), at, masks, first + DIGITS);
+                put(
+                        some.lanewise(VectorOperators.SUB, ZERO_DIGITS)
+                                .compare(VectorOperators.ULT, (byte) 10)
+                                .toLong(),
+                        at,
+                        masks,
+                        first + DIGITS);
                 put(some.eq((byte) '0').toLong(), at, masks, first + ZEROS);
                 put(some.eq((byte) '.').toLong(), at, masks, first + POINTS);
                 put(some.eq((byte) '-').toLong(), at, masks, first + MINUSES);
@@ -93,30 +104,30 @@ final class VectorSweeps implements Sweeps {
     }
 
     @Override
-    public void gather(byte[] bytes, int from, int blocks, long[] masks, byte[] marks, int[] places) {
-        switch (step) {
-            case BLOCK -> gatherBlocks(bytes, from, blocks, masks, marks, places);
-            case Byte.SIZE -> gatherWords(bytes, from, blocks, masks, marks, places);
-            default -> Sweeps.super.gather(bytes, from, blocks, masks, marks, places);
+    public void gather(byte[] bytes, int from, int blocks, long[] masks, byte[] marks, char[] places) {
+        if (step == BLOCK) {
+            gatherBlocks(bytes, from, blocks, masks, marks, places);
+        } else {
+            gatherWords(bytes, from, blocks, masks, marks, places);
         }
     }
 
-    private static void gatherWords(byte[] bytes, int from, int blocks, long[] masks, byte[] marks, int[] places) {
+    private static void gatherWords(byte[] bytes, int from, int blocks, long[] masks, byte[] marks, char[] places) {
         int count = OVERLAP;
         for (int at = 0; at < BLOCK * blocks; at += Byte.SIZE) {
             int kept = (int) (masks[BLOCK_MASKS * (at >>> 6) + KEPT] >>> at) & 0xff;
             var indexes = ByteVector.fromArray(ByteVector.SPECIES_64, SET_BITS, Byte.SIZE * kept);
             indexes.selectFrom(ByteVector.fromArray(ByteVector.SPECIES_64, bytes, from + at))
                     .intoArray(marks, count);
-            IntVector.broadcast(IntVector.SPECIES_256, from + at)
-                    .add(indexes.convertShape(VectorOperators.B2I, IntVector.SPECIES_256, 0))
-                    .intoArray(places, count);
+            ShortVector.broadcast(ShortVector.SPECIES_128, (short) at)
+                    .lanewise(
+                            VectorOperators.ADD, indexes.convertShape(VectorOperators.B2S, ShortVector.SPECIES_128, 0))
+                    .intoCharArray(places, count);
             count += Integer.bitCount(kept);
         }
     }
 
-    private static void gatherBlocks(byte[] bytes, int from, int blocks, long[] masks, byte[] marks, int[] places) {
-        int spare = marks.length - BLOCK;
+    private static void gatherBlocks(byte[] bytes, int from, int blocks, long[] masks, byte[] marks, char[] places) {
         int count = OVERLAP;
         for (int block = 0; block < blocks; block++) {
             long kept = masks[BLOCK_MASKS * block + KEPT];
@@ -124,13 +135,14 @@ final class VectorSweeps implements Sweeps {
             ByteVector.fromArray(BYTES, bytes, from + BLOCK * block)
                     .compress(mask)
                     .intoArray(marks, count);
-            INDEXES.compress(mask).intoArray(marks, spare);
-            var start = IntVector.broadcast(INTS, from + BLOCK * block);
-            for (int at = 0; at < BLOCK; at += INTS.length()) {
-                Vector<Integer> some = ByteVector.fromArray(ByteVector.SPECIES_128, marks, spare + at)
-                        .convertShape(VectorOperators.B2I, INTS, 0);
-                start.add(some).intoArray(places, count + at);
-            }
+            ByteVector indexes = INDEXES.compress(mask);
+            var start = ShortVector.broadcast(SHORTS, (short) (BLOCK * block));
+            start.lanewise(VectorOperators.ADD, indexes.convertShape(VectorOperators.B2S, SHORTS, 0))
+                    .intoCharArray(places, count);
+            start.lanewise(
+                            VectorOperators.ADD,
+                            SECOND_HALF.selectFrom(indexes).convertShape(VectorOperators.B2S, SHORTS, 0))
+                    .intoCharArray(places, count + BLOCK / 2);
             count += Long.bitCount(kept);
         }
     }

@@ -16,10 +16,10 @@ record Member(Text name, int number, int field, boolean repeated, ValueType type
     }
 
     enum ValueType {
-        INT(WireType.VARINT),
-        DOUBLE(WireType.EIGHT_BYTES),
-        TEXT(WireType.DELIMITED),
-        MESSAGE(WireType.DELIMITED);
+        INT(ProtobufWire.VARINT),
+        DOUBLE(ProtobufWire.EIGHT_BYTES),
+        TEXT(ProtobufWire.DELIMITED),
+        MESSAGE(ProtobufWire.DELIMITED);
 
         final int wireType;
 

@@ -10,11 +10,7 @@ final class ProtobufOutput extends Output<ProtobufOutput> {
     }
 
     void real(Member member, double value) {
-        tag(member);
-        long bits = Double.doubleToRawLongBits(value);
-        for (int i = 0; i < Long.BYTES; i++) {
-            raw((char) (bits >>> (Byte.SIZE * i) & 0xff));
-        }
+        tag(member).word(Double.doubleToRawLongBits(value), Long.BYTES);
     }
 
     void text(Member member, Text value) {
@@ -42,10 +38,14 @@ final class ProtobufOutput extends Output<ProtobufOutput> {
     }
 
     private ProtobufOutput tag(Member member) {
-        return varint((long) member.number() << WireType.BITS | member.type().wireType);
+        return varint((long) member.number() << ProtobufWire.TYPE_BITS | member.type().wireType);
     }
 
     private ProtobufOutput varint(long value) {
+        if (value >>> 14 == 0) {
+            long more = -(value >>> 7) >>> 63;
+            return word((value & 0x7f) | more << 7 | value >>> 7 << Byte.SIZE, 1 + (int) more);
+        }
         long rest = value;
         for (; rest >>> 7 != 0; rest >>>= 7) {
             raw((char) ((rest & 0x7f) | 0x80));

@@ -1,11 +1,12 @@
 package org.tamberlane.auction.protobuf;
 
 import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.protobuf.Member.ValueType;
 import org.tamberlane.auction.text.Decimals;
 import org.tamberlane.auction.text.Effort;
+import org.tamberlane.auction.text.Padding;
 import org.tamberlane.auction.text.Text;
 import org.tamberlane.auction.text.Values;
+import org.tamberlane.auction.text.Words;
 
 /** A bid request in protobuf, shown to the readers as its JSON would be. Every value has the type that its reader expects. */
 public final class ProtobufValues extends Values {
@@ -13,14 +14,12 @@ public final class ProtobufValues extends Values {
     private static final int FIRST_GOOGLE_EXT = 1000;
     private static final int REQUEST_NATIVE = 50;
 
-    private final Tree tree = new Tree(effort);
+    private final Padding padding = new Padding();
+    private final Tape tape = new Tape(effort);
     private final Text text = new Text();
 
-    /** The node ahead, or the one that was read last. */
+    /** The entry ahead. */
     private int at;
-
-    /** Whether that node stands for its whole list. */
-    private boolean atList;
 
     public ProtobufValues() {
         super(new Effort());
@@ -28,42 +27,44 @@ public final class ProtobufValues extends Values {
 
     @Override
     public void open(byte[] bytes, int offset, int length) {
-        parse(Shape.BID_REQUEST, bytes, offset, length);
+        read(Wanted.REQUEST, bytes, offset, length);
     }
 
     @Override
     public void openFeedback(byte[] bytes, int offset, int length) {
-        parse(Shape.FEEDBACK_OF_REQUEST, bytes, offset, length);
+        read(Wanted.FEEDBACK, bytes, offset, length);
     }
 
-    private void parse(Shape shape, byte[] bytes, int offset, int length) {
-        returnTo(Tree.ROOT);
+    @SuppressWarnings("ReferenceEquality")
+    private void read(int head, byte[] bytes, int offset, int length) {
+        at = 0;
         doubt = false;
-        tree.parse(shape, bytes, offset, length);
+        byte[] padded = padding.around(bytes, offset, length);
+        tape.read(head, padded, padded == bytes ? offset : 0, length);
     }
 
     /** Whether it has the IAB's {@code ext} messages. */
-    public boolean hasIabExts() {
-        return tree.has(Field.EXT, number -> number == IAB_EXT);
+    boolean hasIabExts() {
+        return tape.has(Field.EXT, number -> number == IAB_EXT);
     }
 
-    public boolean hasGoogleExts() {
-        return tree.has(Field.EXT, number -> number >= FIRST_GOOGLE_EXT);
+    boolean hasGoogleExts() {
+        return tape.has(Field.EXT, number -> number >= FIRST_GOOGLE_EXT);
     }
 
     /** Whether it asks for native ads by messages, and not by JSON in a string. */
-    public boolean hasNativeMessages() {
-        return tree.has(Field.REQUEST_NATIVE, number -> number == REQUEST_NATIVE);
+    boolean hasNativeMessages() {
+        return tape.has(Field.REQUEST_NATIVE, number -> number == REQUEST_NATIVE);
     }
 
     @Override
     public boolean atScalar() {
-        return !atList && tree.type(at) != ValueType.MESSAGE;
+        return !atObject() && !Entry.is(Entry.LIST, tape.entries[at]);
     }
 
     @Override
     public boolean atObject() {
-        return !atList && tree.type(at) == ValueType.MESSAGE;
+        return Entry.is(Entry.MESSAGE, tape.entries[at]);
     }
 
     @Override
@@ -77,7 +78,9 @@ public final class ProtobufValues extends Values {
     }
 
     @Override
-    public void skip() {}
+    public void skip() {
+        at += Entry.span(tape.entries[at]);
+    }
 
     @Override
     public int position() {
@@ -87,12 +90,11 @@ public final class ProtobufValues extends Values {
     @Override
     public void returnTo(int position) {
         at = position;
-        atList = false;
     }
 
     @Override
     public int bytesSince(int position) {
-        return tree.length(position);
+        return Entry.length(tape.entries[position]);
     }
 
     @Override
@@ -103,77 +105,94 @@ public final class ProtobufValues extends Values {
 
     @Override
     public int firstFieldIfObject() {
-        effort.spend(1);
-        return atList || tree.firstField(at) == Tree.NONE ? Field.NONE : moveTo(tree.firstField(at));
+        if (!atObject()) {
+            skip();
+            return Field.NONE;
+        }
+        at++;
+        return nextField();
     }
 
     @Override
     public int nextField() {
         effort.spend(1);
-        int next = tree.nextField(at);
-        if (next < 0) {
-            returnTo(~next);
-            return Field.NONE;
+        long entry = tape.entries[at];
+        if (Entry.field(entry) == Field.NONE) {
+            at++;
         }
-        return moveTo(next);
-    }
-
-    private int moveTo(int field) {
-        at = field;
-        atList = tree.isRepeated(field);
-        return tree.field(field);
+        return Entry.field(entry);
     }
 
     @Override
     public boolean firstItem() {
-        effort.spend(2);
-        atList = false;
-        return true;
+        if (!Entry.is(Entry.LIST, tape.entries[at])) {
+            return true;
+        }
+        at++;
+        return nextItem();
     }
 
     @Override
     public boolean nextItem() {
         effort.spend(2);
-        int next = tree.nextItem(at);
-        at = next < 0 ? ~next : next;
-        return next >= 0;
+        return Entry.isItem(tape.entries[at]);
     }
 
     @Override
     public Text text() {
-        boolean isText = isAt(ValueType.TEXT);
-        effort.spend(tree.length(at) >>> 3);
-        return text.view(tree.bytes, isText ? (int) tree.value(at) : 0, isText ? tree.length(at) : 0);
+        long entry = take(Entry.TEXT);
+        effort.spend(Entry.length(entry) >>> 3);
+        return text.view(tape.bytes, start(entry), Entry.length(entry));
     }
 
     @Override
     public int flagOrOther(int ifAbsent) {
-        if (tree.type(at) == ValueType.TEXT) {
+        if (Entry.is(Entry.TEXT, tape.entries[at])) {
             return flagOf(text(), ifAbsent);
         }
-        return isAt(ValueType.INT) && tree.value(at) >>> 1 == 0 ? (int) tree.value(at) : OTHER;
+        long value = whole(OTHER);
+        return value >>> 1 == 0 ? (int) value : OTHER;
     }
 
     @Override
     public long decimal(int decimals, long ifAbsent) {
-        if (!atList && tree.type(at) == ValueType.INT) {
-            long whole = Math.clamp(tree.value(at), -Decimals.MAX, Decimals.MAX);
+        if (Entry.is(Entry.INT, tape.entries[at])) {
+            long whole = Math.clamp(whole(0), -Decimals.MAX, Decimals.MAX);
             return decimals == 0 ? whole : Decimals.scaledUp((double) whole, decimals);
         }
-        double value = isAt(ValueType.DOUBLE) ? Double.longBitsToDouble(tree.value(at)) : Double.NaN;
+        long entry = take(Entry.DOUBLE);
+        double value = entry == 0 ? Double.NaN : Double.longBitsToDouble(Words.whole(tape.bytes, start(entry)));
         doubt |= Double.isNaN(value);
         return Double.isNaN(value) ? ifAbsent : Decimals.scaledUp(value, decimals);
     }
 
     @Override
     public int integer(int ifAbsent) {
-        return isAt(ValueType.INT) ? Math.clamp(tree.value(at), Integer.MIN_VALUE, Integer.MAX_VALUE) : ifAbsent;
+        return Math.clamp(whole(ifAbsent), Integer.MIN_VALUE, Integer.MAX_VALUE);
     }
 
-    /** If not, it raises a doubt. */
-    private boolean isAt(ValueType type) {
-        boolean isAt = !atList && tree.type(at) == type;
-        doubt |= !isAt;
-        return isAt;
+    private long whole(long ifOther) {
+        long entry = take(Entry.INT);
+        return entry == 0 ? ifOther : ProtobufWire.varint(tape.bytes, start(entry));
+    }
+
+    /** Passes the value ahead, and returns its entry. One of another kind raises a doubt, and gives 0. */
+    private long take(int kind) {
+        long entry = tape.entries[at];
+        if (!Entry.is(kind, entry)) {
+            skipInDoubt();
+            return 0;
+        }
+        at++;
+        return entry;
+    }
+
+    private void skipInDoubt() {
+        doubt = true;
+        skip();
+    }
+
+    private int start(long entry) {
+        return tape.origin + Entry.place(entry);
     }
 }

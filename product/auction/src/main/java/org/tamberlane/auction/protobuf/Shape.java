@@ -16,7 +16,8 @@ import org.tamberlane.auction.text.Text;
 
 /** The members of one of OpenRTB's messages, from {@code field-numbers.txt}. No message can hold itself, which bounds all nesting. */
 public final class Shape {
-    private static final int LOW_NUMBERS = 64;
+    private static final int SLOT_BITS = 8;
+    private static final Shape EMPTY = new Shape();
     private static final Map<String, Shape> BY_NAME = load();
 
     public static final Shape BID_REQUEST = named("BidRequest");
@@ -25,12 +26,10 @@ public final class Shape {
 
     Member[] members = {};
 
-    // These have only the members that some reader acts on.
-    private final @Nullable Member[] byLowNumber = new Member[LOW_NUMBERS];
-    private Member[] withHighNumbers = {};
+    /** Open addressing, by the first word of the name. */
+    private final @Nullable Member[] bySlot = new Member[1 << SLOT_BITS];
 
-    /** The first eight bytes of each member's name. */
-    private long[] heads = {};
+    private final long[] firstWords = new long[1 << SLOT_BITS];
 
     private Shape() {}
 
@@ -38,31 +37,28 @@ public final class Shape {
         return Objects.requireNonNull(BY_NAME.get(name), name);
     }
 
-    /** Null unless a reader acts on it. */
-    @Nullable
-    Member wanted(int number) {
-        if (number < LOW_NUMBERS) {
-            return byLowNumber[number];
-        }
-        for (Member member : withHighNumbers) {
-            if (member.number() == number) {
-                return member;
-            }
-        }
-        return null;
-    }
-
     /** The first of that name, or the last. */
     @Nullable
     Member find(Text name, boolean last) {
-        long head = name.isEmpty() ? 0 : name.word(0);
+        long word = name.isEmpty() ? 0 : name.word(0);
         Member found = null;
-        for (int i = 0; i < heads.length && (last || found == null); i++) {
-            if (heads[i] == head && members[i].name().sameAs(name)) {
-                found = members[i];
+        for (int slot = firstSlot(word); firstWords[slot] != 0 && (last || found == null); slot = nextSlot(slot)) {
+            Member member = bySlot[slot];
+            if (firstWords[slot] == word
+                    && (name.length() < Long.BYTES
+                            || Objects.requireNonNull(member).name().sameAs(name))) {
+                found = member;
             }
         }
         return found;
+    }
+
+    private static int firstSlot(long word) {
+        return (int) ((word * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SLOT_BITS));
+    }
+
+    private static int nextSlot(int slot) {
+        return (slot + 1) & ((1 << SLOT_BITS) - 1);
     }
 
     private static Map<String, Shape> load() {
@@ -98,8 +94,7 @@ public final class Shape {
             case "double" -> Member.ValueType.DOUBLE;
             default -> Member.ValueType.MESSAGE;
         };
-        Shape shape =
-                type == Member.ValueType.MESSAGE ? Objects.requireNonNull(shapes.get(typeName), word) : new Shape();
+        Shape shape = type == Member.ValueType.MESSAGE ? Objects.requireNonNull(shapes.get(typeName), word) : EMPTY;
         return new Member(
                 Text.of(parts[0]),
                 Integer.parseInt(parts[1]),
@@ -111,14 +106,14 @@ public final class Shape {
 
     private void setMembers(Member[] all) {
         members = all;
-        heads = Arrays.stream(all).mapToLong(member -> member.name().word(0)).toArray();
-        List<Member> wanted = Arrays.stream(all)
-                .filter(member -> member.field() != Field.NONE)
-                .toList();
-        wanted.stream()
-                .filter(member -> member.number() < LOW_NUMBERS)
-                .forEach(member -> byLowNumber[member.number()] = member);
-        withHighNumbers =
-                wanted.stream().filter(member -> member.number() >= LOW_NUMBERS).toArray(Member[]::new);
+        for (Member member : all) {
+            long word = member.name().word(0);
+            int slot = firstSlot(word);
+            while (firstWords[slot] != 0) {
+                slot = nextSlot(slot);
+            }
+            firstWords[slot] = word;
+            bySlot[slot] = member;
+        }
     }
 }

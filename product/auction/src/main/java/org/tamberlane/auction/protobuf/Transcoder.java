@@ -2,13 +2,12 @@ package org.tamberlane.auction.protobuf;
 
 import java.util.Objects;
 import org.tamberlane.auction.json.Field;
-import org.tamberlane.auction.json.JsonValues;
+import org.tamberlane.auction.json.SoundJson;
 import org.tamberlane.auction.text.Decimals;
-import org.tamberlane.auction.text.Effort;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.auction.text.Text;
 
-/** Turns OpenRTB's JSON into protobuf, and leaves out what has no number there. Belongs to one thread. */
+/** Turns OpenRTB's JSON, which must be valid, into protobuf, and leaves out what has no number there. Belongs to one thread. */
 public final class Transcoder {
     private static final int DECIMALS = 9;
     private static final double SCALE = 1e9;
@@ -18,46 +17,48 @@ public final class Transcoder {
     private static final Member GOOGLE_EXT = ofBid("ext");
     private static final Member NATIVE_MESSAGE = ofBid("adm_native");
 
-    private final Effort effort = new Effort();
-    private final JsonValues document = new JsonValues(effort);
-    private final JsonValues markup = new JsonValues(effort);
+    private final SoundJson document = new SoundJson();
+    private final SoundJson markup = new SoundJson();
     private final ProtobufOutput out = new ProtobufOutput();
-    private boolean iabExts;
-    private boolean bothExts;
-    private boolean nativeMessages;
+    private final ProtobufValues request;
     private long markupType;
 
-    /** Answers in the way that this request was written. */
-    public void follow(ProtobufValues request) {
-        iabExts = request.hasIabExts();
-        bothExts = iabExts && request.hasGoogleExts();
-        nativeMessages = request.hasNativeMessages();
+    /** Writes Google's extensions, and native ads as JSON. */
+    public Transcoder() {
+        this(new ProtobufValues());
+    }
+
+    /** Answers in the way in which the request last read was written. */
+    public Transcoder(ProtobufValues request) {
+        this.request = request;
     }
 
     /** The result is valid until the next call. */
     public Output<?> transcode(Shape shape, byte[] json, int offset, int length) {
-        effort.allow(Long.MAX_VALUE);
         out.clear();
         document.open(json, offset, length);
         writeFields(shape, document);
         return out;
     }
 
-    private void writeFields(Shape shape, JsonValues in) {
+    private void writeFields(Shape shape, SoundJson in) {
+        in.enter();
         for (Text name = in.nextName(); name != null; name = in.nextName()) {
-            Member member = shape.find(name, iabExts);
+            Member member = shape.find(name, false);
             if (member == null && shape == NATIVE_MESSAGE.shape() && name.is("native")) {
                 writeFields(shape, in);
             } else if (member == null) {
                 in.skip();
-            } else if (bothExts && member.field() == Field.EXT) {
-                int position = in.position();
-                write(member, in);
-                in.returnTo(position);
-                write(GOOGLE_EXT, in);
-            } else if (member.repeated()) {
-                for (boolean more = in.firstItem(); more; more = in.nextItem()) {
+            } else if (member.repeated() && in.atArray()) {
+                for (in.enter(); !in.leave(); ) {
                     write(member, in);
+                }
+            } else if (member.field() == Field.EXT && request.hasIabExts()) {
+                int position = in.position();
+                write(Objects.requireNonNull(shape.find(name, true)), in);
+                if (request.hasGoogleExts()) {
+                    in.returnTo(position);
+                    write(GOOGLE_EXT, in);
                 }
             } else {
                 write(member, in);
@@ -66,28 +67,31 @@ public final class Transcoder {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void write(Member member, JsonValues in) {
+    private void write(Member member, SoundJson in) {
         if (member.type() == Member.ValueType.MESSAGE ? !in.atObject() : !in.atScalar()) {
             in.skip();
-            return;
+        } else if (member.type() == Member.ValueType.MESSAGE) {
+            int start = out.open(member);
+            writeFields(member.shape(), in);
+            out.close(start);
+        } else if (member == MARKUP && markupType == NATIVE_MARKUP && request.hasNativeMessages()) {
+            Text json = in.scalar();
+            markup.open(json.bytes(), json.offset(), json.length());
+            write(NATIVE_MESSAGE, markup);
+        } else {
+            writeScalar(member, in.scalar());
         }
-        switch (member.type()) {
-            case INT -> writeInteger(member, in.text());
-            case DOUBLE -> out.real(member, readDouble(in));
-            case TEXT -> {
-                Text text = in.text();
-                if (member == MARKUP && markupType == NATIVE_MARKUP && nativeMessages) {
-                    markup.open(text.bytes(), text.offset(), text.length());
-                    write(NATIVE_MESSAGE, markup);
-                } else {
-                    out.text(member, text);
-                }
-            }
-            case MESSAGE -> {
-                int start = out.open(member);
-                writeFields(member.shape(), in);
-                out.close(start);
-            }
+    }
+
+    private void writeScalar(Member member, Text value) {
+        if (member.type() == Member.ValueType.TEXT) {
+            out.text(member, value);
+        } else if (member.type() == Member.ValueType.INT) {
+            writeInteger(member, value);
+        } else {
+            // The nearest double, for nine decimals of up to nine million, and for whole numbers beyond.
+            long scaled = scaled(value, DECIMALS);
+            out.real(member, Math.abs(scaled) < 1L << Double.PRECISION ? scaled / SCALE : (double) scaled(value, 0));
         }
     }
 
@@ -105,14 +109,8 @@ public final class Transcoder {
         return Objects.requireNonNull(Shape.named("Bid").find(Text.of(name), false));
     }
 
-    /** The nearest double, for nine decimals of up to nine million, and for whole numbers beyond. */
-    private static double readDouble(JsonValues in) {
-        int position = in.position();
-        long scaled = in.decimal(DECIMALS, 0);
-        if (scaled > -(1L << Double.PRECISION) && scaled < 1L << Double.PRECISION) {
-            return scaled / SCALE;
-        }
-        in.returnTo(position);
-        return (double) in.decimal(0, 0);
+    private static long scaled(Text number, int decimals) {
+        long value = Decimals.scaled(number, decimals, true);
+        return value == Decimals.NOT_A_NUMBER ? 0 : value;
     }
 }

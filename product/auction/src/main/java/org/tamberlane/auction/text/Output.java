@@ -130,8 +130,13 @@ public abstract class Output<S extends Output<S>> {
     }
 
     private S digits(long digits, int count) {
+        return word(digits + '0' * Words.EACH_BYTE, count);
+    }
+
+    /** Appends a word's first bytes, from the lowest bits on. */
+    protected S word(long word, int count) {
         makeRoom(Long.BYTES);
-        LONGS.set(bytes, length, digits + '0' * Words.EACH_BYTE);
+        LONGS.set(bytes, length, word);
         length += count;
         return self();
     }

@@ -45,6 +45,31 @@ class JsonValuesTest {
     private final Random random = new Random(1);
 
     @Test
+    void valuesAreFoundOnBothSidesOfALapsEnd() {
+        for (int length : new int[] {65_490, 65_510, 65_519, 65_520, 65_526, 65_527, 65_530, 200_000}) {
+            String document = "{\"x\":\"" + "a".repeat(length) + "\",\"id\":\"near\",\"w\":true,\"page\":\""
+                    + "b".repeat(length % 3 * 40_000) + "\",\"cat\":[\"far\"]}";
+            assertThat(JacksonComparison.check(document.getBytes(UTF_8))).isTrue();
+        }
+    }
+
+    @Test
+    void aNameThatIsNearlyKnownIsPassedOver() {
+        for (String name : FieldNames.NAMES.values()) {
+            String start = name.substring(0, name.length() - 1);
+            var document = new StringBuilder("{");
+            for (String other : List.of(start, start + "X", name + "X", name + "\\\"", name + "\\u0000")) {
+                document.append('"').append(other).append("\":1,");
+            }
+            String escaped = "\\u%04x".formatted((int) name.charAt(start.length()));
+            for (String spelling : List.of(name, start + escaped)) {
+                assertThat(JacksonComparison.check((document + "\"" + spelling + "\":2}").getBytes(UTF_8)))
+                        .isTrue();
+            }
+        }
+    }
+
+    @Test
     void agreesWithJacksonOnDocumentsThatDifferByOneByte() {
         int broken = 0;
         for (int i = 0; i < 2_000; i++) {
