@@ -21,6 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.http.Places.Place;
 import org.tamberlane.http.framing.Gunzip;
+import org.tamberlane.http.framing.KnownHeads;
 import org.tamberlane.http.framing.RequestReader;
 import org.tamberlane.http.linux.DeadlineGuard;
 import org.tamberlane.http.load.Balance;
@@ -66,6 +67,7 @@ final class Worker implements Postponed {
     private final List<Worker> all;
     private final BusyMeter busy;
     private final Gunzip gunzip = new Gunzip();
+    private final KnownHeads knownHeads = new KnownHeads();
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final ArrayDeque<Connection> closing = new ArrayDeque<>();
     private final ArrayDeque<Connection> withheld = new ArrayDeque<>();
@@ -198,7 +200,7 @@ final class Worker implements Postponed {
             return found;
         }
         if (tendWithinNanos < TimeUnit.MILLISECONDS.toNanos(Gathering.TICK_MILLIS)) {
-            return sockets.poller.pollNanos(tendWithinNanos);
+            return sockets.poller.pollUntil(nowNanos + tendWithinNanos);
         }
         if (acceptor != null || connectionCount.get() > 0) {
             return sockets.poller.poll(Gathering.TICK_MILLIS);
@@ -251,8 +253,8 @@ final class Worker implements Postponed {
 
     /** Bid requests gather meanwhile. Wins are taken as they come, since a kill would lose those that wait in sockets. */
     private void napUntil(long endNanos) {
-        for (long leftNanos; (leftNanos = endNanos - System.nanoTime()) > 0 && !unread && !hasWorkLeft(); ) {
-            int found = sockets.napPoller.pollNanos(Math.min(leftNanos, tendWithinNanos));
+        for (long nowNanos; endNanos - (nowNanos = System.nanoTime()) > 0 && !unread && !hasWorkLeft(); ) {
+            int found = sockets.napPoller.pollUntil(nowNanos + Math.min(endNanos - nowNanos, tendWithinNanos));
             for (int i = 0; i < found; i++) {
                 Connection connection = connectionOf(sockets.napPoller.file(i));
                 if (connection != null) {
@@ -431,7 +433,7 @@ final class Worker implements Postponed {
     RequestReader lendReader() {
         RequestReader reader = spareReader;
         spareReader = null;
-        return reader != null ? reader : new RequestReader(settings.maxBodyBytes(), gunzip);
+        return reader != null ? reader : new RequestReader(settings.maxBodyBytes(), gunzip, knownHeads);
     }
 
     void takeBack(RequestReader reader) {

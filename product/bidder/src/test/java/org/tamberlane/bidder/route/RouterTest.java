@@ -39,6 +39,7 @@ import org.tamberlane.http.RequestHandler.Kind;
 import org.tamberlane.http.Responder;
 import org.tamberlane.http.framing.Answer;
 import org.tamberlane.http.framing.Gunzip;
+import org.tamberlane.http.framing.KnownHeads;
 import org.tamberlane.http.framing.Request;
 import org.tamberlane.http.framing.RequestReader;
 import org.tamberlane.node.config.BillingConfig;
@@ -346,7 +347,7 @@ class RouterTest {
         byte[] bytes = ("POST " + target + " HTTP/1.1\r\n" + headers + "Content-Length: " + body.length() + "\r\n\r\n"
                         + body)
                 .getBytes(UTF_8);
-        var reader = new RequestReader(1 << 20, new Gunzip());
+        var reader = new RequestReader(1 << 20, new Gunzip(), new KnownHeads());
         reader.feed(bytes, 0, bytes.length);
         return reader.peek().copy();
     }

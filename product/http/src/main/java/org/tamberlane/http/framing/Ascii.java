@@ -34,18 +34,24 @@ final class Ascii {
     }
 
     static boolean equalsInConstantTime(byte[] bytes, int from, int to, byte[] other) {
-        if (to - from != other.length) {
-            return false;
-        }
+        return to - from == other.length && differences(bytes, from, other, 0, other.length) == 0;
+    }
+
+    /** Zero if the two runs of bytes are equal. It takes the same time wherever they differ. */
+    static long differences(byte[] one, int oneFrom, byte[] other, int otherFrom, int length) {
         long differences = 0;
         int i = 0;
-        for (; i + Long.BYTES <= other.length; i += Long.BYTES) {
-            differences |= (long) WORDS.get(bytes, from + i) ^ (long) WORDS.get(other, i);
+        for (; i + Long.BYTES <= length; i += Long.BYTES) {
+            differences |= word(one, oneFrom + i) ^ word(other, otherFrom + i);
         }
-        for (; i < other.length; i++) {
-            differences |= bytes[from + i] ^ other[i];
+        for (; i < length; i++) {
+            differences |= one[oneFrom + i] ^ other[otherFrom + i];
         }
-        return differences == 0;
+        return differences;
+    }
+
+    static long word(byte[] bytes, int at) {
+        return (long) WORDS.get(bytes, at);
     }
 
     static boolean equalsIgnoreCase(byte[] bytes, int from, int to, String lowerCase) {
@@ -98,7 +104,7 @@ final class Ascii {
     /** The first index whose byte is below {@code least}, or {@code to}. It looks at eight bytes at a time. */
     static int indexBelow(char least, byte[] bytes, int from, int to) {
         for (; from + Long.BYTES <= to; from += Long.BYTES) {
-            long word = (long) WORDS.get(bytes, from);
+            long word = word(bytes, from);
             long below = (word - least * EACH_BYTE) & ~word & (EACH_BYTE << 7);
             if (below != 0) {
                 return from + Long.numberOfTrailingZeros(below) / Byte.SIZE;

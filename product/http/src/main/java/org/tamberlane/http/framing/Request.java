@@ -108,6 +108,9 @@ public final class Request {
     }
 
     private int valueFrom(String lowerCaseName) {
+        if (!head.mayHave(lowerCaseName)) {
+            return -1;
+        }
         for (int line = lineEnd(targetTo()) + 2; line < bodyStart - 2; line = lineEnd(line) + 2) {
             int colon = line + lowerCaseName.length();
             if (colon < bodyStart && bytes[colon] == ':' && Ascii.equalsIgnoreCase(bytes, line, colon, lowerCaseName)) {

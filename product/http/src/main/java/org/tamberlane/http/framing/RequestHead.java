@@ -32,7 +32,14 @@ final class RequestHead {
     long receivedMillis;
     private boolean http10;
 
-    /** What a handler can still ask of a request that has been read. */
+    // How many headers state the length, and where the last one's digits are.
+    int lengthHeaders;
+    int lengthFrom;
+    int lengthTo;
+
+    /** A bit for the length of each header's name, modulo 64. */
+    private long nameLengths;
+
     void copyInto(RequestHead copy) {
         copy.method = method;
         copy.targetStart = targetStart;
@@ -42,6 +49,19 @@ final class RequestHead {
         copy.acceptsGzip = acceptsGzip;
         copy.bodyType = bodyType;
         copy.receivedMillis = receivedMillis;
+        copy.contentLength = contentLength;
+        copy.chunked = chunked;
+        copy.closes = closes;
+        copy.expectsContinue = expectsContinue;
+        copy.http10 = http10;
+        copy.lengthHeaders = lengthHeaders;
+        copy.lengthFrom = lengthFrom;
+        copy.lengthTo = lengthTo;
+        copy.nameLengths = nameLengths;
+    }
+
+    boolean mayHave(String name) {
+        return (nameLengths & (1L << name.length())) != 0;
     }
 
     /** Returns false for a fault in the target, which leaves the framing plain. */
@@ -64,6 +84,7 @@ final class RequestHead {
 
     void reset() {
         contentLength = NO_LENGTH;
+        nameLengths = lengthHeaders = 0;
         bodyType = BodyType.JSON;
         receivedMillis = Request.NOT_STAMPED;
         closes = http10 = chunked = expectsContinue = gzipped = unknownEncoding = acceptsGzip = false;
@@ -77,14 +98,18 @@ final class RequestHead {
     }
 
     /** Returns false for a fault that leaves the framing plain. */
-    boolean readHeader(byte[] bytes, int start, int end) throws RefusedException {
+    boolean readHeader(byte[] bytes, int requestStart, int start, int end) throws RefusedException {
         int colon = colonOf(bytes, start, end);
+        nameLengths |= 1L << (colon - start);
         int from = Ascii.skipBlanks(bytes, colon + 1, end);
         int to = Ascii.trimBlanks(bytes, from, end);
         if (Ascii.equalsIgnoreCase(bytes, start, colon, "content-length")) {
             long length = number(bytes, from, to);
             require((contentLength == NO_LENGTH || contentLength == length) && !chunked);
             contentLength = length;
+            lengthHeaders++;
+            lengthFrom = from - requestStart;
+            lengthTo = to - requestStart;
         } else if (Ascii.equalsIgnoreCase(bytes, start, colon, "transfer-encoding")) {
             require(contentLength == NO_LENGTH && !chunked && !http10);
             if (!Ascii.equalsIgnoreCase(bytes, from, to, "chunked")) {

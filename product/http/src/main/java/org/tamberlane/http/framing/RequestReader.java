@@ -37,6 +37,7 @@ public final class RequestReader {
 
     private final int maxBodyBytes;
     private final RequestHead head = new RequestHead();
+    private final KnownHeads knownHeads;
     private final Request request;
 
     private byte[] kept = NONE;
@@ -60,7 +61,8 @@ public final class RequestReader {
     private boolean lost;
     private boolean bodyDropped;
 
-    public RequestReader(int maxBodyBytes, Gunzip gunzip) {
+    public RequestReader(int maxBodyBytes, Gunzip gunzip, KnownHeads knownHeads) {
+        this.knownHeads = knownHeads;
         this.maxBodyBytes = maxBodyBytes;
         request = new Request(head, maxBodyBytes, gunzip);
     }
@@ -217,6 +219,7 @@ public final class RequestReader {
             return switch (expecting) {
                 case BODY, CHUNK -> readContent();
                 case LONG_LINE -> passLongLine();
+                case REQUEST_LINE -> recallHead() || readLine();
                 default -> readLine();
             };
         } catch (RefusedException e) {
@@ -229,6 +232,16 @@ public final class RequestReader {
             expecting = Expecting.REQUEST_LINE;
             throw new RefusedException(e.refusal(), line);
         }
+    }
+
+    private boolean recallHead() {
+        int length = knownHeads.recall(bytes, start, end, head);
+        if (length == KnownHeads.UNKNOWN) {
+            return false;
+        }
+        cursor = length;
+        expecting = startBody();
+        return true;
     }
 
     private void skip(Refusal refusal) {
@@ -322,11 +335,18 @@ public final class RequestReader {
 
     private Expecting readHeader(int from, int to) throws RefusedException {
         if (from < to) {
-            if (!head.readHeader(bytes, from, to)) {
+            if (!head.readHeader(bytes, start, from, to)) {
                 skip(Refusal.MALFORMED);
             }
             return Expecting.HEADER;
         }
+        if (!skipping) {
+            knownHeads.learn(bytes, start, start + cursor, head);
+        }
+        return startBody();
+    }
+
+    private Expecting startBody() {
         bodyStart = bodyEnd = cursor;
         if (head.chunked) {
             return Expecting.CHUNK_SIZE;

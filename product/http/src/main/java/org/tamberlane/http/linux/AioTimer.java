@@ -17,8 +17,6 @@ final class AioTimer implements KernelTimer {
     private static final long SYS_IO_SETUP = Libc.X86 ? 206 : 0;
     private static final long SYS_IO_DESTROY = SYS_IO_SETUP + 1;
     private static final long SYS_IO_SUBMIT = Libc.X86 ? 209 : 2;
-    private static final int CLOCK_MONOTONIC = 1;
-    private static final int TIMER_ABSOLUTE = 1;
     private static final short COMMAND_POLL = 5;
 
     // Places in an iocb.
@@ -34,15 +32,10 @@ final class AioTimer implements KernelTimer {
     private static final long RESULTS_AT = 16;
     private static final long EVENT_BYTES = 32;
 
-    /** In an itimerspec, behind the interval. */
-    private static final long EXPIRY_AT = 16;
-
     private static final int NO_POLL = -1;
-    private static final MemorySegment SET_TIME = Libc.find("timerfd_settime");
 
     private final MemorySegment ring;
-    private final int timer;
-    private final MemorySegment time = Arena.ofAuto().allocate(JAVA_LONG, 4);
+    private final TimerFile timer = new TimerFile();
     /** An iocb, and then its address as a list of one. */
     private final MemorySegment request = Arena.ofAuto().allocate(REQUEST_BYTES + Long.BYTES, Long.BYTES);
 
@@ -51,9 +44,8 @@ final class AioTimer implements KernelTimer {
 
     private AioTimer(long ringAddress) {
         ring = MemorySegment.ofAddress(ringAddress).reinterpret(EVENTS_AT);
-        timer = Libc.call(Libc.find("timerfd_create"), CLOCK_MONOTONIC, Libc.CLOEXEC, 0, 0, 0);
         request.set(JAVA_SHORT, COMMAND_AT, COMMAND_POLL);
-        request.set(JAVA_INT, FILE_AT, timer);
+        request.set(JAVA_INT, FILE_AT, timer.fd);
         request.set(JAVA_LONG, POLLED_FOR_AT, Poller.READ);
         request.set(JAVA_LONG, REQUEST_BYTES, request.address());
     }
@@ -70,9 +62,7 @@ final class AioTimer implements KernelTimer {
 
     @Override
     public boolean set(long atNanos) {
-        Libc.writeTime(time, EXPIRY_AT, atNanos);
-        // This waits for a timer that is firing, and leaves a poll that still waits in place.
-        if (Libc.callWithoutCause(SET_TIME, timer, TIMER_ABSOLUTE, time.address(), 0, 0) < 0) {
+        if (!timer.set(atNanos)) {
             return false;
         }
         int tail = ring.get(JAVA_INT, TAIL_AT);
@@ -92,6 +82,6 @@ final class AioTimer implements KernelTimer {
     @Override
     public void close() {
         Libc.syscall(SYS_IO_DESTROY, ring.address(), 0, 0, 0);
-        Libc.close(timer);
+        timer.close();
     }
 }

@@ -18,7 +18,6 @@ public final class Poller implements AutoCloseable {
     private static final int DELETE = 2;
     private static final int MODIFY = 3;
     private static final int NO_FILE = -1;
-    private static final long SECOND_NANOS = 1_000_000_000;
 
     /** An {@code epoll_event} is packed only on x86-64. */
     private static final int DATA_AT = Libc.X86 ? 4 : 8;
@@ -28,22 +27,22 @@ public final class Poller implements AutoCloseable {
     private static final MemorySegment CREATE = Libc.find("epoll_create1");
     private static final MemorySegment CONTROL = Libc.find("epoll_ctl");
     private static final MemorySegment WAIT = Libc.find("epoll_wait");
-    private static final MemorySegment PPOLL = Libc.find("ppoll");
     private static final MemorySegment EVENTFD = Libc.find("eventfd");
     private static final MemorySegment WRITE_EVENT = Libc.find("eventfd_write");
 
     private final int epoll = Libc.require(Libc.call(CREATE, Libc.CLOEXEC, 0, 0, 0, 0), "epoll_create1");
     private final int bell = Libc.require(Libc.call(EVENTFD, 0, Libc.CLOEXEC | Libc.NONBLOCK, 0, 0, 0), "eventfd");
     private final MemorySegment change = Arena.ofAuto().allocate(JAVA_LONG, 2);
-    /** A {@code pollfd} and a {@code timespec}. */
-    private final MemorySegment wait = Arena.ofAuto().allocate(JAVA_LONG, 3);
+    private final TimerFile alarm = new TimerFile();
 
     private MemorySegment events = MemorySegment.NULL;
-    private int watchedFiles = 1;
+    private int watchedFiles = 2;
+    private long alarmNanos;
     private boolean closed;
 
     public Poller() {
         control(ADD, bell, READ | EDGE_TRIGGERED, NO_FILE);
+        control(ADD, Libc.require(alarm.fd, "timerfd_create"), READ | EDGE_TRIGGERED, NO_FILE);
     }
 
     /** Changes what a file is watched for, where 0 is nothing, not even a hang-up. */
@@ -68,16 +67,15 @@ public final class Poller implements AutoCloseable {
         return Libc.callWithoutCause(WAIT, epoll, events.address(), watchedFiles, timeoutMillis, 0);
     }
 
-    /** As {@link #poll}, for a wait that is not in whole milliseconds. */
-    public int pollNanos(long timeoutNanos) {
-        wait.set(JAVA_INT, 0, epoll);
-        wait.set(JAVA_INT, Integer.BYTES, READ);
-        wait.setAtIndex(JAVA_LONG, 1, timeoutNanos / SECOND_NANOS);
-        wait.setAtIndex(JAVA_LONG, 2, timeoutNanos % SECOND_NANOS);
-        return Libc.callWithoutCause(PPOLL, wait.address(), 1, wait.address() + Long.BYTES, 0, 0) > 0 ? poll(0) : 0;
+    /** As {@link #poll}, until a {@code nanoTime}. Waits for the same moment share one timer, since setting it is dear on a virtual machine. */
+    public int pollUntil(long nanos) {
+        if (nanos != alarmNanos && alarm.set(nanos)) {
+            alarmNanos = nanos;
+        }
+        return poll(nanos == alarmNanos && nanos - System.nanoTime() > 0 ? -1 : 0);
     }
 
-    /** A file that the last poll found, or a negative number for a {@link #wake}. */
+    /** A file that the last poll found, or a negative number for a {@link #wake} or the end of a wait. */
     public int file(int index) {
         return events.get(JAVA_INT, (long) index * EVENT_BYTES + DATA_AT);
     }
@@ -97,6 +95,7 @@ public final class Poller implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
+        alarm.close();
         Libc.close(bell);
         Libc.close(epoll);
     }

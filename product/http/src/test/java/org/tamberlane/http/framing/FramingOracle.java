@@ -31,7 +31,7 @@ final class FramingOracle {
     private FramingOracle() {}
 
     static Reading ours(byte[] stream, IntSupplier pieceBytes) {
-        var reader = new RequestReader(MAX_BODY_BYTES, new Gunzip());
+        var reader = new RequestReader(MAX_BODY_BYTES, new Gunzip(), new KnownHeads());
         List<Seen> seen = new ArrayList<>();
         try {
             for (int at = 0; at < stream.length; ) {

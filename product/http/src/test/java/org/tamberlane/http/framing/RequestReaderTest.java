@@ -64,7 +64,7 @@ class RequestReaderTest {
 
     @Test
     void aRequestThatCameInPiecesIsLetGoOnceItIsPassed() throws RefusedException {
-        var reader = new RequestReader(4096, new Gunzip());
+        var reader = new RequestReader(4096, new Gunzip(), new KnownHeads());
         byte[] whole = bytes("POST / HTTP/1.1\r\nContent-Length: 3000\r\n\r\n" + "x".repeat(3000));
         byte[] input = Arrays.copyOf(whole, whole.length + RequestReader.PADDING_BYTES);
         reader.feed(input, 0, 100);
@@ -103,7 +103,7 @@ class RequestReaderTest {
         appendChunked(chunked, large, new Random(pieceBytes));
         byte[] stream = bytes("POST /a HTTP/1.1\r\nContent-Length: " + large.length() + "\r\n\r\n" + large
                 + "GET /1 HTTP/1.1\r\n\r\n" + chunked + "GET /2 HTTP/1.1\r\n\r\n");
-        var reader = new RequestReader(4096, new Gunzip());
+        var reader = new RequestReader(4096, new Gunzip(), new KnownHeads());
         List<String> seen = new ArrayList<>();
         for (int at = 0; at < stream.length; at += pieceBytes) {
             reader.feed(stream, at, Math.min(stream.length, at + pieceBytes));
@@ -178,7 +178,7 @@ class RequestReaderTest {
     }
 
     private static List<RefusedLine> refusedLines(byte[] stream, int pieceBytes) {
-        var reader = new RequestReader(4096, new Gunzip());
+        var reader = new RequestReader(4096, new Gunzip(), new KnownHeads());
         List<RefusedLine> lines = new ArrayList<>();
         for (int at = 0; at < stream.length; at += pieceBytes) {
             reader.feed(stream, at, Math.min(stream.length, at + pieceBytes));
@@ -197,7 +197,7 @@ class RequestReaderTest {
 
     private static List<String> readInPieces(String text, int pieceBytes) {
         byte[] stream = bytes(text);
-        var reader = new RequestReader(4096, new Gunzip());
+        var reader = new RequestReader(4096, new Gunzip(), new KnownHeads());
         List<String> seen = new ArrayList<>();
         int mostHeld = 0;
         for (int at = 0; at < stream.length; at += pieceBytes) {
