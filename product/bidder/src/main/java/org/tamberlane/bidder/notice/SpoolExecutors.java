@@ -12,7 +12,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.escrow.spool.Spool;
@@ -22,13 +21,9 @@ import org.tamberlane.node.Node;
 
 /** The threads of one shard's spool. They drop what they are given once they are closed, as a last tick or receipt may still come. */
 public final class SpoolExecutors implements SpoolThreads {
-    private static final long LAST_WRITES_MILLIS = 100;
-
     private final Executor control;
     private final Map<Job, ScheduledExecutorService> byJob = new EnumMap<>(Job.class);
-    private @Nullable Thread firstWriter;
-    private volatile boolean woken;
-    private volatile boolean closed;
+    private @Nullable PageThreads pages;
 
     private SpoolExecutors(Executor control) {
         this.control = control;
@@ -53,6 +48,16 @@ public final class SpoolExecutors implements SpoolThreads {
 
     @Override
     public void run(Job job, long afterMillis, Runnable task) {
+        if (job != Job.SYNC_PAGES) {
+            schedule(job, afterMillis, task);
+        } else if (afterMillis > 0) {
+            schedule(job, afterMillis, () -> run(job, 0, task));
+        } else {
+            Objects.requireNonNull(pages).sync(task);
+        }
+    }
+
+    private void schedule(Job job, long afterMillis, Runnable task) {
         Runnable vital = () -> {
             try {
                 task.run();
@@ -65,38 +70,16 @@ public final class SpoolExecutors implements SpoolThreads {
 
     @Override
     public Runnable startFirstWriter(Runnable step) {
-        Thread writer = Node.vitalThread("recent-write").start(() -> keepWriting(step));
-        firstWriter = writer;
-        return () -> {
-            woken = true;
-            LockSupport.unpark(writer);
-        };
+        var started = new PageThreads(step);
+        pages = started;
+        return started::writeSoon;
     }
 
-    /** A wait inside a call on a file may use up an unpark, so a flag says that there is work. */
-    private void keepWriting(Runnable step) {
-        while (woken || !closed) {
-            if (woken) {
-                woken = false;
-                step.run();
-            } else {
-                LockSupport.park(this);
-            }
-        }
-    }
-
-    /** Waits a moment for the last writes and removals of pages. */
     @Override
     public void close() {
-        closed = true;
         byJob.values().forEach(ScheduledExecutorService::shutdown);
-        if (firstWriter != null) {
-            LockSupport.unpark(firstWriter);
-            try {
-                firstWriter.join(LAST_WRITES_MILLIS);
-            } catch (InterruptedException _) {
-                Thread.currentThread().interrupt();
-            }
+        if (pages != null) {
+            pages.close();
         }
     }
 }

@@ -9,8 +9,8 @@ import org.tamberlane.escrow.spool.SpoolFiles.Output;
 import org.tamberlane.escrow.spool.SpoolThreads.Job;
 
 /**
- * A file of recent wins and its copy, laid out as a {@link Segment}'s. The first writer owns it. Another thread syncs the file as often
- * as the disk allows, which saves its wins from a loss of power, so that no write waits for a sync.
+ * A file of recent wins and its copy, laid out as a {@link Segment}'s. The first writer owns it. The file is synced as often
+ * as the disk allows, which saves its wins from a loss of power. That is a job of its own, so that no write waits for a sync.
  */
 final class Page {
     /** An unsynced copy matters only if power and a sector are lost together, so it takes few of the file's turns to sync. */

@@ -20,8 +20,8 @@ public interface SpoolThreads extends AutoCloseable {
     void run(Job job, long afterMillis, Runnable task);
 
     /**
-     * Gives the first write of wins its thread. Returns what wakes it, after which {@code step} runs at least once. The
-     * threads that bid call that, so it must neither block nor leave garbage.
+     * Starts the first writer of wins, which never waits for a job. Returns what wakes it, after which {@code step} runs at least once.
+     * The threads that bid call that, so it must neither block nor leave garbage.
      */
     Runnable startFirstWriter(Runnable step);
 
