@@ -8,11 +8,11 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Fork;
@@ -62,6 +62,7 @@ import org.tamberlane.exchange.workload.WorkloadSpec;
 public class AuctionBenchmark implements Buyer, Reservation {
     private static final long SEED = 7;
     private static final long MAX_MATCHING_NANOS = 2_000_000;
+    private static final int MODEL_ROWS = 1_000_000;
     private static final int REQUESTS = 1 << 16;
 
     /** A field request whose number has only higher bits is the first of its session. */
@@ -87,9 +88,16 @@ public class AuctionBenchmark implements Buyer, Reservation {
     @Param("default")
     public String workload = "default";
 
-    /** Or the key columns of a model, such as {@code property+country}, which every campaign then has, with two modifiers of its own and money. */
+    /**
+     * Or the key columns of a model, such as {@code property+country}, which every campaign then has, with two modifiers of its own
+     * and money. Several models, among which the campaigns are dealt, have slashes between them.
+     */
     @Param("none")
     public String model = "none";
+
+    /** Or {@code own}: a campaign with a model has up to six modifiers, on countries, devices, hours and segments of its choice. */
+    @Param("shared")
+    public String modifiers = "shared";
 
     @Param({"40000", "400000"})
     public int campaigns;
@@ -119,7 +127,7 @@ public class AuctionBenchmark implements Buyer, Reservation {
             entries.add(CampaignJson.parse(priced(CampaignLines.line(campaign))).offer());
         }
         fundedSlots = funded.toLongArray();
-        models = model.equals("none") ? Models.NONE : drawModel(drawn);
+        models = model.equals("none") ? Models.NONE : drawModels(drawn);
         index = build();
         for (int i = 0; i < REQUESTS; i++) {
             Text body = new Text();
@@ -135,27 +143,67 @@ public class AuctionBenchmark implements Buyer, Reservation {
     private String priced(String line) {
         return model.equals("none")
                 ? line
-                : """
-{"bid_strategy": "lowest_cost", "bid_model": "m", "bid_modifiers": [{"targeting": {"countries": ["DEU", "FRA"]}, "factor": 0.%d},
-{"targeting": {"exchanges": ["default"]}, "factor": 0.%d}],""".formatted(random.nextInt(50, 100), random.nextInt(90, 100)) + line.substring(1);
+                : "{\"bid_strategy\": \"lowest_cost\", \"bid_model\": \"m%d\", \"bid_modifiers\": [%s],%s"
+                        .formatted(random.nextInt(model.split("/").length), drawModifiers(), line.substring(1));
     }
 
-    /** The requests' sites and countries have factors from 0.6 to 1. */
-    private Models drawModel(Workload drawn) {
-        String csv = IntStream.range(0, REQUESTS)
+    private String drawModifiers() {
+        if (modifiers.equals("shared")) {
+            return modifier("countries", "\"DEU\", \"FRA\"", 50) + "," + modifier("exchanges", "\"default\"", 90);
+        }
+        return IntStream.rangeClosed(0, random.nextInt(6))
+                .mapToObj(_ -> switch (random.nextInt(4)) {
+                    case 0 -> modifier("countries", some(List.of("USA", "CAN", "DEU", "FRA", "GBR", "JPN", "BRA")), 50);
+                    case 1 -> modifier("device_types", some(List.of("phone", "computer", "tablet", "tv")), 50);
+                    case 2 -> modifier("blocked_segments", "\"s" + random.nextInt(100_000) + "\"", 50);
+                    default ->
+                        modifier(
+                                "hours_of_week",
+                                random.ints(84, 0, 168)
+                                        .distinct()
+                                        .mapToObj(Integer::toString)
+                                        .collect(Collectors.joining(",")),
+                                50);
+                })
+                .collect(Collectors.joining(","));
+    }
+
+    private String modifier(String list, String values, int leastPercent) {
+        return "{\"targeting\": {\"%s\": [%s]}, \"factor\": 0.%d}"
+                .formatted(list, values, random.nextInt(leastPercent, 100));
+    }
+
+    private String some(List<String> names) {
+        return random.ints(3, 0, names.size())
+                .distinct()
+                .mapToObj(names::get)
+                .collect(Collectors.joining("\",\"", "\"", "\""));
+    }
+
+    private Models drawModels(Workload drawn) {
+        String[] columns = model.replace('+', ',').split("/");
+        return new Models(IntStream.range(0, columns.length)
+                .boxed()
+                .collect(Collectors.toMap(i -> "m" + i, i -> drawModel(drawn, columns[i]))));
+    }
+
+    /** The requests' sites and countries have factors from 0.6 to 1. Sites that no request has fill the table. */
+    private Model drawModel(Workload drawn, String columns) {
+        Stream<String> usual = IntStream.range(0, REQUESTS)
                 .mapToObj(i -> drawn.request(i % 4, i))
-                .map(request -> model.replace('+', ',')
-                        .replace("country", request.country())
+                .map(request -> columns.replace("country", request.country())
                         .replace("size", request.imps().getFirst().sizes().getFirst())
-                        .replace("property", request.property()))
+                        .replace("property", request.property()));
+        Stream<String> rare = IntStream.range(0, MODEL_ROWS - REQUESTS)
+                .mapToObj(i ->
+                        columns.replace("country", "USA").replace("size", "1x1").replace("property", i + ".example"));
+        String csv = Stream.concat(usual, rare)
                 .distinct()
                 .map(key -> key + ",0." + random.nextInt(600, 1_000) + "\n")
-                .collect(Collectors.joining("", model.replace('+', ',') + ",factor\n", ""));
+                .collect(Collectors.joining("", columns + ",factor\n", ""));
         try {
-            return new Models(Map.of(
-                    "m",
-                    new Model(new ByteArrayInputStream(
-                            ModelFile.read(new ByteArrayInputStream(csv.getBytes(UTF_8)), Factor.parse("0.8"))))));
+            return new Model(new ByteArrayInputStream(
+                    ModelFile.read(new ByteArrayInputStream(csv.getBytes(UTF_8)), Factor.parse("0.8"))));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -10,7 +10,7 @@ import org.tamberlane.auction.rules.Work;
 
 /**
  * Gives an imp's matches by the prices that they would bid: highest first, and equal ones in random order. They arrive in the
- * order of their ceilings. So one that bids its ceiling comes out at once, and one that bids less waits until no later ceiling
+ * order of their bounds. So one that bids its bound comes out at once, and one that bids less waits until no later bound
  * can reach it. Reused by one thread.
  */
 final class Ranking {
@@ -52,7 +52,7 @@ final class Ranking {
     /** Puts the next match in the fit, with its price. False if there is none, or the time is up. */
     boolean next(Fit fit) {
         while (matches.next(fit, bestWaitingCpmNanoUsd())) {
-            if (matches.bidsItsCeiling(fit) && fit.cpmNanoUsd > bestWaitingCpmNanoUsd()) {
+            if (matches.bidsItsBound(fit) && fit.cpmNanoUsd > bestWaitingCpmNanoUsd()) {
                 return true;
             }
             keep(fit);

@@ -41,6 +41,10 @@ class IndexPropertyTest {
 
     private Random random = new Random(0);
     private int mostCampaigns = 700;
+    private final ReferencePricer pricer = new ReferencePricer();
+
+    /** Targetings that many campaigns' modifiers share. While there are none, all prices are fixed. */
+    private List<String> usualConditions = List.of();
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
@@ -56,6 +60,27 @@ class IndexPropertyTest {
             matchesSeen += compare(market, offers, unfunded, 60);
         }
         assertThat(matchesSeen).isGreaterThan(3000);
+    }
+
+    /** A wrong bound on a price would show as a wrong order, or as a campaign that is missed. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void theAuctionAgreesWithTheReferenceWhenEachCampaignIsPricedInItsOwnWay(long seed) {
+        random = new Random(seed);
+        mostCampaigns = 2_000;
+        usualConditions = Stream.generate(() -> targeting(3)).limit(12).toList();
+        Market market = new Market();
+        Map<String, Offer> offers = new HashMap<>();
+        Set<String> unfunded = new HashSet<>();
+        int matchesSeen = 0;
+        for (int count : new int[] {1_500, 200, 30, 5, 400, 20}) {
+            drawModels(market);
+            edit(market, offers, unfunded, count);
+            reprice(market, offers, count / 8);
+            pace(market, offers, count / 4);
+            matchesSeen += compare(market, offers, unfunded, 100);
+        }
+        assertThat(matchesSeen).isGreaterThan(5_000);
     }
 
     /** Each edit is small enough to leave the last in a layer of its own. */
@@ -130,9 +155,11 @@ class IndexPropertyTest {
         int matches = 0;
         for (int i = 0; i < requests; i++) {
             Facts facts = facts();
-            List<String> expected = offers.values().stream()
+            Map<String, Long> prices = offers.values().stream()
                     .filter(offer -> !unfunded.contains(offer.id()) && ReferenceMatcher.matches(offer, facts))
-                    .map(Offer::id)
+                    .collect(Collectors.toMap(Offer::id, offer -> pricer.cpmNanoUsd(offer, facts)));
+            List<String> expected = prices.keySet().stream()
+                    .filter(id -> prices.get(id) > 0)
                     .sorted()
                     .toList();
             market.now = facts.time();
@@ -140,11 +167,9 @@ class IndexPropertyTest {
             market.asked.clear();
             market.answer(facts.json());
             assertThat(market.asked.stream().sorted().toList()).as(facts.json()).isEqualTo(expected);
-            assertThat(market.asked).map(id -> offers.get(id).bidCpm()).isSortedAccordingTo(Comparator.reverseOrder());
             assertThat(market.askedCpmNanoUsd)
-                    .isEqualTo(market.asked.stream()
-                            .map(id -> offers.get(id).bidCpm().nanoUsd())
-                            .toList());
+                    .isSortedAccordingTo(Comparator.reverseOrder())
+                    .isEqualTo(market.asked.stream().map(prices::get).toList());
             matches += expected.size();
         }
         return matches;
@@ -183,18 +208,76 @@ class IndexPropertyTest {
         batch.forEach(offer -> offers.put(offer.id(), offer));
     }
 
+    private void pace(Market market, Map<String, Offer> offers, int count) {
+        List<String> ids = offers.keySet().stream().sorted().toList();
+        for (int i = 0; i < count; i++) {
+            String id = one(ids);
+            pricer.pacedByCampaign.put(id, price());
+            market.pace(id, pricer.pacedByCampaign.get(id).toPlainString());
+        }
+    }
+
+    private void drawModels(Market market) {
+        drawModel("country", COUNTRIES);
+        drawModel("deal", List.of("", "d1"));
+        drawModel("format", List.of("banner", "video"));
+        drawModel("size", SIZES);
+        drawModel(
+                "hour_of_week",
+                IntStream.range(0, 168).mapToObj(Integer::toString).toList());
+        market.writer.setModels(pricer.models());
+    }
+
+    private void drawModel(String column, List<String> keys) {
+        pricer.factorsByModel.put(column, keys.stream().collect(Collectors.toMap(key -> key, _ -> factor())));
+    }
+
     private Offer offer() {
+        String zone = one(List.of("UTC", "Asia/Kathmandu", "America/Los_Angeles"));
+        return Market.offer(
+                "c" + random.nextInt(mostCampaigns),
+                price().toPlainString(),
+                pricing() + "'time_zone':'" + zone + "','targeting':" + targeting(1),
+                random.nextInt(5) == 0
+                        ? Market.VIDEO
+                        : "'type':'banner','markup':'m','sizes':" + quoted(some(SIZES, 3)));
+    }
+
+    private String pricing() {
+        if (usualConditions.isEmpty() || random.nextInt(8) == 0) {
+            return "";
+        }
+        String model = one(List.of("", "", "country", "deal", "format", "size", "hour_of_week", "missing"));
+        String modifiers = Stream.generate(() -> "{'targeting':%s,'factor':%s}"
+                        .formatted(
+                                random.nextBoolean() ? one(usualConditions) : targeting(3), factor().toPlainString()))
+                .limit(random.nextInt(random.nextInt(30) == 0 ? 50 : 4))
+                .collect(Collectors.joining(","));
+        return (model.isEmpty() ? "" : "'bid_model':'" + model + "',")
+                + "'bid_strategy':'%s','bid_modifiers':[%s],"
+                        .formatted(one(List.of("fixed", "lowest_cost")), modifiers);
+    }
+
+    /** Round ones make equal prices. */
+    private BigDecimal factor() {
+        return random.nextBoolean()
+                ? BigDecimal.valueOf(random.nextInt(11), 1)
+                : BigDecimal.valueOf(random.nextInt(400_000, 1_000_000), 6);
+    }
+
+    /** The higher the rarity, the fewer lists it has. */
+    private String targeting(int rarity) {
         List<String> lists = new ArrayList<>();
-        maybe(lists, 30, "properties", some(SITES, 20));
-        maybe(lists, 40, "segments", some(SEGMENTS, random.nextBoolean() ? 3 : 12));
+        maybe(lists, 30 / rarity, "properties", some(SITES, 20));
+        maybe(lists, 40 / rarity, "segments", some(SEGMENTS, random.nextBoolean() ? 3 : 12));
         maybe(lists, 25, "countries", some(COUNTRIES.subList(0, 3), 2));
         maybe(lists, 10, "blocked_countries", List.of(COUNTRIES.getLast()));
-        maybe(lists, 10, "regions", some(REGIONS, 2));
-        maybe(lists, 10, "cities", some(CITIES, 2));
-        maybe(lists, 10, "device_types", some(List.of("computer", "tv", "phone"), 2));
-        maybe(lists, 10, "operating_systems", some(SYSTEMS, 2));
+        maybe(lists, 10 / rarity, "regions", some(REGIONS, 2));
+        maybe(lists, 10 / rarity, "cities", some(CITIES, 2));
+        maybe(lists, 10 / rarity, "device_types", some(List.of("computer", "tv", "phone"), 2));
+        maybe(lists, 10 / rarity, "operating_systems", some(SYSTEMS, 2));
         maybe(lists, 10, "blocked_properties", some(SITES, 12));
-        maybe(lists, 15, "categories", some(CATEGORIES, 2));
+        maybe(lists, 15 / rarity, "categories", some(CATEGORIES, 2));
         maybe(lists, 10, "blocked_categories", some(CATEGORIES, 2));
         maybe(lists, 10, "blocked_segments", some(SEGMENTS, 3));
         maybe(lists, 10, "exchanges", some(List.of("default", "other"), 1));
@@ -203,14 +286,7 @@ class IndexPropertyTest {
             lists.add("'hours_of_week':"
                     + random.ints(100, 0, 168).distinct().boxed().toList());
         }
-        String zone = one(List.of("UTC", "Asia/Kathmandu", "America/Los_Angeles"));
-        return Market.offer(
-                "c" + random.nextInt(mostCampaigns),
-                price().toPlainString(),
-                "'time_zone':'" + zone + "','targeting':{" + String.join(",", lists) + "}",
-                random.nextInt(5) == 0
-                        ? Market.VIDEO
-                        : "'type':'banner','markup':'m','sizes':" + quoted(some(SIZES, 3)));
+        return "{" + String.join(",", lists) + "}";
     }
 
     private Facts facts() {

@@ -234,7 +234,7 @@ class PricingTest {
         assertThat(price(market, deals("{'id':'d','at':3,'bidfloor':3.5}"), "")).isEqualTo("3.5");
     }
 
-    private static Market withModel(Market market, String csv) throws IOException {
+    static Market withModel(Market market, String csv) throws IOException {
         byte[] model =
                 ModelFile.read(new ByteArrayInputStream(csv.getBytes(StandardCharsets.UTF_8)), Factor.parse("0.75"));
         market.writer.setModels(new Models(Map.of("m", new Model(new ByteArrayInputStream(model)))));

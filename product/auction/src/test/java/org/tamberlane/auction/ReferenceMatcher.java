@@ -66,6 +66,14 @@ final class ReferenceMatcher {
 
     static boolean matches(Offer offer, Facts facts) {
         Targeting wants = offer.targeting();
+        return isTargeted(wants, offer, facts)
+                && (wants.deals().isEmpty() ? !facts.privateAuction : !Collections.disjoint(wants.deals(), facts.deals))
+                && BigDecimal.valueOf(offer.bidCpm().nanoUsd(), 9).compareTo(facts.floor) >= 0
+                && offer.creatives().stream().anyMatch(creative -> fits(creative, facts.sizes));
+    }
+
+    /** By all lists but that of deals, in the offer's time zone. */
+    static boolean isTargeted(Targeting wants, Offer offer, Facts facts) {
         boolean hidden = facts.optedOut || facts.country.equals("FRA");
         List<String> segments = hidden ? List.of() : facts.segments;
         String site = plain(facts.domain);
@@ -86,10 +94,7 @@ final class ReferenceMatcher {
                 && allows(wants.exchanges(), "default"::equals)
                 && allows(
                         wants.hoursOfWeek(),
-                        hour -> hour == local.getDayOfWeek().ordinal() * 24 + local.getHour())
-                && (wants.deals().isEmpty() ? !facts.privateAuction : !Collections.disjoint(wants.deals(), facts.deals))
-                && BigDecimal.valueOf(offer.bidCpm().nanoUsd(), 9).compareTo(facts.floor) >= 0
-                && offer.creatives().stream().anyMatch(creative -> fits(creative, facts.sizes));
+                        hour -> hour == local.getDayOfWeek().ordinal() * 24 + local.getHour());
     }
 
     private static boolean fits(Creative creative, List<String> sizes) {
