@@ -46,6 +46,8 @@ class IndexPropertyTest {
     /** Targetings that many campaigns' modifiers share. While there are none, all prices are fixed. */
     private List<String> usualConditions = List.of();
 
+    private boolean mixesPlain;
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void theIndexAgreesWithTheReference(long seed) {
@@ -68,6 +70,7 @@ class IndexPropertyTest {
     void theAuctionAgreesWithTheReferenceWhenEachCampaignIsPricedInItsOwnWay(long seed) {
         random = new Random(seed);
         mostCampaigns = 2_000;
+        mixesPlain = seed % 2 == 0;
         usualConditions = Stream.generate(() -> targeting(3)).limit(12).toList();
         Market market = new Market();
         Map<String, Offer> offers = new HashMap<>();
@@ -244,7 +247,7 @@ class IndexPropertyTest {
     }
 
     private String pricing() {
-        if (usualConditions.isEmpty() || random.nextInt(8) == 0) {
+        if (usualConditions.isEmpty() || (mixesPlain && random.nextInt(8) == 0)) {
             return "";
         }
         String model = one(List.of("", "", "country", "deal", "format", "size", "hour_of_week", "missing"));
@@ -253,6 +256,10 @@ class IndexPropertyTest {
                                 random.nextBoolean() ? one(usualConditions) : targeting(3), factor().toPlainString()))
                 .limit(random.nextInt(random.nextInt(30) == 0 ? 50 : 4))
                 .collect(Collectors.joining(","));
+        if (model.equals("country") || model.isEmpty()) { // All of a group then share a term, with different factors.
+            modifiers = "{'targeting':{'countries':['USA','JPN']},'factor':0.%d}%s"
+                    .formatted(random.nextInt(5, 9), modifiers.isEmpty() ? "" : "," + modifiers);
+        }
         return (model.isEmpty() ? "" : "'bid_model':'" + model + "',")
                 + "'bid_strategy':'%s','bid_modifiers':[%s],"
                         .formatted(one(List.of("fixed", "lowest_cost")), modifiers);

@@ -82,7 +82,7 @@ class PriceBoundsTest {
 
     @Test
     void aLowFactorDoesNotHaveEveryMatchRead() throws IOException {
-        List<Offer> offers = IntStream.range(17_000, 20_000)
+        List<Offer> offers = IntStream.range(10_000, 20_000)
                 .mapToObj(i -> Market.offer(
                         "c" + i,
                         i / 1000 + ".%03d".formatted(i % 1000),

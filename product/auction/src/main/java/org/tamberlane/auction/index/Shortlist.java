@@ -9,7 +9,7 @@ import org.tamberlane.auction.rules.PriceBounds;
 
 /**
  * The postings that the {@link Lists} have found for an imp, and that have not been tried. Each has a <em>bound</em>, which its
- * price can't pass. A <em>rough</em> bound counts only a common model, and the campaign's sketch is read once that is the highest.
+ * price can't pass. A <em>rough</em> bound counts only its group, and the campaign's sketch is read once that is the highest.
  * Those with the highest final bound are set apart as <em>tied</em>, and are drawn by lot. Reused by one thread.
  */
 final class Shortlist {
@@ -57,7 +57,7 @@ final class Shortlist {
         long bound = postings.price(at);
         boolean isFinal = postings.sketch(at) == Factors.NO_SKETCH;
         if (!isFinal) {
-            bound = scaled(bound, bounds.ofModel(layer, postings.commonModel(at)));
+            bound = scaled(bound, bounds.ofGroup(layer, postings.group(at)));
         }
         if (bound >= floor) {
             if (places == positions.length) {

@@ -1,7 +1,6 @@
 package org.tamberlane.auction.rules;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -18,15 +17,15 @@ import org.tamberlane.auction.key.Kind;
  * campaign's <em>sketch</em> has a word for each of its terms, with the least factor that the term can give it. Leaving a term out
  * only loosens a bound. A term lies just before the first sketch that has it, so one that is not shared costs no cache miss.
  *
- * <p>The models that many of the campaigns have are <em>common</em>, and have numbers from 1.
+ * <p>The large {@link PriceGroup}s have numbers from 1.
  */
 public final class Factors {
     /** The sketch of a campaign that may bid its ceiling on any imp. */
     public static final int NO_SKETCH = 0;
 
-    public static final int NOT_COMMON = 0;
+    public static final int NO_GROUP = 0;
     public static final int SKETCH_BITS = 27;
-    public static final int MODEL_BITS = 4;
+    public static final int GROUP_BITS = 4;
 
     /** Set in a sketch's last word. Each has its term's place above its factor, in millionths. */
     static final long LAST = Long.MIN_VALUE;
@@ -35,43 +34,34 @@ public final class Factors {
     static final int TARGETING = 0;
     static final int MODEL = 1;
 
-    /** A model that is in use, and the time zones of its campaigns. */
-    static final class Use {
-        final long key;
-        final IntArrayList zones = new IntArrayList();
-        private int campaigns;
-
-        private Use(long key) {
-            this.key = key;
-        }
-    }
-
     final long[] words;
-    final Use[] commonModels;
+    final PriceGroup[] groups;
 
-    private Factors(long[] words, List<Use> commonModels) {
+    private Factors(long[] words, List<PriceGroup> groups) {
         this.words = words;
-        this.commonModels = commonModels.toArray(new Use[0]);
+        this.groups = groups.toArray(new PriceGroup[0]);
     }
 
     public boolean isEmpty() {
         return words.length == 0;
     }
 
-    public boolean hasCommonModels() {
-        return commonModels.length > 0;
+    public boolean hasGroups() {
+        return groups.length > 0;
     }
 
-    /** The number of a sketch's model, or {@link #NOT_COMMON}. */
-    public int commonModel(int sketch) {
-        if (sketch != NO_SKETCH && Clauses.code(words[term(words[sketch])]) == MODEL) {
-            for (int i = 0; i < commonModels.length; i++) {
-                if (commonModels[i].key == words[term(words[sketch]) + 1]) {
-                    return i + 1;
-                }
-            }
+    /** The number of a sketch's group, or {@link #NO_GROUP}. */
+    public int group(int sketch) {
+        if (sketch == NO_SKETCH) {
+            return NO_GROUP;
         }
-        return NOT_COMMON;
+        int first = term(words[sketch]);
+        long model = Clauses.code(words[first]) == MODEL ? words[first + 1] : Kind.NO_KEY;
+        int number = groups.length;
+        while (number > NO_GROUP && groups[number - 1].model != model) {
+            number--;
+        }
+        return number;
     }
 
     static int term(long wordOfSketch) {
@@ -86,14 +76,14 @@ public final class Factors {
         private static final int MOST_TERM_WORDS = 128;
         private static final int LAST_START = (1 << SKETCH_BITS) - (MOST_MODIFIERS + 1) * (MOST_TERM_WORDS + 1);
 
-        /** Every imp looks up the common models, so each must have this many campaigns, and one in this many of all with a model. */
-        private static final int COMMON = 32;
+        /** Every imp judges the large groups, so each must have this many campaigns, and one in this many of all with a sketch. */
+        private static final int LARGE = 32;
 
         private final Clauses out = new Clauses();
         private final LongArrayList sketch = new LongArrayList();
         private final Long2IntOpenHashMap termsByHash = new Long2IntOpenHashMap();
-        private final Long2ObjectOpenHashMap<Use> usesByModel = new Long2ObjectOpenHashMap<>();
-        private int modelled;
+        private final Long2ObjectOpenHashMap<PriceGroup> groupsByModel = new Long2ObjectOpenHashMap<>();
+        private int campaigns;
 
         /** Returns the sketch of the campaign in this row. One that names deals has none, since no factor lowers an agreed price. */
         public int add(long[] words, int row) {
@@ -101,45 +91,43 @@ public final class Factors {
                 return NO_SKETCH;
             }
             sketch.clear();
-            int model = Pricer.model(words, row);
-            if (words[model] != Kind.NO_KEY) {
-                addTerm(MODEL, Pricer.zone(words, row), words, model, model + 1, 0);
-                countUse(words[model], Pricer.zone(words, row));
-            }
             int clause = Pricer.firstModifier(words, row);
             for (int left = MOST_MODIFIERS; left > 0 && clause < Pricer.end(words, row); left--) {
                 int to = Clauses.end(words, clause);
                 if (to - clause <= MOST_TERM_WORDS && !Audience.namesDeals(words, clause + 1, to)) {
-                    addTerm(TARGETING, 0, words, clause + 1, to, Clauses.operand(words[clause]));
+                    sketch.add(Clauses.pack(term(TARGETING, 0, words, clause + 1, to), Clauses.operand(words[clause])));
                 }
                 clause = to;
+            }
+            int model = Pricer.model(words, row);
+            if (words[model] == Kind.NO_KEY && sketch.isEmpty()) {
+                return NO_SKETCH;
+            }
+            groupsByModel
+                    .computeIfAbsent(words[model], (long key) -> new PriceGroup(key))
+                    .add(Pricer.zone(words, row), sketch);
+            campaigns++;
+            if (words[model] != Kind.NO_KEY) {
+                sketch.add(0, Clauses.pack(term(MODEL, Pricer.zone(words, row), words, model, model + 1), 0));
             }
             for (int i = 0; i < sketch.size(); i++) {
                 out.add(sketch.getLong(i) | (i == sketch.size() - 1 ? LAST : 0));
             }
-            return sketch.isEmpty() ? NO_SKETCH : out.size() - sketch.size();
+            return out.size() - sketch.size();
         }
 
         public Factors build() {
             return new Factors(
                     Arrays.copyOf(out.words(), out.size()),
-                    usesByModel.values().stream()
-                            .filter(use -> use.campaigns >= Math.max(COMMON, modelled / COMMON))
-                            .sorted(Comparator.comparingInt(use -> -use.campaigns))
-                            .limit((1 << MODEL_BITS) - 1)
+                    groupsByModel.values().stream()
+                            .filter(group -> group.campaigns >= Math.max(LARGE, campaigns / LARGE))
+                            .sorted(Comparator.comparingInt(group -> -group.campaigns))
+                            .limit((1 << GROUP_BITS) - 1)
                             .toList());
         }
 
-        private void countUse(long model, int zone) {
-            Use use = usesByModel.computeIfAbsent(model, (long key) -> new Use(key));
-            if (!use.zones.contains(zone)) {
-                use.zones.add(zone);
-            }
-            use.campaigns++;
-            modelled++;
-        }
-
-        private void addTerm(int code, int operand, long[] words, int from, int to, int leastMillionths) {
+        /** The place of the term with this body, which is added if it is new. */
+        private int term(int code, int operand, long[] words, int from, int to) {
             long hash = Clauses.pack(operand, code);
             for (int at = from; at < to; at++) {
                 hash = HashCommon.mix(hash + 1) + words[at];
@@ -153,7 +141,7 @@ public final class Factors {
                 out.close(term);
                 termsByHash.put(hash, term);
             }
-            sketch.add(Clauses.pack(term, leastMillionths));
+            return term;
         }
 
         private boolean isSame(int term, int code, int operand, long[] words, int from, int to) {

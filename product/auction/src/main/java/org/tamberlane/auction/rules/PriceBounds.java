@@ -2,6 +2,7 @@ package org.tamberlane.auction.rules;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import org.tamberlane.auction.key.Kind;
 
 /**
  * Says from the {@link Factors} of each of the index's layers the most that a campaign's ceiling is multiplied by for the selected imp.
@@ -25,8 +26,8 @@ public final class PriceBounds {
 
     private boolean hasVerdicts = true;
 
-    /** By layer, and then by the number of a common model. */
-    private double[] ofModels = {};
+    /** By layer, and then by the number of a group. */
+    private double[] ofGroups = {};
 
     public PriceBounds(Opportunity opportunity) {
         this.opportunity = opportunity;
@@ -39,26 +40,23 @@ public final class PriceBounds {
         }
     }
 
-    /** Looks up a layer's common models for the imp, and returns the highest of their factors. */
-    public double judgeCommonModels(Factors factors, int layer) {
-        int first = layer << Factors.MODEL_BITS;
-        if (first >= ofModels.length) {
-            ofModels = Arrays.copyOf(ofModels, (layer + 1) << Factors.MODEL_BITS);
+    /** Judges a layer's groups for the imp, and returns the highest of their factors. */
+    public double judgeGroups(Factors factors, int layer) {
+        int first = layer << Factors.GROUP_BITS;
+        if (first >= ofGroups.length) {
+            ofGroups = Arrays.copyOf(ofGroups, (layer + 1) << Factors.GROUP_BITS);
         }
         double highest = 0;
-        for (int i = 0; i < factors.commonModels.length; i++) {
-            Factors.Use use = factors.commonModels[i];
-            Model model = opportunity.pricer.models().get(use.key);
-            int millionths = model == null ? 0 : model.mostMillionths(opportunity, use.zones);
-            ofModels[first + i + 1] = Math.min(1, MARGIN * millionths * MILLIONTH);
-            highest = Math.max(highest, ofModels[first + i + 1]);
+        for (int i = 0; i < factors.groups.length; i++) {
+            ofGroups[first + i + 1] = Math.min(1, judge(factors.groups[i], factors.words, layer));
+            highest = Math.max(highest, ofGroups[first + i + 1]);
         }
         return highest;
     }
 
-    /** By its model alone, once the layer's have been judged. */
-    public double ofModel(int layer, int commonModel) {
-        return commonModel == Factors.NOT_COMMON ? 1 : ofModels[layer << Factors.MODEL_BITS | commonModel];
+    /** By its group alone, once the layer's have been judged. */
+    public double ofGroup(int layer, int group) {
+        return group == Factors.NO_GROUP ? 1 : ofGroups[layer << Factors.GROUP_BITS | group];
     }
 
     /** By all its terms, which mostly gives its very price. */
@@ -68,10 +66,27 @@ public final class PriceBounds {
         long word;
         do {
             word = factors.words[at++];
-            product *= Math.max(verdict(factors.words, layer, Factors.term(word)), Clauses.low(word)) * MILLIONTH;
+            product *= factor(word, factors.words, layer);
         } while ((word & Factors.LAST) == 0);
         opportunity.work.addScanned(2 * (at - sketch));
         return product;
+    }
+
+    private double judge(PriceGroup group, long[] words, int layer) {
+        double product = MARGIN;
+        if (group.model != Kind.NO_KEY) {
+            Model model = opportunity.pricer.models().get(group.model);
+            product *= model == null ? 0 : model.mostMillionths(opportunity, group.zones) * MILLIONTH;
+        }
+        for (int i = 0; i < group.shared.size(); i++) {
+            product *= factor(group.shared.getLong(i), words, layer);
+        }
+        opportunity.work.addScanned(2 * group.shared.size());
+        return product;
+    }
+
+    private double factor(long wordOfSketch, long[] words, int layer) {
+        return Math.max(verdict(words, layer, Factors.term(wordOfSketch)), Clauses.low(wordOfSketch)) * MILLIONTH;
     }
 
     private int verdict(long[] words, int layer, int term) {
