@@ -5,3 +5,61 @@
 Every profile that chose our speed work came from one machine, with four bidders at 25,000 requests a second each. The job has 600 bidders at 2,000 each, where a bidder's fixed costs and wake-ups may outweigh its requests.
 One machine can't hold them: 600 bidders need about 200 GB and 65 cores. So, at full size, where does the time go, which machines are last, and what gives first at 1.5 and 2 times the load?
 `lab/fleet/main-job.json` is the smallest layout that we expect to carry it: 30 machines of 8 vCPUs for bidders and their generators, and nine of 4 for the ledger and brokers.
+
+## The first run, on 7e607506
+
+One run, of plain requests over HTTP, with 40,000 campaigns and four sites 70 to 150 ms apart. The rate rose in three steps for 60 s, stayed at 1.2 M for 80 s, and then was 1.8 M and 2.4 M for 30 s each.
+The machines were AMD EPYC guests. Each had 20 bidders and their generator, so no request crossed the network. `fleet report` prints most figures here, and those at 1.2 M are of seconds 100 to 140.
+
+| | The start: 600 bidders at once | Serving 1.2 M requests a second | Saving a win |
+|---|---|---|---|
+| It took | 184 s | 90.7 cores, or **76 µs a request**: bidders 86.6, ledger 2.6, brokers 1.5 | 549 ms for the slowest 1%, at the median generator |
+| The limit | About 5 s | About 24 cores, or 20 µs | About 200 ms |
+| How we counted it | 40,000 campaigns at 50 µs each, for 20 bidders on 8 vCPUs. It is an estimate, and assumes code that is already compiled | The floor server's 14 µs for the kernel's part, and 6 to read and match a request, both from earlier profiles. It needs batches, which 2,000 requests a second hardly give | From the farthest region to the leader and back, 118 ms, and from the leader to a majority, 70 ms, with two syncs |
+| Against the limit | 37 times, and 17 for the median | **3.8 times** | 2.7 times |
+| Half; 90%; the last | 83 s; 110 s; 184 s | A typical request took 7.3 ms. The slowest 1% took 32 ms on the median machine, and 1.0 s on the machine at 90% and on the last | Not measured by machine |
+| The long tail | 75 s | 1 s | |
+| Computing | 86%, on the median machine | 28% of the bidders' machines, generators included | 12% of the ledger's machines |
+| In the kernel, which sends | 10% | 26% | 5% |
+| Waiting for the disk | 0% | 5%, with the disks busy for 75% of the time | 0%, with the disks busy for 2% |
+| Withheld by the host | 2% | 17% | 8% |
+| Idle | 2% | 24% | 75%, waiting for notices and for peers |
+| Why the last were last | A start takes the median bidder 32 CPU-seconds. The last machine needed 70 for the same work, so its processors were slow. The two before it lost 21% and 22% to their hosts | **Their hosts.** All had the same load. The share of answers missed follows the share withheld, with a correlation of 0.93 | Distance, we suppose |
+
+The tail is clearest by machine.
+
+| The host withheld | Machines | Answers late or not sent, from when they were due | p99, ms |
+|---|---|---|---|
+| Up to 6% | 12 | 0.1% at most | 11 to 19 |
+| 10% to 21% | 9 | 0% to 39% | 14 to 98 |
+| 25% to 68% | 9 | 29% to 100% | 73 to 1,073 |
+
+In all, 24% were missed. The bidders shed only 0.3%, and by their own clocks took over 15 ms for 6.6%, and over 80 ms for 0.2%. So most of that lateness lay in the generators, which starved on the same machines and sent late. This layout can't say what an exchange would have seen.
+
+### Where a bidder's 72 µs go
+
+| Threads | µs a request | What they do |
+|---|---|---|
+| The request thread | 45.5 | It computed for 5.2% of the time, was in the kernel for 3.9%, **waited for a processor for 12.5%**, and slept for the rest |
+| Writing and syncing pages of wins | 7.2 | 300 µs for each win |
+| The compilers | 7.0 | Still, over three minutes after the start |
+| Links | 6.3 | Permits, grants and reports: 13 millicores a bidder |
+| Status pages | 3.9 | Our own reading of the metrics, once a second, at 8 ms each. It would be a fifteenth at a usual interval |
+
+With 1.5 and 2 times the load, a request cost its thread 42 µs, and the other threads hardly grew. So **over a third of a bidder's cost is fixed**, and a small bidder pays about 1.5 times as much for a request as `bench`'s do.
+
+### Past the job
+
+At 1.8 M, the seven machines whose hosts withheld 1% or less missed 0.3% at most. At 2.4 M none kept up: the generators and bidders filled their machines, and 1.76 M a second were answered. The ledger never passed 4 cores, and no spool was used, but it dropped a fifth of the losses at 2.4 M, which we did not trace.
+
+The audit found all 5,413,174 wins charged once, and no budget passed. **It failed on one late bid in 98 M,** which reached its generator after 80.6 ms of 80, in second 23, on a machine that was losing 35% to its host. No packets were captured, so we can't say whether it left in time.
+The bidders opened 1,478 leases during their start, where 600 would do. On the slowest machine their links to brokers fell and rose again within seconds of the start.
+
+### What it tells us to do
+
+1. The machines were busy, so give each less to do: the request thread first, then the first write of a win and the links' fixed work.
+2. The tail is slow hosts, so move load off them. Nothing did.
+3. A start is all computing, so cut its 32 CPU-seconds.
+4. The ledger and brokers are 4% of the cost at this size. They matter for failures, not for this figure.
+
+Our mistake: we ran `down` on each machine straight after its own `audit`, which stopped the ledger under the auditor. The verdict above is from the same records, after a restart of the five ledger nodes. The run held 276 vCPUs for 15 minutes.
