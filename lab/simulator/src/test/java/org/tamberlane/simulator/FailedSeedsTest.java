@@ -42,7 +42,14 @@ class FailedSeedsTest {
         "149010226578426, the model made an edit that had been queued in a frozen node",
         "55096601847673, the model wrote such an edit though it had changed nothing",
         "55096601834056, a plan fell below zero and its entry could not be read",
-        "55096601852034, a plan fell below zero and its snapshot could not be read"
+        "55096601852034, a plan fell below zero and its snapshot could not be read",
+        "222086104885678, reports from before a second outage ended a doubt of the date",
+        "222086104900612, reports from before a second outage ended a doubt of the date",
+        "222086104891481, leased money entered the next day past a group's waiting cut",
+        "222086104903547, leased money entered the next day past a group's waiting first budget",
+        "222086104904870, the model missed a doubt that ended and returned within an entry",
+        "222086104896693, a loss of power brought back a deleted file whose sector had not been mended",
+        "222086104902146, a bidder took a page that skipped a listing"
     })
     void keepsThePromises(long seed, String fault) {
         assertThat(Simulation.run(Simulation.Plan.ANY, seed, _ -> {}).failure())

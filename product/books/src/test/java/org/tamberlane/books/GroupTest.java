@@ -474,6 +474,27 @@ class GroupTest {
     }
 
     @Test
+    void noLeasedMoneyEntersTheNextDayPastACutThatWaitsForTheDate() {
+        write(story, group(ORDER, 10L, null), false);
+        member(story, "a", "spring");
+        assertThat(story.holder("a", 0).want(3).granted).isEqualTo(3);
+        long tuesday = Instant.parse("2027-01-05T00:00:01Z").toEpochMilli();
+        Story.REPLICAS.forEach(name ->
+                story.apply(new TimeCommand.WallTime(name, new ClockReading(tuesday, 2, 0), 0, Story.REPLICAS, null)));
+        write(story, group(ORDER, 2L, null), false);
+
+        story.apply(new TimeCommand.ConfirmTime(tuesday));
+
+        assertThat(story.books
+                        .state()
+                        .groups()
+                        .get(ORDER)
+                        .committedNanoUsd(balance(story).today()))
+                .isZero();
+        assertThat(story.holder("a", 0).want(3).granted).isEqualTo(2);
+    }
+
+    @Test
     void aFalseDateMakesNoGroupForgetWhatADayWasBilledOrItsBudget() {
         write(story, group(ORDER, 9L, null), false);
         int monday = balance(story).today();

@@ -57,6 +57,21 @@ class UnheardClocksTest {
     }
 
     @Test
+    void aDateThatBeginsInTheDoubtMayHaveEndedTooAndKeepsTheOldBudget() {
+        run(1, Story.REPLICAS);
+        run(5, LEADER);
+        now = now.plusSeconds(86_400 + 600);
+        run(1, LEADER);
+        story.put(Story.campaign(20));
+        run(40, LEADER);
+        assertThat(story.spend().day()).isEqualTo("2027-01-05");
+        run(1, Story.REPLICAS);
+
+        assertThat(story.spend("2027-01-05").budgetNanoUsd()).isEqualTo(10 * Story.DOLLAR);
+        assertThat(story.spend("2027-01-06").budgetNanoUsd()).isEqualTo(20 * Story.DOLLAR);
+    }
+
+    @Test
     void beforeTheUpgradeTheTimeStandsStillAndBiddingWaits() {
         story = new Story(10, Format.REVISIONS - 1);
         run(1, Story.REPLICAS);

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.ClockReading;
+import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.TimeCommand.WallTime.Taken;
@@ -553,6 +554,48 @@ class WrongClockTest {
         assertThat(story.spend("2027-01-04").budgetNanoUsd()).isEqualTo(10 * Story.DOLLAR);
         assertThat(story.spend("2027-01-05").budgetNanoUsd()).isEqualTo(Story.DOLLAR);
         assertThat(story.holder().want(10).granted).isOne();
+    }
+
+    /** Ledger time leaves the second outage out, so the reports from before it still make a majority, which is believed. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, -HOUR})
+    void aDoubtOutlastsTheBeliefInReportsFromBeforeASecondOutage(long errorOfFirstHeard) {
+        machines.getLast().isUp = false;
+        outageUntil("2027-01-04T23:59:00Z");
+        run(4);
+        Story.Holder broker = story.holder();
+        boot("abcde");
+        run(5);
+        assertThat(awaitsTime()).isTrue();
+        story.put(campaign(20));
+        story.pass(1_000);
+
+        nowMillis += 2 * MINUTE * 1_000;
+        setErrors(errorOfFirstHeard, "e");
+        story.apply(machines.getLast().read());
+        assertThat(awaitsTime()).isFalse();
+        assertThat(((Reply) broker.renew()).stops().everything()).isTrue();
+        run(1);
+
+        assertThat(story.spend("2027-01-04").budgetNanoUsd()).isEqualTo(10 * Story.DOLLAR);
+        assertThat(story.spend("2027-01-05").budgetNanoUsd()).isEqualTo(20 * Story.DOLLAR);
+        assertThat(((Reply) broker.renew()).stops().everything()).isFalse();
+    }
+
+    @Test
+    void aDoubtThatTheTrueTimeHasEndedMayReturnInTheSameEntry() {
+        boot("abcde");
+        machines.subList(0, 4).forEach(machine -> story.apply(machine.read()));
+        story.put(campaign(20));
+        List<Command> entry = new ArrayList<>(List.of(machines.getLast().read()));
+        boot("abc");
+        machines.subList(0, 3).forEach(machine -> entry.add(machine.read()));
+
+        story.books.apply(entry, _ -> {});
+        story.put(campaign(30));
+
+        assertThat(awaitsTime()).isTrue();
+        assertThat(story.book().today().budgetNanoUsd()).isEqualTo(20 * Story.DOLLAR);
     }
 
     /** Expected to fail. */

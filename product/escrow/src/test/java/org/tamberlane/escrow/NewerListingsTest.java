@@ -36,24 +36,45 @@ class NewerListingsTest {
         assertThat(answersToAReportOf(0, 2)).isEmpty();
     }
 
+    @Test
+    void aBidderTakesNoPageThatWouldSkipAListing() {
+        List<Renewal> renewals = new ArrayList<>();
+        rig.lost = hop -> !hop.withLedger() && hop.message() instanceof Renewal renewal && renewals.add(renewal);
+        rig.listMore(2);
+        rig.run(250);
+        Renewal last = renewals.getLast();
+        rig.lost = _ -> false;
+
+        rig.brokers.get("a").fromBidder("bidder", withListingsSeen(last, 1, List.of()), rig.nowNanos);
+        rig.run(1_000);
+        rig.bid(1);
+        rig.run(1_000);
+
+        assertThat(rig.bid(1)).isTrue();
+    }
+
+    private static Renewal withListingsSeen(Renewal sent, int more, List<Report> reports) {
+        return new Renewal(
+                sent.shard(),
+                sent.lease(),
+                sent.sequence(),
+                sent.lastReply(),
+                sent.listingsSeen() + more,
+                false,
+                sent.watermarkMillis(),
+                reports,
+                sent.key(),
+                sent.bidders(),
+                true,
+                0);
+    }
+
     private List<Message> answersToAReportOf(int campaign, int generation) {
         List<Renewal> renewals = new ArrayList<>();
         rig.lost = hop -> !hop.withLedger() && hop.message() instanceof Renewal renewal && renewals.add(renewal);
         rig.run(120);
-        Renewal last = renewals.getLast();
-        var ahead = new Renewal(
-                last.shard(),
-                last.lease(),
-                last.sequence(),
-                last.lastReply(),
-                last.listingsSeen() + 5,
-                false,
-                last.watermarkMillis(),
-                List.of(new Report(campaign, generation, 0, 0, Rig.BID, false, 0)),
-                last.key(),
-                last.bidders(),
-                true,
-                0);
+        Renewal ahead = withListingsSeen(
+                renewals.getLast(), 5, List.of(new Report(campaign, generation, 0, 0, Rig.BID, false, 0)));
         List<Message> answers = new ArrayList<>();
         rig.lost = hop -> hop.withLedger() || answers.add(hop.message());
 

@@ -8,7 +8,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.state.CampaignBook;
-import org.tamberlane.books.state.WallClock;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.escrow.message.Bid;
 
@@ -88,6 +87,9 @@ final class CampaignModel {
     private long today;
     private boolean hasWaitingBudget;
 
+    /** The daily budget in force, which a campaign that is made in doubt lacks. */
+    private long dailyNanoUsd;
+
     CampaignModel(int shard, Campaign campaign) {
         this.id = campaign.id();
         this.shard = shard;
@@ -110,27 +112,18 @@ final class CampaignModel {
     void applyDailyBudget(Books books, long nowMillis) {
         if (hasWaitingBudget && !books.state().timeline().doubtsDate()) {
             hasWaitingBudget = false;
-            days.tailMap(firstDayOfBudget(books))
+            dailyNanoUsd = campaign.dailyBudget().nanoUsd();
+            days.tailMap((long) book(books).today().epochDay())
                     .values()
-                    .forEach(day -> day.budget.set(campaign.dailyBudget().nanoUsd(), nowMillis));
+                    .forEach(day -> day.budget.set(dailyNanoUsd, nowMillis));
         }
-    }
-
-    /** One entry's clock reports may set the time just before a midnight, and then pass it. Either day is right then. */
-    private long firstDayOfBudget(Books books) {
-        boolean wentToDayBefore = book(books).recentDays().stream()
-                .anyMatch(day -> day.epochDay() == today
-                        && books.reports().wallMillis() - day.endMillis() <= WallClock.REPORT_MILLIS
-                        && day.budgetNanoUsd() == campaign.dailyBudget().nanoUsd());
-        return wentToDayBefore ? today : book(books).today().epochDay();
     }
 
     /** The ledger has a budget for this date, which may be tomorrow's. */
     void open(long epochDay, long nowMillis) {
-        boolean isMadeInDoubt = days.isEmpty() && hasWaitingBudget;
         days.computeIfAbsent(epochDay, _ -> {
             var day = new DayModel();
-            day.budget.set(isMadeInDoubt ? 0 : campaign.dailyBudget().nanoUsd(), nowMillis);
+            day.budget.set(dailyNanoUsd, nowMillis);
             return day;
         });
     }

@@ -166,10 +166,20 @@ public final class ShardLog {
         }
     }
 
+    /** A doubt of the date can end and return within an entry, so while it lasts the observers see each command by itself. */
     private List<Result> commit(List<Command> entry) {
+        List<Result> results = new ArrayList<>();
+        while (results.size() < entry.size() - 1 && books().state().timeline().doubtsDate()) {
+            results.addAll(applyAndShow(List.of(entry.get(results.size()))));
+        }
+        results.addAll(applyAndShow(entry.subList(results.size(), entry.size())));
+        return results;
+    }
+
+    private List<Result> applyAndShow(List<Command> commands) {
         List<WinRow> wins = new ArrayList<>();
-        List<Result> results = store.apply(entry, wins);
-        world.observers.forEach(observer -> observer.committed(number, entry, results, wins, books()));
+        List<Result> results = store.apply(commands, wins);
+        world.observers.forEach(observer -> observer.committed(number, commands, results, wins, books()));
         return results;
     }
 

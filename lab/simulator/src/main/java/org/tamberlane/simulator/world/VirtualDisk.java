@@ -194,7 +194,7 @@ public final class VirtualDisk {
     }
 
     public void mendSectors() {
-        files.all().values().forEach(VirtualFile::mend);
+        files.mendSectors();
     }
 
     private record Twins(Path name, VirtualFile file, VirtualFile copy) {}

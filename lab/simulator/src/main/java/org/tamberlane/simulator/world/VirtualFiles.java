@@ -71,6 +71,16 @@ final class VirtualFiles implements SpoolFiles {
         return Collections.unmodifiableMap(byName);
     }
 
+    /** Also of the files that are deleted, which a loss of power may bring back. */
+    void mendSectors() {
+        Map<Path, VirtualFile> names = new HashMap<>(bySyncedName);
+        names.values().forEach(VirtualFile::mend);
+        for (NameChange change : unsyncedNames) {
+            change.action.accept(names);
+            names.values().forEach(VirtualFile::mend);
+        }
+    }
+
     /** Whether a loss of power would leave the file under some name. */
     boolean isNamedForGood(VirtualFile file) {
         return bySyncedName.containsValue(file);

@@ -223,7 +223,9 @@ final class Calendar {
         return Math.max(book.budget.freeNanoUsd(ending), book.leasedNanoUsd()) < book.terms.bidNanoUsd();
     }
 
-    private static Day dayAt(CampaignBook book, long wallMillis) {
-        return Day.at(book.sums, wallMillis, book.zone(), book.terms.dailyNanoUsd());
+    /** A date that begins in doubt may have ended too, so a budget that waits is not yet its own. */
+    private Day dayAt(CampaignBook book, long wallMillis) {
+        long budgetNanoUsd = timeline.doubtsDate() ? book.today().budgetNanoUsd() : book.terms.dailyNanoUsd();
+        return Day.at(book.sums, wallMillis, book.zone(), budgetNanoUsd);
     }
 }

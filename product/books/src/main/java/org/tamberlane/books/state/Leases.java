@@ -87,18 +87,19 @@ final class Leases {
         lease.newestStampMillis = Math.max(lease.newestStampMillis, timeline.bidStampMillis());
         List<Listing> page = campaigns.listings.page(renewal.listingsSeen(), Reply.MOST_LISTINGS, _ -> 1);
         return new Reply(
-                renewal.shard(),
-                lease.id(),
-                renewal.sequence(),
-                timeline.brokerPermit(),
-                false,
-                awaitsTime || timeline.wallClock.hasFallenBehind()
-                        ? new Stops(true, stops.regions(), stops.exchanges())
-                        : stops,
-                lease.sendGrants(),
-                page,
-                !page.isEmpty() && page.getLast().sequence() < campaigns.listings.lastSequence(),
-                timeline.terms());
+                        renewal.shard(),
+                        lease.id(),
+                        renewal.sequence(),
+                        timeline.brokerPermit(),
+                        false,
+                        awaitsTime || timeline.wallClock.hasFallenBehind()
+                                ? new Stops(true, stops.regions(), stops.exchanges())
+                                : stops,
+                        lease.sendGrants(),
+                        page,
+                        !page.isEmpty() && page.getLast().sequence() < campaigns.listings.lastSequence(),
+                        timeline.terms())
+                .answering(renewal);
     }
 
     /** Expires the leases that are overdue, and forgets those that have ended and settled. */

@@ -113,11 +113,6 @@ final class ReplicaClock {
         return last.wallMillis() + ageMillis;
     }
 
-    /** The earlier of the times that its two clocks showed at its last report. */
-    long leastMillis() {
-        return state == State.COUNTING ? Math.min(countedMillis, last.wallMillis()) : last.wallMillis();
-    }
-
     void age(long byMillis) {
         ageMillis += isHeard() ? byMillis : 0;
     }

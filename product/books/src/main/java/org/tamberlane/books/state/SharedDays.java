@@ -81,7 +81,9 @@ public final class SharedDays {
         long held = IntStream.of(current).mapToLong(book::heldNanoUsd).sum();
         // After a false date, or a move across the date line, today may be sharing with another day still.
         boolean sharing = days.isShared(days.today()) && timeline.format() >= Format.DAYS_SHARE_ONCE;
-        boolean fitsGroups = held <= book.membership.uncommittedNanoUsd(next.epochDay());
+        boolean fitsGroups = held <= book.membership.uncommittedNanoUsd(next.epochDay())
+                && !(timeline.format() >= Format.DOUBTED_DATES
+                        && book.groups().stream().anyMatch(GroupBook::hasWaitingBudget));
         if (sharing || held > next.budgetNanoUsd() || !fitsGroups || !days.openTomorrow(next)) {
             return false;
         }

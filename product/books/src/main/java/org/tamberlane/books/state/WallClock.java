@@ -259,6 +259,7 @@ public final class WallClock {
         clock.hear(reading, seenMillis, isOldReport);
         if (!isSet) {
             clocksMillis().ifPresent(isOldReport || !isRestored ? this::set : this::setFirst);
+            wasDoubted &= !isSet;
             return;
         }
         if ((isNew || clock.state == State.TOLD) && clock.isNear(millis)) {
@@ -285,7 +286,18 @@ public final class WallClock {
                 }
             });
         }
-        wasDoubted &= clock.leastMillis() - millis > USUAL_LAG_MILLIS;
+        wasDoubted &= !showsCaughtUp(clock);
+    }
+
+    /**
+     * Only the report at hand can end a doubt, since those that were just believed may be from before another outage. A wall
+     * clock that is further behind than the books can be ahead shows nothing.
+     */
+    private boolean showsCaughtUp(ReplicaClock clock) {
+        long lagMillis = clock.last.wallMillis() - millis;
+        return (clock.state == State.COUNTING && clock.countedMillis - millis <= USUAL_LAG_MILLIS)
+                || (lagMillis <= USUAL_LAG_MILLIS
+                        && -lagMillis <= ReplicaClock.LEAP_MILLIS + REPORT_MILLIS + trustedMillis);
     }
 
     /** Takes the wall clocks' time, if that is still what the operator was shown. Returns whether the time went back. */
@@ -298,6 +310,7 @@ public final class WallClock {
         millis = goesBack ? clocksMillis.getAsLong() : millis;
         believedMillis = 0;
         trustedMillis = 0;
+        wasDoubted = false;
         if (needsTwoWitnesses.getAsBoolean()) {
             confirmations++;
         }
@@ -408,7 +421,6 @@ public final class WallClock {
         millis = Math.max(millis, clocksMillis);
         reachedMillis = reachedMillis == 0 ? millis : reachedMillis;
         isSet = true;
-        wasDoubted = false;
         witnesses.clear();
     }
 

@@ -151,13 +151,12 @@ public abstract class Holder<A extends HeldAccount> {
         awaitedRenewal = reports.hasAwaited() ? sequence + 1 : awaitedRenewal;
         // Closing returns whatever is not reported as used, so it must wait for the last report.
         boolean closes = mayClose && !reportsLeftOver;
-        long listingsSeen = Math.max(listings.lastSequence(), lastPagedListing());
         return new Renewal(
                 shard,
                 lease,
                 sequence,
                 lastReply,
-                listingsSeen,
+                listingsSeen(),
                 closes,
                 Renewal.NO_WATERMARK,
                 changed,
@@ -168,11 +167,13 @@ public abstract class Holder<A extends HeldAccount> {
     }
 
     /**
-     * Applies a reply's grants and permit, unless a newer reply came first. The caller must {@link #list} the
-     * {@link #takeListings listings} before anything bids under the new permit.
+     * Applies a reply's grants and permit, unless a newer reply came first, or its page would skip listings, which no later
+     * one repeats. The caller must {@link #list} the {@link #takeListings listings} before anything bids under the new permit.
      */
     public final boolean accept(Reply reply, long nowNanos) {
-        if (reply.lease() != lease || !askedNanosBySequence.containsKey(reply.sequence())) {
+        if (reply.lease() != lease
+                || !askedNanosBySequence.containsKey(reply.sequence())
+                || reply.listingsAfter() > listingsSeen()) {
             return false;
         }
         lastReply = reply.sequence();
@@ -419,6 +420,10 @@ public abstract class Holder<A extends HeldAccount> {
         permitUntilNanos = untilNanos;
         stampMillis = Math.max(stampMillis, permit.stampMillis());
         stops = reply.stops();
+    }
+
+    private long listingsSeen() {
+        return Math.max(listings.lastSequence(), lastPagedListing());
     }
 
     private long lastPagedListing() {

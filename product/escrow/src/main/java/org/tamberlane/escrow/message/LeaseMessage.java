@@ -2,6 +2,7 @@ package org.tamberlane.escrow.message;
 
 import java.util.List;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -247,6 +248,7 @@ public sealed interface LeaseMessage extends Message {
      * @param terms those that the ledger gave with this stamp
      * @param bidders about how many the whole fleet has, or zero if that is not known
      * @param filling a broker has yet to fetch or to send the standing money of this lease
+     * @param listingsAfter the sequence that the page follows, as the grantor read it in the renewal. Zero says nothing
      */
     record Reply(
             int shard,
@@ -260,8 +262,11 @@ public sealed interface LeaseMessage extends Message {
             boolean moreListings,
             LedgerTerms terms,
             int bidders,
-            boolean filling)
+            boolean filling,
+            long listingsAfter)
             implements LeaseMessage {
+        private static final Tag<Long> LISTINGS_AFTER = Tag.ofLong(1);
+
         public static final int MOST_LISTINGS = 20_000;
 
         /** Beyond this a broker grants only what the renewal asked for, and the bidder should soon renew again. */
@@ -279,7 +284,7 @@ public sealed interface LeaseMessage extends Message {
                 List<Listing> listings,
                 boolean moreListings,
                 LedgerTerms terms) {
-            this(shard, lease, sequence, permit, leaving, stops, grants, listings, moreListings, terms, 0, false);
+            this(shard, lease, sequence, permit, leaving, stops, grants, listings, moreListings, terms, 0, false, 0);
         }
 
         /** With these stops too. */
@@ -296,7 +301,8 @@ public sealed interface LeaseMessage extends Message {
                     moreListings,
                     terms,
                     bidders,
-                    filling);
+                    filling,
+                    listingsAfter);
         }
 
         public Reply inFleetOf(int count) {
@@ -312,7 +318,28 @@ public sealed interface LeaseMessage extends Message {
                     moreListings,
                     terms,
                     count,
-                    filling);
+                    filling,
+                    listingsAfter);
+        }
+
+        /** Says where its page begins, if it has one. */
+        public Reply answering(Renewal renewal) {
+            return listings.isEmpty()
+                    ? this
+                    : new Reply(
+                            shard,
+                            lease,
+                            sequence,
+                            permit,
+                            leaving,
+                            stops,
+                            grants,
+                            listings,
+                            moreListings,
+                            terms,
+                            bidders,
+                            filling,
+                            renewal.listingsSeen());
         }
 
         @Override
@@ -326,6 +353,7 @@ public sealed interface LeaseMessage extends Message {
             out.flag(leaving).record(stops, Stops::write);
             out.records(grants, Grant::write).records(listings, Listing::write).flag(moreListings);
             out.record(terms, LedgerTerms::write).number(bidders).flag(filling);
+            out.tagged(LISTINGS_AFTER, terms.format() >= Format.TAGGED_FIELDS ? listingsAfter : 0);
         }
 
         static Reply read(WireReader in, int shard) {
@@ -341,7 +369,8 @@ public sealed interface LeaseMessage extends Message {
                     in.flag(),
                     in.record(LedgerTerms::read),
                     in.more() ? in.index() : 0,
-                    in.more() && in.flag());
+                    in.more() && in.flag(),
+                    in.tagged(LISTINGS_AFTER));
         }
     }
 

@@ -72,7 +72,8 @@ class LargeEmbargoTest {
                 moreListings,
                 LedgerTerms.UNKNOWN,
                 1,
-                false);
+                false,
+                0);
         assertThat(lease.take(reply, 0)).isTrue();
         announced.clear();
         lease.finishReply(reply, 0);
