@@ -225,13 +225,14 @@ final class AnswerQueue implements Responder {
             return false;
         }
         long nowNanos = System.nanoTime();
-        // A pipeline's requests are cheap to refuse, and no dearer for a long queue.
-        Verdict verdict = connection.traffic.pipelines()
-                ? Verdict.SERVE
-                : worker().shedding.judge(nowNanos);
         // The wait to be accepted is over by now, so shedding would not shorten it.
         long waitedNanos = Math.min(nowNanos - socket.arrivalNanos(), nowNanos - connection.openedNanos);
-        if (verdict == Verdict.SERVE && waitedNanos <= longestWaitNanos) {
+        boolean tooOld = waitedNanos > longestWaitNanos;
+        // A pipeline's requests are cheap to refuse, and no dearer for a long queue.
+        Verdict verdict = connection.traffic.pipelines()
+                ? (tooOld ? Verdict.REFUSE : Verdict.SERVE)
+                : worker().shedding.judge(nowNanos, tooOld);
+        if (verdict == Verdict.SERVE) {
             return false;
         }
         if (verdict == Verdict.WITHHOLD && route == Route.OUTBOX && !last) {

@@ -105,10 +105,6 @@ final class Rations {
         return !patient.isEmpty() || (room && !flooding.isEmpty());
     }
 
-    int urgent() {
-        return urgent;
-    }
-
     int requests() {
         return requests;
     }

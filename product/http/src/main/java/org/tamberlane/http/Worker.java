@@ -142,7 +142,6 @@ final class Worker implements Postponed {
         nextReady = 0;
         long startNanos = System.nanoTime();
         rations.startTurn(handler.hasRoom() || stopping);
-        shedding.startTurn(startNanos);
         unread = false;
 
         for (Connection setAside; (setAside = rations.next()) != null; ) {
@@ -169,7 +168,7 @@ final class Worker implements Postponed {
     }
 
     private void sendWithheld() {
-        long untilNanos = shedding.releaseUntilNanos(System.nanoTime());
+        long untilNanos = System.nanoTime() + shedding.releaseNanos();
         for (Connection oldest; (oldest = withheld.peek()) != null; withheld.remove()) {
             if (oldest.answers.withholds()) {
                 if (System.nanoTime() - untilNanos >= 0) {
@@ -237,7 +236,7 @@ final class Worker implements Postponed {
 
     private void rest(long startNanos) {
         long nowNanos = System.nanoTime();
-        shedding.endTurn(nowNanos, rations.urgent());
+        shedding.endTurn(nowNanos, withheld.size(), connectionCount.get());
         Balance.Move move = busy.endTurn(startNanos - napWorkNanos, nowNanos, rations.requests());
         napWorkNanos = 0;
         if (move != null && !draining && connectionCount.get() > 0) {

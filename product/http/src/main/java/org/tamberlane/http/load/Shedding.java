@@ -3,10 +3,11 @@ package org.tamberlane.http.load;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides which requests a thread serves while a lasting load is too much for it. See journal/shorter-queues.md.
+ * Decides what becomes of one thread's queued requests. A turn serves {@link #TURN_REQUESTS}, refuses others for as long again, and
+ * withholds the rest. So at least half of the thread's time goes to bids. See journal/overload-slope.md.
  *
- * <p>It needs no estimate of the load. A request waits through two turns at most, so a turn serves until the two have taken
- * {@link #QUEUE_NANOS}, and sheds the rest. The thread never idles meanwhile, so it sheds no more than it must.
+ * <p>Spare time is saved, and lets later turns serve and refuse for longer, so a pause or a swell is worked off. An overload
+ * leaves no debt, and so can't outlast its queue.
  */
 public final class Shedding {
     public enum Verdict {
@@ -17,102 +18,70 @@ public final class Shedding {
         WITHHOLD
     }
 
-    private enum Load {
-        /** Any queue may still be a passing one, and is worked off. */
-        USUAL,
-        EXCESS,
-        /** Refusing all of the excess would leave hardly any time to serve. */
-        SWAMPED
-    }
-
     /** So few sockets are then in use that they stay in the processor's caches. */
-    private static final long QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final int TURN_REQUESTS = 256;
 
-    /** An excess begins once turns have been this long for {@link #LASTING_NANOS}. */
-    private static final long LONG_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
+    private static final long MOST_SAVED_TO_SERVE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MOST_SAVED_TO_REFUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    private static final long LASTING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    // Each withheld no-bid that is sent brings a request, so they go slowly unless there is time to refuse those.
+    private static final long LEAST_RELEASE_NANOS = TimeUnit.MICROSECONDS.toNanos(125);
+    private static final int SAVED_PER_RELEASE = 128;
 
-    /** A turn of fewer is slow for another reason than its queue, unless it is too long for any timely answer. */
-    private static final int CROWD_REQUESTS = 256;
+    private long savedToServeNanos = MOST_SAVED_TO_SERVE_NANOS;
+    private long savedToRefuseNanos = MOST_SAVED_TO_REFUSE_NANOS;
 
-    private static final long HOPELESS_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
-
-    /** A thread is swamped once it has served for less of its turns for {@link #STARVED_NANOS}. */
-    private static final double LEAST_SERVING_SHARE = 0.1;
-
-    private static final long STARVED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
-    /** It waits so many times longer while its refusals are still in time, since withheld ones are not. */
-    private static final int TIMELY_PATIENCE = 5;
-
-    /** A long queue makes refusals dear, so it may be enough to end that. */
-    private static final long FIRST_SWAMPED_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-    /** Withholding hides the load, so after this long the thread tries again to answer all. */
-    private static final long SWAMPED_NANOS = TimeUnit.SECONDS.toNanos(3);
-
-    private static final long AGAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    private Load load = Load.USUAL;
+    // Of this turn, which begins where the last ended.
     private long startNanos;
-    private long servingNanos;
-    private long lastEndNanos;
-    private long lastWorkNanos;
-    private long swampedUntilNanos;
-
-    // Each rises in turns of its kind, and falls in the others.
-    private long behindNanos;
-    private long starvedNanos;
+    private double freeShare = 1;
+    private int served;
+    private long quotaEndNanos;
+    private long servedUntilNanos;
+    private long sheddingNanos;
+    private long judgedNanos;
+    private boolean lastWasShed;
 
     public Shedding(long nowNanos) {
-        lastEndNanos = nowNanos;
-        swampedUntilNanos = nowNanos - AGAIN_NANOS;
-    }
-
-    public void startTurn(long nowNanos) {
         startNanos = nowNanos;
-        long idleNanos = nowNanos - lastEndNanos;
-        servingNanos = idleNanos + (load == Load.SWAMPED ? QUEUE_NANOS / 2 : QUEUE_NANOS - lastWorkNanos);
     }
 
-    public Verdict judge(long nowNanos) {
-        if (load == Load.USUAL || nowNanos - startNanos < servingNanos) {
-            return Verdict.SERVE;
+    /** A request that is {@code tooOld} for a bid is never served. */
+    public Verdict judge(long nowNanos, boolean tooOld) {
+        sheddingNanos += lastWasShed ? nowNanos - judgedNanos : 0;
+        judgedNanos = nowNanos;
+        lastWasShed = tooOld || (served >= TURN_REQUESTS && nowNanos - quotaEndNanos >= savedToServeNanos);
+        if (lastWasShed) {
+            return leftToRefuseNanos(nowNanos) > 0 ? Verdict.REFUSE : Verdict.WITHHOLD;
         }
-        return load == Load.SWAMPED ? Verdict.WITHHOLD : Verdict.REFUSE;
-    }
-
-    /** Until when this turn may send no-bids that were withheld. Each brings a request, so they go slowly. */
-    public long releaseUntilNanos(long nowNanos) {
-        long spareNanos = load == Load.SWAMPED ? startNanos + servingNanos - nowNanos : servingNanos;
-        return nowNanos + (load == Load.USUAL ? QUEUE_NANOS : Math.min(spareNanos, QUEUE_NANOS)) / 8;
-    }
-
-    public void endTurn(long nowNanos, int urgentRequests) {
-        long workNanos = nowNanos - startNanos;
-        boolean crowded = urgentRequests >= (workNanos < HOPELESS_NANOS ? CROWD_REQUESTS : CROWD_REQUESTS / 4);
-        long riseNanos = Math.min(workNanos, lastWorkNanos); // One pause is no lasting load.
-        long fallNanos = nowNanos - lastEndNanos;
-        boolean behind = load == Load.USUAL ? crowded && workNanos > LONG_TURN_NANOS : workNanos > servingNanos;
-        boolean starved = load == Load.EXCESS && crowded && servingNanos < LEAST_SERVING_SHARE * workNanos;
-        behindNanos = Math.clamp(behindNanos + (behind ? riseNanos : -fallNanos), 0, LASTING_NANOS);
-        boolean again = nowNanos - swampedUntilNanos < AGAIN_NANOS;
-        int patience = again || workNanos >= HOPELESS_NANOS ? 1 : TIMELY_PATIENCE;
-        starvedNanos = Math.max(0, starvedNanos + (starved ? riseNanos / patience : -fallNanos));
-        lastWorkNanos = workNanos;
-        lastEndNanos = nowNanos;
-
-        if (starvedNanos >= STARVED_NANOS) {
-            swampedUntilNanos = nowNanos + (again ? SWAMPED_NANOS : FIRST_SWAMPED_NANOS);
-            starvedNanos = 0;
-            load = Load.SWAMPED;
-        } else if (load == Load.SWAMPED) {
-            behindNanos = LASTING_NANOS;
-            load = nowNanos - swampedUntilNanos < 0 ? Load.SWAMPED : Load.EXCESS;
-        } else if (behindNanos == 0) {
-            load = Load.USUAL;
-        } else if (behindNanos == LASTING_NANOS) {
-            load = Load.EXCESS;
+        servedUntilNanos = nowNanos;
+        if (++served == TURN_REQUESTS) {
+            quotaEndNanos = nowNanos;
         }
+        return Verdict.SERVE;
+    }
+
+    /** For how long this turn may send no-bids that were withheld. */
+    public long releaseNanos() {
+        return Math.max(LEAST_RELEASE_NANOS, savedToRefuseNanos / SAVED_PER_RELEASE);
+    }
+
+    /** {@code withheld} of the thread's {@code connections} now await a no-bid. */
+    public void endTurn(long nowNanos, int withheld, int connections) {
+        long spareNanos = served < TURN_REQUESTS ? otherNanos(nowNanos) : quotaEndNanos - servedUntilNanos;
+        savedToServeNanos = Math.clamp(savedToServeNanos + spareNanos, 0, MOST_SAVED_TO_SERVE_NANOS);
+        savedToRefuseNanos = Math.clamp(leftToRefuseNanos(nowNanos), 0, MOST_SAVED_TO_REFUSE_NANOS);
+        freeShare = 1 - (double) withheld / Math.max(1, Math.max(withheld, connections));
+        startNanos = nowNanos;
+        sheddingNanos = served = 0;
+        lastWasShed = false;
+    }
+
+    /** Once clients are short of free connections a refusal only brings another request, so it gets less time. */
+    private long leftToRefuseNanos(long nowNanos) {
+        return savedToRefuseNanos + (long) (freeShare * otherNanos(nowNanos)) - sheddingNanos;
+    }
+
+    private long otherNanos(long nowNanos) {
+        return nowNanos - startNanos - sheddingNanos;
     }
 }

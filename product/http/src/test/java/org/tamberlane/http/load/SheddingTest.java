@@ -5,17 +5,19 @@ import static org.assertj.core.api.Assertions.within;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A model of one thread, and of a client that sends at a steady rate on whichever of its connections are idle. */
 class SheddingTest {
     private static final long MILLIS = 1_000_000;
-    private static final long SERVE_NANOS = 16_000;
-    private static final long READ_NANOS = 2_000;
-    private static final long SEND_NANOS = 4_000;
-    private static final int CONNECTIONS = 9_000;
+    private static final long SERVE_NANOS = 24_000;
+    private static final long READ_NANOS = 4_000;
+    private static final long LONGEST_WAIT_NANOS = 45 * MILLIS;
 
     private final Shedding shedding = new Shedding(0);
+    private long sendNanos = 5_000;
+    private int connections = 9_000;
     private long now;
     private long polled;
     private double due;
@@ -28,23 +30,31 @@ class SheddingTest {
     private long longestWaitNanos;
 
     @ParameterizedTest
-    @ValueSource(doubles = {1.05, 1.3, 1.6, 2, 2.3})
+    @ValueSource(doubles = {1.05, 1.3, 1.6})
     void anExcessCostsOnlyWhatRefusingItTakes(double load) {
         run(load, 3_000);
-        double refusal = (double) (READ_NANOS + SEND_NANOS) / SERVE_NANOS;
+        double refusal = (double) (READ_NANOS + sendNanos) / SERVE_NANOS;
         assertThat(run(load, 5_000)).isCloseTo((1 - load * refusal) / (1 - refusal), within(0.01));
         assertThat(longestWaitNanos).isLessThan(15 * MILLIS);
         assertThat(mostWithheld).isZero();
     }
 
     @ParameterizedTest
-    @ValueSource(doubles = {2.7, 3, 10})
-    void aThreadThatCannotRefuseAllGoesOnServingAndAnswersAllOnceItCan(double load) {
-        assertThat(run(load, 20_000)).isGreaterThan(0.8);
+    @CsvSource({"5000, 9000", "10000, 9000", "14000, 9000", "10000, 1000"})
+    void atAnyLoadItServesForTwoFifthsOfEachSecond(long sendNanos, int connections) {
+        this.sendNanos = sendNanos;
+        this.connections = connections;
+        for (double load = 1; load < 3.05; load += 0.1) {
+            for (int second = 0; second < 3; second++) {
+                assertThat(run(load, 1_000)).as("at %.1f", load).isGreaterThan(0.4);
+            }
+        }
+    }
 
-        run(1.6, 4_000);
-        run(1.6, 5_000);
-        assertThat(mostWithheld).isZero();
+    @ParameterizedTest
+    @ValueSource(doubles = {2.7, 3, 10})
+    void aThreadThatHoldsItsClientsBackWastesLittleOnRefusals(double load) {
+        assertThat(run(load, 20_000)).isGreaterThan(0.8);
     }
 
     @Test
@@ -58,20 +68,43 @@ class SheddingTest {
     }
 
     @Test
+    void aClientThatWaitsForItsAnswersIsServedInFullAfterABurstAsBefore() {
+        for (int burst = 0; burst < 2; burst++) {
+            connections = 240;
+            run(10, 1_000);
+            assertThat(shed).isZero();
+
+            connections = 9_000;
+            run(3, 2_000);
+            run(0.2, 300);
+        }
+    }
+
+    @Test
     void pausesThatPassShedNothing() {
         for (int i = 0; i < 20; i++) {
-            now += 40 * MILLIS;
+            now += 25 * MILLIS;
             run(0.7, 500);
             assertThat(shed).isZero();
         }
     }
 
     @Test
+    void theQueueOfALongPauseIsRefusedAtOnce() {
+        run(0.7, 500);
+        now += 200 * MILLIS;
+        run(0.7, 500);
+        assertThat(shed).isPositive();
+        assertThat(mostWithheld).isZero();
+    }
+
+    @Test
     void slowTurnsOfFewRequestsAreNoExcess() {
         for (; now < 2_000 * MILLIS; now += 20 * MILLIS) {
-            shedding.startTurn(now);
-            assertThat(shedding.judge(now + 19 * MILLIS)).isEqualTo(Shedding.Verdict.SERVE);
-            shedding.endTurn(now + 20 * MILLIS, 100);
+            for (int i = 0; i < 100; i++) {
+                assertThat(shedding.judge(now + i * MILLIS / 5, false)).isEqualTo(Shedding.Verdict.SERVE);
+            }
+            shedding.endTurn(now + 20 * MILLIS, 0, 100);
         }
     }
 
@@ -89,18 +122,17 @@ class SheddingTest {
         now += READ_NANOS;
         long gathered = now - polled;
         due += load * gathered / SERVE_NANOS;
-        int ready = Math.min((int) due, CONNECTIONS - withheld);
+        int ready = Math.clamp(connections - withheld, 0, (int) due);
         due %= 1;
-        shedding.startTurn(now);
         for (int i = 0; i < ready; i++) {
-            switch (shedding.judge(now)) {
+            switch (shedding.judge(now, now - polled > LONGEST_WAIT_NANOS)) {
                 case SERVE -> {
                     served++;
                     now += SERVE_NANOS;
                 }
                 case REFUSE -> {
                     shed++;
-                    now += READ_NANOS + SEND_NANOS;
+                    now += READ_NANOS + sendNanos;
                 }
                 case WITHHOLD -> {
                     shed++;
@@ -111,9 +143,9 @@ class SheddingTest {
             longestWaitNanos = Math.max(longestWaitNanos, now - polled - gathered * i / ready);
         }
         polled += gathered;
-        for (long until = shedding.releaseUntilNanos(now); withheld > 0 && now < until; withheld--) {
-            now += SEND_NANOS;
+        for (long until = now + shedding.releaseNanos(); withheld > 0 && now < until; withheld--) {
+            now += sendNanos;
         }
-        shedding.endTurn(now, ready);
+        shedding.endTurn(now, withheld, connections);
     }
 }
