@@ -3,6 +3,7 @@ package org.tamberlane.node.link;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.TooLongFrameException;
@@ -53,9 +54,10 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
     private final LinkListener listener;
     private final @Nullable Addressee addressee;
     private final Runnable onAdmitted;
+    private final EventLoop home;
     private final Turns turns;
     private final Runnable flush = this::flush;
-    private boolean open;
+    private volatile boolean open;
     private long flushedNanos;
     private volatile @Nullable Role role;
 
@@ -69,7 +71,13 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
     private boolean resumeIsDue;
 
     private FramedLink(
-            Channel channel, @Nullable Addressee addressee, LinkListener listener, Turns turns, Runnable onAdmitted) {
+            Channel channel,
+            @Nullable Addressee addressee,
+            LinkListener listener,
+            EventLoop home,
+            Turns turns,
+            Runnable onAdmitted) {
+        this.home = home;
         this.addressee = addressee;
         this.channel = channel;
         this.listener = listener;
@@ -79,6 +87,7 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
 
     /**
      * @param addressee the node that accepts the link, or null for any
+     * @param home the thread that serves it once it is open
      * @param onAdmitted runs once the peer has shown its certificate
      */
     static void install(
@@ -86,15 +95,16 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
             SslContext tls,
             @Nullable Addressee addressee,
             LinkListener listener,
+            EventLoop home,
             Turns turns,
             Runnable onAdmitted) {
-        FramedLink link = new FramedLink(channel, addressee, listener, turns, onAdmitted);
+        FramedLink link = new FramedLink(channel, addressee, listener, home, turns, onAdmitted);
         SslHandler handler = tls.newHandler(channel.alloc());
         if (addressee != null && tls.isClient()) {
             addressee.askFor(handler.engine());
         }
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MOST_BYTES_QUEUED / 2, MOST_BYTES_QUEUED));
-        channel.pipeline().addLast(new SilenceWatch(link::heartbeat, turns), handler, link);
+        channel.pipeline().addLast(new SilenceWatch(link::heartbeat, link::onTransfer), handler, link);
     }
 
     @Override
@@ -182,6 +192,12 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
         }
     }
 
+    private void onTransfer(int bytes) {
+        if (open) {
+            turns.onTransfer(bytes);
+        }
+    }
+
     private void heartbeat() {
         if (open && System.nanoTime() - flushedNanos > BUSY_NANOS) {
             queue(HEARTBEAT, Lane.CONTROL, null);
@@ -198,18 +214,37 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
                             channel.pipeline().get(SslHandler.class).engine())) {
                 throw new CertificateException("it has this address for another node than " + addressee.node());
             }
+            admit();
+            moveHome();
+        }
+    }
+
+    private void moveHome() {
+        channel.deregister()
+                .addListener(_ -> home.register(channel).addListener(moved -> {
+                    if (moved.isSuccess()) {
+                        openAtHome();
+                    }
+                }));
+    }
+
+    private void openAtHome() {
+        try {
             queue(HEARTBEAT, Lane.CONTROL, null);
             open();
+        } catch (RuntimeException e) {
+            channel.pipeline().fireExceptionCaught(e);
         }
     }
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> unused)
             throws IOException, CertificateException {
-        if (!open && channel.isActive()) {
+        if (!open && channel.isActive() && channel.parent() == null) {
+            admit();
             open();
         }
-        while (bytes.readableBytes() >= LENGTH_BYTES && channel.isActive()) {
+        while (open && bytes.readableBytes() >= LENGTH_BYTES && channel.isActive()) {
             int header = bytes.getInt(bytes.readerIndex());
             int length = header < 0 ? Chunks.lengthOf(header) : header;
             if (length > MAX_FRAME_BYTES) {
@@ -232,15 +267,18 @@ final class FramedLink extends ByteToMessageDecoder implements Link {
         return chunks.read(header, body, System.nanoTime());
     }
 
-    private void open() throws IOException, CertificateException {
+    private void admit() throws IOException, CertificateException {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         SSLSession session = tls.engine().getSession();
         var certificate = (X509Certificate) session.getPeerCertificates()[0];
         // A resumed session has not been through the trust manager.
         certificate.checkValidity();
         role = CertificateNames.roleOf(certificate).orElseThrow();
-        open = true;
         onAdmitted.run();
+    }
+
+    private void open() {
+        open = true;
         LOG.info("Link with the {} at {} is up", role, peer());
         listener.opened(this);
     }

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
@@ -15,6 +16,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -31,7 +33,7 @@ import org.tamberlane.node.tls.NodeCertificate;
 /**
  * A node's connections to other nodes, over mutual TLS. A peer is admitted, at whatever address it is reached, by a
  * certificate from the fleet's authority for a role that {@link Role#callers talks with} this one. One thread serves
- * them all.
+ * them all. Anyone can begin a handshake at a port, so another thread accepts, and hands over only those that it admits.
  */
 public final class Links implements AutoCloseable {
     /** Shorter than the kernel's first repeat of a lost SYN, so that dialling never backs off. */
@@ -44,6 +46,7 @@ public final class Links implements AutoCloseable {
     private final SslContext clientTls;
     private final Turns turns = new Turns();
     private final EventLoopGroup loop;
+    private final List<EventLoopGroup> doors = new CopyOnWriteArrayList<>();
 
     public Links(NodeCertificate certificate) {
         this(certificate, certificate.role().callees());
@@ -94,9 +97,12 @@ public final class Links implements AutoCloseable {
     /** The same, but refuses a caller that asks for another node than {@code self}. */
     public int listen(Address address, @Nullable String self, LinkListener listener) {
         var handshakes = new ConnectionLimit(() -> MOST_HANDSHAKES);
-        return Port.open(address, loop, ConnectionLimit.ofFiles(1.0 / 2, 8192), (channel, place) -> {
+        var door = new MultiThreadIoEventLoopGroup(
+                1, new DefaultThreadFactory("link-handshakes", true), NioIoHandler.newFactory());
+        doors.add(door);
+        return Port.open(address, door, ConnectionLimit.ofFiles(1.0 / 2, 8192), (channel, place) -> {
             ConnectionLimit.Place handshake = Port.admit(channel, handshakes);
-            FramedLink.install(channel, serverTls, addressee(self), listener, turns, () -> {
+            FramedLink.install(channel, serverTls, addressee(self), listener, loop.next(), turns, () -> {
                 place.keep();
                 handshake.leave();
             });
@@ -137,13 +143,18 @@ public final class Links implements AutoCloseable {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
-                FramedLink.install(channel, clientTls, addressee(peer), listener, turns, () -> {});
+                FramedLink.install(channel, clientTls, addressee(peer), listener, loop.next(), turns, () -> {});
             }
         };
     }
 
     @Override
     public void close() {
-        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+        doors.forEach(Links::stop);
+        stop(loop);
+    }
+
+    private static void stop(EventLoopGroup thread) {
+        thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
     }
 }

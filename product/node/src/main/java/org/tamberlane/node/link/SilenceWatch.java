@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.concurrent.TimeUnit;
-import org.tamberlane.node.port.Turns;
+import java.util.function.IntConsumer;
 
 /**
  * Sends heartbeats, and closes a connection that has gone silent. Left alone, TCP would back off for longer the longer
@@ -16,11 +16,11 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
     private static final int SILENT_TICKS_ALLOWED = 2;
 
     private final Runnable heartbeat;
-    private final Turns turns;
+    private final IntConsumer onRead;
     private int silentTicks;
 
-    SilenceWatch(Runnable heartbeat, Turns turns) {
-        this.turns = turns;
+    SilenceWatch(Runnable heartbeat, IntConsumer onRead) {
+        this.onRead = onRead;
         this.heartbeat = heartbeat;
     }
 
@@ -33,7 +33,7 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
         silentTicks = 0;
-        turns.onTransfer(((ByteBuf) bytes).readableBytes());
+        onRead.accept(((ByteBuf) bytes).readableBytes());
         context.fireChannelRead(bytes);
     }
 

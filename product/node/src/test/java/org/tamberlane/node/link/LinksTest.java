@@ -20,11 +20,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -300,6 +305,52 @@ class LinksTest {
 
     private static Links linksOf(TlsFiles files, Role role) {
         return new Links(new NodeCertificate(files, role, List.of()));
+    }
+
+    @Test
+    void handshakesTakeNoTimeOfTheThreadOfTheLinks() throws Exception {
+        var release = new Semaphore(0);
+        server.thread().execute(release::acquireUninterruptibly);
+        var certificate = new NodeCertificate(tls, Role.BROKER, List.of());
+        SSLContext context = SSLContext.getInstance("TLSv1.3");
+        context.init(
+                new KeyManager[] {certificate.keys()},
+                new TrustManager[] {certificate.trusting(Set.of(Role.LEDGER))},
+                null);
+        try (var socket = (SSLSocket) context.getSocketFactory().createSocket(address.host(), address.port())) {
+            socket.setSoTimeout(30_000);
+            socket.startHandshake();
+            assertThat(atServer.opened).isEmpty();
+        } finally {
+            release.release();
+        }
+    }
+
+    @Test
+    void anAcceptedLinkIsHeardOnlyOnTheThreadOfTheLinks() throws Exception {
+        BlockingQueue<Thread> threads = new LinkedBlockingQueue<>();
+        int port = server.listen(new Address("127.0.0.1", 0), new LinkListener() {
+            @Override
+            public void opened(Link link) {
+                threads.add(Thread.currentThread());
+            }
+
+            @Override
+            public void received(Link link, byte[] frame) {
+                threads.add(Thread.currentThread());
+                link.close();
+            }
+
+            @Override
+            public void closed(Link link) {
+                threads.add(Thread.currentThread());
+            }
+        });
+        client.dial(new Address("127.0.0.1", port), atClient);
+        atClient.opened.take().send(new byte[] {1});
+
+        assertThat(List.of(threads.take(), threads.take(), threads.take()))
+                .containsOnly(server.thread().submit(Thread::currentThread).get());
     }
 
     @Test
