@@ -133,10 +133,14 @@ final class Bidder implements Service {
     private static ListenerSettings listenerSettings(Node<BidderConfig> node) throws IOException {
         BidderConfig self = node.self();
         HttpsFiles https = node.fleet().bidHttps();
+        TlsServer tls = https == null ? null : new TlsServer(https.chain(), https.key());
+        if (tls != null) {
+            node.onNewCertificate(tls::use);
+        }
         BidderTemplate template = node.fleet().bidders();
         return new ListenerSettings(
                 self.listenOn(self.bidPort()).resolve(),
-                https == null ? null : new TlsServer(https.chain(), https.key()),
+                tls,
                 self.threads(),
                 HttpListener.MAX_CONNECTIONS,
                 Auctioneer.MAX_BODY_BYTES,

@@ -106,7 +106,7 @@ final class ConfigWatch {
                 .toList();
     }
 
-    private static ByteBuffer contentOf(Path file) {
+    static ByteBuffer contentOf(Path file) {
         try {
             return ByteBuffer.wrap(Files.readAllBytes(file));
         } catch (IOException _) {

@@ -45,6 +45,7 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
 
     private final C self;
     private final ConfigWatch config;
+    private final HttpsWatch https;
     private final FileChannel dataDirLock;
     private final NodeCertificate certificate;
     private final Links links;
@@ -63,7 +64,9 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         this.http = createServer(fleet, self.role());
         StatusPages.mount(http, readiness, metrics);
         NodeMetrics.register(metrics, self, readiness, config);
-        NodeMetrics.registerExpiries(metrics, fleet, certificate);
+        this.https = new HttpsWatch(
+                HttpsFiles.of(fleet, self.role()).orElse(null),
+                NodeMetrics.registerExpiries(metrics, fleet, certificate));
     }
 
     /**
@@ -100,7 +103,7 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
                 self.listenOn(self.httpPort()));
         while (true) {
             Thread.sleep(RELOAD_INTERVAL);
-            node.config.poll();
+            node.reload();
         }
     }
 
@@ -163,6 +166,16 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
     /** Hears each later configuration, on the main thread. It may throw to refuse one. */
     public void onReload(Consumer<FleetConfig> listener) {
         config.onReload(listener);
+    }
+
+    /** Hears each later certificate for this role's HTTPS, on the main thread. */
+    public void onNewCertificate(HttpsWatch.Listener listener) {
+        https.tell(listener);
+    }
+
+    void reload() {
+        config.poll();
+        HttpsFiles.of(fleet(), self.role()).ifPresent(https::poll);
     }
 
     public NodeCertificate certificate() {

@@ -62,11 +62,12 @@ final class NodeMetrics {
                 .register(registry);
     }
 
-    /** A node reads certificates only when it starts, so a renewed file must not quiet the alert. */
-    static void registerExpiries(PrometheusRegistry registry, FleetConfig fleet, NodeCertificate certificate) {
+    /** Returns how to show a certificate that is taken up later. A renewed file alone must not quiet the alert. */
+    static BiConsumer<String, Instant> registerExpiries(
+            PrometheusRegistry registry, FleetConfig fleet, NodeCertificate certificate) {
         Gauge gauge = Gauge.builder()
                 .name("tamberlane_certificate_expiry_timestamp_seconds")
-                .help("When each certificate that this node started with expires, by the setting that names it.")
+                .help("When each certificate that this node uses expires, by the setting that names it.")
                 .labelNames("setting")
                 .register(registry);
         BiConsumer<String, Instant> show =
@@ -74,5 +75,6 @@ final class NodeMetrics {
         show.accept("tls.cert_file", certificate.expiry());
         show.accept("tls.ca_file", certificate.authorityExpiry());
         HttpsFiles.of(fleet, certificate.role()).ifPresent(https -> show.accept(https.setting(), https.expiry()));
+        return show;
     }
 }

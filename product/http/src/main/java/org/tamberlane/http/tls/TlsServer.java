@@ -26,14 +26,14 @@ public final class TlsServer {
     /** The server's first secret of each open session of TLS 1.3. */
     private final Map<Long, byte[]> secrets = new ConcurrentHashMap<>();
 
+    private record Identity(long certificates, long privateKey) {}
+
     private final long context;
-    private final long certificates;
-    private final long privateKey;
+    private volatile Identity identity;
 
     /** @param chain starts with the key's own certificate */
     public TlsServer(List<X509Certificate> chain, PrivateKey key) throws SSLException {
         OpenSsl.ensureAvailability();
-        SSL.clearError(); // An old one of this thread's would be taken for a fault in the chain.
         try {
             context = SSLContext.make(SSL.SSL_PROTOCOL_TLSV1_2 | SSL.SSL_PROTOCOL_TLSV1_3, SSL.SSL_MODE_SERVER);
             SSLContext.setOptions(context, SSL.SSL_OP_CIPHER_SERVER_PREFERENCE);
@@ -48,15 +48,30 @@ public final class TlsServer {
                 }
             });
             Sealer.load();
+        } catch (Exception e) {
+            throw new SSLException("cannot start TLS: " + e.getMessage(), e);
+        }
+        identity = load(chain, key);
+    }
+
+    /** For the handshakes that begin from now on. The old pair's few kilobytes stay, as a handshake may be about to take them. */
+    public void use(List<X509Certificate> chain, PrivateKey key) throws SSLException {
+        identity = load(chain, key);
+    }
+
+    private Identity load(List<X509Certificate> chain, PrivateKey key) throws SSLException {
+        SSL.clearError(); // An old one of this thread's would be taken for a fault in the chain.
+        try {
             long pem = SSL.newMemBIO();
             write(pem, "PRIVATE KEY", key.getEncoded());
-            privateKey = SSL.parsePrivateKey(pem, null);
+            long privateKey = SSL.parsePrivateKey(pem, null);
             for (X509Certificate certificate : chain) {
                 write(pem, "CERTIFICATE", certificate.getEncoded());
             }
-            certificates = SSL.parseX509Chain(pem);
+            var loaded = new Identity(SSL.parseX509Chain(pem), privateKey);
             SSL.freeBIO(pem);
-            SSL.freeSSL(open()); // Fails now if BoringSSL can't use them.
+            SSL.freeSSL(open(loaded)); // Fails now if BoringSSL can't use them.
+            return loaded;
         } catch (Exception e) {
             throw new SSLException("cannot use the certificate for HTTPS: " + e.getMessage(), e);
         }
@@ -86,9 +101,13 @@ public final class TlsServer {
 
     /** A session, which the caller frees. */
     long open() {
+        return open(identity);
+    }
+
+    private long open(Identity shown) {
         long ssl = SSL.newSSL(context, true);
         try {
-            SSL.setKeyMaterial(ssl, certificates, privateKey);
+            SSL.setKeyMaterial(ssl, shown.certificates(), shown.privateKey());
         } catch (Exception e) {
             SSL.freeSSL(ssl);
             throw new IllegalStateException(e.getMessage(), e);

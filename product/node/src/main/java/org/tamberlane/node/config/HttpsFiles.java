@@ -38,7 +38,12 @@ public record HttpsFiles(String setting, Path certFile, Path keyFile) {
     }
 
     public PrivateKey key() {
-        return Pem.key(setting + ".key_file", keyFile, chain().getFirst());
+        return keyOf(chain());
+    }
+
+    /** Fails unless the key is that of this chain. */
+    public PrivateKey keyOf(List<X509Certificate> chain) {
+        return Pem.key(setting + ".key_file", keyFile, chain.getFirst());
     }
 
     public List<X509Certificate> chain() {
