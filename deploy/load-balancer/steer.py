@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Keeps nftables rules in step with the bidders' readiness, so that the kernel balances one region's connections.
+"""Keeps nftables rules in step with the bidders' readiness and load, for the kernel to balance a region's connections.
 
 It never touches a connection. While it is stopped, the kernel goes on with the last rules. See docs/load-balancing.md.
 """
@@ -7,6 +7,8 @@ It never touches a connection. While it is stopped, the kernel goes on with the 
 import argparse
 import asyncio
 import ipaddress
+import math
+import random
 import re
 import socket
 import subprocess
@@ -24,6 +26,15 @@ NEAR_GAP_S, NEAR_PATIENCE_S = 0.2, 0.5
 FAR_GAP_S, FAR_PATIENCE_S = 0.5, 1.5
 TABLE_CHECK_S = 1.0
 
+# A bidder's weight is its spare time, in thousandths. The best has this many places in each round of new connections.
+MOST_WEIGHT, MOST_PLACES = 1000, 10
+# Among nearly full bidders a ratio of weights is mostly noise, so a shortfall is set against this much at least.
+LEAST_SCALE = 200
+# A bidder is full below the first weight. It gives up connections while the others' mean is higher by the second.
+FULL_BELOW, ROOM = 200, 60
+# The load is even for a bidder whose weight is this near the best.
+EVEN_WITHIN = 100
+
 # Where new connections go: the first of these that has a bidder. Each is a check, and whether the bidder is far.
 BID_CHOICES = (("bids", False), ("alive", False), ("alive", True))
 NOTICE_CHOICES = tuple((check, far) for check in ("ledger", "notices", "alive") for far in (False, True))
@@ -31,9 +42,10 @@ NOTICE_CHOICES = tuple((check, far) for check in ("ledger", "notices", "alive") 
 Ip = ipaddress.IPv4Address | ipaddress.IPv6Address
 HOST_NAME = re.compile(r"([\w-]{1,63}\.)*[\w-]{1,63}\.?", re.ASCII)
 
+# The chains stay hooked through a reload, so that no packet meets the policy without the rules.
 RULES = """\
 table inet tamberlane
-delete table inet tamberlane
+flush table inet tamberlane
 table inet tamberlane {{
     chain steer {{
         type nat hook prerouting priority dstnat;
@@ -70,6 +82,8 @@ class Bidder:
     far: bool
     ip: str = ""
     passed: set[str] = field(default_factory=set)
+    weight: int | None = None
+    neighbours: list["Bidder"] = field(default_factory=list, repr=False, compare=False)
     asked: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -78,6 +92,11 @@ class Region:
     bids: Address
     notices: Address
     bidders: list[Bidder]
+
+    def __post_init__(self) -> None:
+        near = [each for each in self.bidders if not each.far]
+        for bidder in near:
+            bidder.neighbours = [each for each in near if each is not bidder]
 
 
 def read_region(file: Path) -> Region:
@@ -160,11 +179,11 @@ async def watch(bidder: Bidder, family: socket.AddressFamily, changed: asyncio.E
             async with asyncio.timeout(patience_s):
                 link = link or await asyncio.open_connection(ip or bidder.host, bidder.http_port, family=family)
                 ip = link[1].get_extra_info("peername")[0]
-                passed = await ask(*link)
+                passed, bidder.weight = await ask(*link, advice_for(bidder))
         except (OSError, EOFError, ValueError, asyncio.LimitOverrunError):
             if link:
                 link[1].close()
-            link, passed = None, set()
+            link, passed, bidder.weight = None, set(), None
         if (ip, passed) != (bidder.ip, bidder.passed) or not bidder.asked.is_set():
             bidder.ip, bidder.passed = ip, passed
             log(f"{bidder.host}:{bidder.bid_port} passes: {', '.join(sorted(passed)) or 'nothing'}")
@@ -181,14 +200,29 @@ async def resolve(bidder: Bidder, family: socket.AddressFamily) -> str:
     return bidder.ip
 
 
-async def ask(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> set[str]:
-    """The checks that pass, and `alive` if this is a bidder that is not about to stop."""
-    writer.write(b"GET /readyz HTTP/1.1\r\nHost: bidder\r\n\r\n")
+def advice_for(bidder: Bidder) -> int | None:
+    """The percentage of its connections to give up each second. With 0 they age slowly, and with None as usual."""
+    others = [each.weight for each in bidder.neighbours if each.weight and "bids" in each.passed]
+    if not others or not bidder.weight:
+        return None
+    gap = sum(others) / len(others) - bidder.weight
+    if bidder.weight < FULL_BELOW and gap >= ROOM:
+        return round(100 * gap / MOST_WEIGHT)
+    return 0 if max(others) - bidder.weight <= EVEN_WITHIN else None
+
+
+async def ask(
+    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, advice: int | None
+) -> tuple[set[str], int | None]:
+    """The checks that pass, with `alive` if this is a bidder that is not about to stop, and any weight."""
+    header = "" if advice is None else f"Tamberlane-Give-Up-Percent: {advice}\r\n"
+    writer.write(f"GET /readyz HTTP/1.1\r\nHost: bidder\r\n{header}\r\n".encode())
     head = (await reader.readuntil(b"\r\n\r\n")).decode("latin-1").lower()
     body = await reader.readexactly(int(head.partition("\r\ncontent-length:")[2].partition("\r")[0]))
     states = dict(line.split(": ", 1) for line in body.decode().splitlines())
     alive = {"alive"} if states.get("bids", "draining") != "draining" else set()
-    return alive | {check for check, state in states.items() if state == "ready"}
+    weight = re.search(r"\r\nx-load-balancing-endpoint-weight: *([0-9]+)\r", head)
+    return alive | {check for check, state in states.items() if state == "ready"}, int(weight[1]) if weight else None
 
 
 def choose(bidders: Sequence[Bidder], choices: Sequence[tuple[str, bool]]) -> list[Bidder]:
@@ -199,11 +233,29 @@ def choose(bidders: Sequence[Bidder], choices: Sequence[tuple[str, bool]]) -> li
     return [each for each in bidders if each.ip and not each.far]
 
 
-def rules(region: Region) -> str:
+def by_weight(bidders: Sequence[Bidder]) -> list[Bidder]:
+    """One round of new connections, with each bidder's places spread over it. One with no weight gets the mean."""
+    known = [each.weight for each in bidders if each.weight]
+    if not known:
+        return list(bidders)
+    best, mean = max(known), sum(known) / len(known)
+    places = [round(MOST_PLACES * (1 - (best - (each.weight or mean)) / max(best, LEAST_SCALE))) for each in bidders]
+    divisor = math.gcd(*places)
+    turns = [
+        ((turn + (index + 0.5) / len(bidders)) / count, index)
+        for index, count in enumerate(places)
+        for turn in range(count // divisor)
+    ]
+    return [bidders[index] for _, index in sorted(turns)]
+
+
+def rules(region: Region, start: float = 0) -> str:
+    """Each round begins at `start`, a share of its length."""
     ip = "ip" if region.bids.host.version == 4 else "ip6"
 
-    def spread(choices: Sequence[tuple[str, bool]]) -> str:
-        chosen = choose(region.bidders, choices)
+    def spread(chosen: list[Bidder]) -> str:
+        first = int(start * len(chosen))
+        chosen = chosen[first:] + chosen[:first]
         targets = ", ".join(f"{place}: {each.ip} . {each.bid_port}" for place, each in enumerate(chosen))
         return f"dnat {ip} to numgen inc mod {len(chosen)} map {{ {targets} }}" if chosen else "drop"
 
@@ -211,8 +263,8 @@ def rules(region: Region) -> str:
         ip=ip,
         bids=region.bids,
         notices=region.notices,
-        bid_targets=spread(BID_CHOICES),
-        notice_targets=spread(NOTICE_CHOICES),
+        bid_targets=spread(by_weight(choose(region.bidders, BID_CHOICES))),
+        notice_targets=spread(choose(region.bidders, NOTICE_CHOICES)),
     )
 
 
@@ -238,8 +290,8 @@ async def steer(region: Region) -> None:
             wanted = rules(region)
             # Reloading the machine's firewall may have flushed them.
             if wanted != loaded or not await nft("list", "chain", "inet", "tamberlane", "back"):
-                # A file is one transaction, so no connection meets half of it.
-                loaded = wanted if await nft("-f", "-", text=wanted) else ""
+                # A file is one transaction, so no connection meets half of it. Loading one starts the rounds again.
+                loaded = wanted if await nft("-f", "-", text=rules(region, random.random())) else ""
             with suppress(TimeoutError):
                 await asyncio.wait_for(changed.wait(), TABLE_CHECK_S)
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A bidder takes up a changed certificate for HTTPS, keeps its connections, and passes over a pair that is half written."""
+"""A bidder takes up a changed certificate for HTTPS, keeps its connections, and passes over a half-written pair."""
 
 import shutil
 import ssl

@@ -36,6 +36,7 @@ record BidderReadiness(
         node.readiness().add("bids", () -> whyNoAnswers().or(this::whyNoBids));
         node.readiness().add("ledger", () -> whyNoAnswers().or(this::whyNoCommits));
         node.readiness().add("notices", () -> whyNoAnswers().or(this::whyNoNotices));
+        node.readiness().speakFor(new BidderWeight(listener, fleet.bidders()));
         Runnable tellListener = () -> {
             isReady.set(node.readiness().passes("bids") && node.readiness().passes("notices"));
             listener.setReady(isReady.get());

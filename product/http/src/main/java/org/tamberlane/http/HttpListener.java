@@ -52,7 +52,7 @@ public final class HttpListener implements AutoCloseable {
                 this::place);
         Libc.makeRoomForFiles(acceptor.fd(), settings.maxConnections());
         balance = new Balance(settings.threads(), System.nanoTime());
-        retirement = new Retirement(settings.maxConnectionAge());
+        retirement = new Retirement(settings.maxConnectionAge(), System.nanoTime());
         var heldBytes = new AtomicLong();
         for (int i = 0; i < settings.threads(); i++) {
             workers.add(new Worker(
@@ -122,7 +122,22 @@ public final class HttpListener implements AutoCloseable {
 
     /** While it is not ready, it asks its clients to open new connections, which a load balancer can send elsewhere. */
     public void setReady(boolean ready) {
-        retirement.setReady(ready);
+        retirement.setReady(ready, System.nanoTime());
+    }
+
+    /** How much of its workers' time has lately gone to requests, or to waiting for a processor with requests in hand. */
+    public double busyShare() {
+        return balance.busyShare();
+    }
+
+    /** Asks this share of its clients a second to open new connections, for as long as the calls keep coming. */
+    public void giveUpConnections(double share) {
+        retirement.giveUp(share, System.nanoTime());
+    }
+
+    /** Has its connections age slowly, for as long as the calls keep coming. */
+    public void keepConnections() {
+        retirement.keep(System.nanoTime());
     }
 
     /** Stops accepting, and asks each client to go elsewhere with its next answer. */

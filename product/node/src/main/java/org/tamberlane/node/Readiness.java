@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.node.job.Job;
 
 /** Whether a node should be sent work. {@code /readyz} needs every check to pass, and {@code /readyz/NAME} one. */
@@ -16,12 +17,21 @@ public final class Readiness {
     private static final long STUCK_SECONDS = 5;
 
     private final Map<String, Supplier<Optional<String>>> checksByName = new ConcurrentSkipListMap<>();
+    private volatile @Nullable Balanced balanced;
     private volatile boolean draining;
     private volatile long beatNanos = System.nanoTime();
 
     /** Adds a check, which gives the reason if the node is not ready. Any thread may call it, so it must not block. */
     public void add(String name, Supplier<Optional<String>> whyNotReady) {
         checksByName.put(name, whyNotReady);
+    }
+
+    public void speakFor(Balanced node) {
+        balanced = node;
+    }
+
+    Optional<Balanced> balanced() {
+        return Optional.ofNullable(balanced);
     }
 
     public boolean isDraining() {

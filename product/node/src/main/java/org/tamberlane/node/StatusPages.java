@@ -6,12 +6,16 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.tamberlane.node.web.WebRequest;
 import org.tamberlane.node.web.WebServer;
 
 /** {@code /healthz}, {@code /readyz} and {@code /metrics}. */
 final class StatusPages {
     private static final String READY_PATH = "/readyz";
+    private static final String WEIGHT = "X-Load-Balancing-Endpoint-Weight";
+    private static final String ADVICE = "Tamberlane-Give-Up-Percent";
+    private static final Pattern PERCENT = Pattern.compile("100|[0-9]{1,2}");
 
     private StatusPages() {}
 
@@ -32,6 +36,16 @@ final class StatusPages {
         if (!readiness.names().containsAll(names)) {
             request.answerText(404, "the checks here are " + String.join(", ", readiness.names()) + "\n");
             return;
+        }
+        Balanced node = readiness.balanced().orElse(null);
+        if (node != null) {
+            Optional<String> advice = request.header(ADVICE);
+            if (!advice.map(PERCENT.asMatchPredicate()::test).orElse(true)) {
+                request.answerText(400, ADVICE + " must be a whole number from 0 to 100\n");
+                return;
+            }
+            advice.ifPresent(percent -> node.advise(Integer.parseInt(percent) / 100.0));
+            request.setAnswerHeader(WEIGHT, String.valueOf(node.weight()));
         }
         StringBuilder body = new StringBuilder();
         boolean ready = true;

@@ -11,7 +11,9 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,6 +88,41 @@ class NodeTest {
             node.readiness().startDraining();
             assertThat(get(client, url + "/readyz/notices")).isEqualTo("503 notices: draining\n");
             assertThat(get(client, url + "/healthz")).startsWith("200");
+        }
+    }
+
+    @Test
+    void givesALoadBalancerItsWeightAndTakesItsAdvice() throws Exception {
+        TestFleet.edit(file, TestFleet.ADMIN_HTTPS, "");
+        List<Double> advice = new CopyOnWriteArrayList<>();
+        try (Node<LedgerConfig> node = open();
+                HttpClient client = HttpClient.newHttpClient()) {
+            node.readiness().add("bids", () -> Optional.of("no permit"));
+            node.readiness().speakFor(new Balanced() {
+                @Override
+                public int weight() {
+                    return 420;
+                }
+
+                @Override
+                public void advise(double share) {
+                    advice.add(share);
+                }
+            });
+
+            for (String path : List.of("/readyz", "/readyz/bids")) {
+                var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path));
+                var answer = client.send(request.build(), HttpResponse.BodyHandlers.discarding());
+                assertThat(answer.headers().firstValue("X-Load-Balancing-Endpoint-Weight"))
+                        .contains("420");
+            }
+            for (String percent : List.of("12", "0", "101", "-1", "NaN", "99999999999")) {
+                var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/readyz"))
+                        .header("Tamberlane-Give-Up-Percent", percent);
+                var answer = client.send(request.build(), HttpResponse.BodyHandlers.discarding());
+                assertThat(answer.statusCode()).isEqualTo(percent.matches("12|0") ? 503 : 400);
+            }
+            assertThat(advice).containsExactly(0.12, 0.0);
         }
     }
 

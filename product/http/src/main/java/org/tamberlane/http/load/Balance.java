@@ -39,6 +39,11 @@ public final class Balance {
         return firstBelow(JOIN_BELOW);
     }
 
+    /** Of all threads together, over about the last half second. */
+    public synchronized double busyShare() {
+        return Arrays.stream(usual).average().orElseThrow();
+    }
+
     /** The first thread that is less busy than this, or else the least busy. */
     private int firstBelow(double busy) {
         int least = 0;

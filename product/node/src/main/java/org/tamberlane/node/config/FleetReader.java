@@ -212,6 +212,7 @@ final class FleetReader {
                 bidders.get("threads").or(0, s -> s.number(1, 256)),
                 bidders.get("idle_timeout").or(Duration.ofMinutes(3), s -> s.duration("1s", "1d")),
                 bidders.get("max_connection_age").or(Duration.ofSeconds(45), s -> s.duration("1s", "1d")),
+                bidders.get("max_connection_age").or(false, _ -> true),
                 bidders.get("drain_notice").or(Duration.ofSeconds(5), s -> s.duration("0s", "10m")),
                 bidders.get("kernel_guard").or(true, Setting::flag));
         bidders.get("bid_port").require(template.bidPort() != template.httpPort(), "must differ from http_port");
