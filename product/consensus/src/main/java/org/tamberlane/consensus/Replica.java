@@ -124,6 +124,7 @@ public final class Replica<R> implements Closeable {
                     settings.members().size(),
                     this::peersWithADisk,
                     machine::isWhole,
+                    machine::isUsable,
                     () -> isCutOffFrom(Voters.namesOf(division.getRaftConf().getCurrentPeers())),
                     transport.strain(),
                     this::fail);

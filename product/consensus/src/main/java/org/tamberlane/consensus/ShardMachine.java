@@ -153,6 +153,10 @@ final class ShardMachine<R> extends BaseStateMachine {
         return !installing && state.isWhole();
     }
 
+    boolean isUsable() {
+        return !installing && state.isUsable();
+    }
+
     @Override
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
         super.initialize(server, groupId, storage);

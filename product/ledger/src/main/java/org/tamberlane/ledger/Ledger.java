@@ -32,6 +32,7 @@ import org.tamberlane.ledger.history.HistoryFiles;
 import org.tamberlane.ledger.leadership.LeaderHandOver;
 import org.tamberlane.ledger.leadership.LeaderWatch;
 import org.tamberlane.ledger.leadership.PreferredLeader;
+import org.tamberlane.ledger.link.CopyWindows;
 import org.tamberlane.ledger.link.Inbound;
 import org.tamberlane.ledger.link.LeaderOutbox;
 import org.tamberlane.ledger.link.PeerCall;
@@ -70,6 +71,12 @@ public final class Ledger implements Service {
     private final List<LeaderHandOver> handOvers = new ArrayList<>();
 
     public Ledger(Node<LedgerConfig> node, long snapshotEveryBytes, Consumer<Throwable> onFailure) throws IOException {
+        this(node, snapshotEveryBytes, BlockLog.LONG_GAP_BYTES, onFailure);
+    }
+
+    /** @param longGapBytes a replica that lacks more wins than this serves while it fetches them */
+    Ledger(Node<LedgerConfig> node, long snapshotEveryBytes, long longGapBytes, Consumer<Throwable> onFailure)
+            throws IOException {
         LedgerConfig self = node.self();
         DataDir dataDir = new DataDir(self.dataDir());
         dataDir.claim(node.fleet().shards());
@@ -78,15 +85,17 @@ public final class Ledger implements Service {
         var origin = new AtomicReference<Supplier<Origin>>(() -> onDisk);
         long startNanos = System.nanoTime();
         Peers peers = new Peers(node, () -> Objects.requireNonNull(origin.get()).get());
+        var copyWindows = new CopyWindows();
         List<ShardBooks> states = new ArrayList<>();
         for (int shard = 0; shard < node.fleet().shards(); shard++) {
             BlockLog winLog = new BlockLog(
                     new Segments(dataDir.wins(shard), Segments.WINS),
-                    new PeerCopies(peers, shard, PeerCall.Kind.FETCH_WINS),
+                    new PeerCopies(peers, copyWindows, shard, PeerCall.Kind.FETCH_WINS),
+                    longGapBytes,
                     onFailure);
             var history = new HistoryFiles(new BlockLog(
                     new Segments(dataDir.history(shard), Segments.HISTORY),
-                    new PeerCopies(peers, shard, PeerCall.Kind.FETCH_HISTORY),
+                    new PeerCopies(peers, copyWindows, shard, PeerCall.Kind.FETCH_HISTORY),
                     onFailure));
             states.add(new ShardBooks(shard, node.fleet().shards(), winLog, history));
         }

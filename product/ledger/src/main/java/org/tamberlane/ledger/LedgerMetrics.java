@@ -106,6 +106,12 @@ final class LedgerMetrics {
                         - shard.books().winLog().segments().firstOffset());
         gauge(
                 shards,
+                "lacking_bytes",
+                "How much of the win log and the history this node has yet to fetch.",
+                shard -> (double) (shard.books().winLog().lackingBytes()
+                        + shard.books().history().blocks().lackingBytes()));
+        gauge(
+                shards,
                 "win_window_seconds",
                 "The win window in force, which a majority of the replicas' fleet files sets.",
                 shard -> shard.books()

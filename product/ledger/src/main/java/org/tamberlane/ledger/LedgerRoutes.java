@@ -244,6 +244,7 @@ record LedgerRoutes(
                 .mapToLong(shard -> shard.read(books -> books.reports().wallMillis()))
                 .reduce(System.currentTimeMillis(), Math::min));
         shards.forEach(HostedShard::catchUp);
+        shards.forEach(HostedShard::requireEveryWin);
         try {
             Backup.write(shards, takenAt, call.reply().stream("application/zip"));
         } catch (InterruptedException e) {

@@ -24,6 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.tamberlane.command.Ports;
+import org.tamberlane.ledger.blocks.BlockLog;
 import org.tamberlane.ledger.cli.LedgerCommand;
 import org.tamberlane.ledger.shard.HostedShard;
 import org.tamberlane.node.Node;
@@ -39,6 +40,8 @@ final class TestFleet implements AutoCloseable {
 
     private static final long SNAPSHOT_EVERY_BYTES = 2 << 20;
     private static final Ports PORTS = new Ports();
+
+    long longGapBytes = BlockLog.LONG_GAP_BYTES;
 
     private final Path file;
     private final Map<String, String> portsByName = new HashMap<>();
@@ -99,7 +102,12 @@ final class TestFleet implements AutoCloseable {
             runningByName.put(
                     name,
                     new Running(
-                            node, new Ledger(node, SNAPSHOT_EVERY_BYTES, cause -> failures.putIfAbsent(name, cause))));
+                            node,
+                            new Ledger(
+                                    node,
+                                    SNAPSHOT_EVERY_BYTES,
+                                    longGapBytes,
+                                    cause -> failures.putIfAbsent(name, cause))));
             node.serve();
         }
     }

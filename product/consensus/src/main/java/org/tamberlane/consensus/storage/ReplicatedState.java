@@ -26,8 +26,13 @@ public interface ReplicatedState<R> {
     /** Replaces the state with the one before the first entry. */
     void reset() throws IOException;
 
-    /** False while data that a restored snapshot refers to is still being fetched. The replica won't lead until then. */
+    /** False while data that a restored snapshot refers to is still being fetched. Until then the replica is no witness, and does not count as a copy when the members change. */
     boolean isWhole();
+
+    /** Whether it has all that it needs to apply entries. The replica neither leads nor serves until then. */
+    default boolean isUsable() {
+        return isWhole();
+    }
 
     /**
      * The tag of this history's epoch, which is the same on all its replicas. Zero if it has none, and empty

@@ -55,6 +55,7 @@ public final class ShardGuard {
     private final RaftServer.Division division;
     private final ShardFolder folder;
     private final BooleanSupplier stateIsWhole;
+    private final BooleanSupplier stateIsUsable;
     private final Strain strain;
     private final Consumer<Throwable> onFailure;
     private final Gate gate;
@@ -97,6 +98,7 @@ public final class ShardGuard {
             int members,
             Supplier<List<String>> peersWithADisk,
             BooleanSupplier stateIsWhole,
+            BooleanSupplier stateIsUsable,
             BooleanSupplier isCutOff,
             Strain strain,
             Consumer<Throwable> onFailure)
@@ -106,6 +108,7 @@ public final class ShardGuard {
         this.strain = strain;
         this.onFailure = onFailure;
         this.stateIsWhole = stateIsWhole;
+        this.stateIsUsable = stateIsUsable;
         this.poll = new Poll(division.getId().toString(), peersWithADisk, System.nanoTime());
         this.files = new PromiseFiles(folder, division.getRaftStorage().getMetadataFile(), disk, onFailure);
         files.installIn(division);
@@ -132,7 +135,7 @@ public final class ShardGuard {
 
     public Gate.Stage stage() {
         Gate.Stage stage = gate.stage();
-        return stage == Gate.Stage.OPEN && !stateIsWhole.getAsBoolean() ? Gate.Stage.CATCHING_UP : stage;
+        return stage == Gate.Stage.OPEN && !stateIsUsable.getAsBoolean() ? Gate.Stage.CATCHING_UP : stage;
     }
 
     public boolean isPolling() {
@@ -417,7 +420,8 @@ public final class ShardGuard {
         return voters.isMemberAt(lastPosition()) && (isWhole() || !voters.isAlone());
     }
 
-    private boolean isWhole() {
+    /** Whether it counts as a copy of all that the shard has committed. */
+    public boolean isWhole() {
         return gate.isOpen() && stateIsWhole.getAsBoolean();
     }
 

@@ -313,6 +313,9 @@ public final class Format {
     /** A block of the win log or the history names the epoch that wrote it. */
     public static final int EPOCH_BLOCKS = 9;
 
+    /** Replicas copy the win log and the history in ranges of bytes, and note on disk what they have yet to fetch. */
+    public static final int COPIED_RANGES = 9;
+
     // The range of formats, and their revisions
 
     /**

@@ -25,6 +25,9 @@ import org.tamberlane.escrow.wire.WireReader;
 public record Block(byte[] bytes, int start) {
     static final int HEADER_BYTES = 25;
     static final int NO_OWNER = 0;
+    /** No link carries a longer one, so a length beyond it is damage. */
+    private static final int MOST_BYTES = 64 << 20;
+
     private static final long SIX_BYTES = (1L << 48) - 1;
     private static final byte VERSION = 1;
     private static final int LENGTH_AT = 4;
@@ -65,6 +68,13 @@ public record Block(byte[] bytes, int start) {
             start += block.length();
         }
         return blocks;
+    }
+
+    /** Whether {@code bytes} may be the start of the block at {@code offset}, and hold less than all of it. */
+    static boolean isCutShort(byte[] bytes, long offset) {
+        var block = new Block(bytes, 0);
+        return bytes.length < HEADER_BYTES
+                || (block.offset() == offset && block.length() > bytes.length && block.length() <= MOST_BYTES);
     }
 
     /** The bytes of neighbouring blocks that came from one {@link #parse}. */

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -140,6 +141,38 @@ public final class Segments implements Closeable {
                     .takeWhile(this::mayOwn)
                     .toList();
         }
+    }
+
+    /** The log's bytes from any offset, unchecked, up to the first that no file has. */
+    public byte[] readBytes(long offset, int length) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(Math.min(length, READ_BYTES));
+        for (long at = offset; bytes.hasRemaining(); at = offset + bytes.position()) {
+            Long start = starts.floor(at);
+            if (start == null || path(start).toFile().length() <= at - start) {
+                break;
+            }
+            try (RandomAccessFile file = new RandomAccessFile(path(start).toFile(), "r")) {
+                long end =
+                        Math.min(start + file.length(), Objects.requireNonNullElse(starts.higher(at), Long.MAX_VALUE));
+                byte[] part = read(file, at - start, Math.clamp(end - at, 0, bytes.remaining()));
+                if (part.length == 0) {
+                    break;
+                }
+                bytes.put(part);
+            }
+        }
+        return bytes.hasRemaining() ? Arrays.copyOf(bytes.array(), bytes.position()) : bytes.array();
+    }
+
+    /** Copies blocks from another replica, and syncs them. They start later than asked if the others' retention has gone further. */
+    List<Block> fetch(Copies copies, long offset) throws IOException, InterruptedException {
+        List<Block> blocks = copies.fetch(offset).orElse(List.of());
+        if (!blocks.isEmpty() && blocks.getFirst().offset() > offset) {
+            dropBefore(blocks.getFirst().offset());
+        }
+        write(blocks);
+        sync();
+        return blocks;
     }
 
     /** Writes neighbouring blocks that lie side by side in one array. */

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
@@ -28,6 +29,7 @@ public final class PeerCopies implements Copies {
 
     private final Supplier<List<String>> peers;
     private final Call call;
+    private final CopyWindows windows;
     private final PeerCall.Kind kind;
     private final LongSupplier clock;
 
@@ -46,19 +48,31 @@ public final class PeerCopies implements Copies {
         CompletableFuture<byte[]> make(String peer, byte[] request);
     }
 
-    public PeerCopies(Peers peers, int shard, PeerCall.Kind kind) {
-        this(peers::connected, (peer, request) -> peers.ask(peer, kind, shard, request), kind, System::nanoTime);
+    public PeerCopies(Peers peers, CopyWindows windows, int shard, PeerCall.Kind kind) {
+        this(
+                peers::connected,
+                (peer, request) -> peers.ask(peer, kind, shard, request),
+                windows,
+                kind,
+                System::nanoTime);
     }
 
-    PeerCopies(Supplier<List<String>> peers, Call call, PeerCall.Kind kind, LongSupplier clock) {
+    PeerCopies(Supplier<List<String>> peers, Call call, CopyWindows windows, PeerCall.Kind kind, LongSupplier clock) {
+        this.windows = windows;
         this.peers = peers;
         this.call = call;
         this.kind = kind;
         this.clock = clock;
     }
 
+    /** A request with a length asks for bytes, and one without for blocks. */
     public static byte[] serve(Segments segments, byte[] request) throws IOException {
-        long offset = Math.max(new WireReader(request).amount(), segments.firstOffset());
+        var in = new WireReader(request);
+        long asked = in.amount();
+        if (in.more()) {
+            return segments.readBytes(asked, in.index());
+        }
+        long offset = Math.max(asked, segments.firstOffset());
         return new WireWriter()
                 .number(offset)
                 .bytes(Block.join(segments.read(offset)))
@@ -87,6 +101,20 @@ public final class PeerCopies implements Copies {
             }
         }
         return earliest.isEmpty() ? Optional.empty() : Optional.of(earliest);
+    }
+
+    @Override
+    public Optional<Range> ask(long offset, int length, Set<String> notOf, boolean isAwaited) {
+        List<String> others =
+                peers.get().stream().filter(peer -> !notOf.contains(peer)).toList();
+        return windows.take(others, isAwaited).map(peer -> {
+            long askedNanos = clock.getAsLong();
+            CompletableFuture<byte[]> bytes = call.make(
+                    peer, new WireWriter().number(offset).number(length).toBytes());
+            var _ = bytes.whenComplete((sent, _) ->
+                    windows.ended(peer, sent != null && sent.length == length, clock.getAsLong() - askedNanos));
+            return new Range(peer, offset, length, bytes);
+        });
     }
 
     private List<Block> fetchFrom(Question question) throws IOException, InterruptedException {

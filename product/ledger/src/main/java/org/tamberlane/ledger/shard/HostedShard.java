@@ -32,6 +32,7 @@ import org.tamberlane.consensus.gate.Gate.Stage;
 import org.tamberlane.escrow.quorum.EditScope;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
+import org.tamberlane.ledger.blocks.NotFetchedException;
 import org.tamberlane.ledger.link.PeerCall;
 import org.tamberlane.ledger.link.PeerCopies;
 import org.tamberlane.ledger.link.Peers;
@@ -195,7 +196,7 @@ public final class HostedShard implements Shard {
             } catch (ExecutionException e) {
                 throw new IOException(whyNotReady().orElse("no leader confirmed the read"), e);
             }
-            if (!books.isWhole()) {
+            if (!books.isUsable()) {
                 throw new IOException("this replica is fetching its win log and history");
             }
             if (!books.isInService()) {
@@ -219,6 +220,8 @@ public final class HostedShard implements Shard {
     public void scanWins(long fromRow, WinVisitor visitor) throws IOException {
         try {
             books.scanWins(fromRow, visitor);
+        } catch (NotFetchedException e) {
+            throw unavailable(e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();
@@ -234,6 +237,8 @@ public final class HostedShard implements Shard {
             return books.winLog().expiredUntilMillis().stream()
                     .map(millis -> millis + lagMillis + CLOCK_SLACK_MILLIS)
                     .findAny();
+        } catch (NotFetchedException e) {
+            throw unavailable(e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();
@@ -313,6 +318,17 @@ public final class HostedShard implements Shard {
                 });
     }
 
+    /** For an answer that needs every win, and can't be taken back once it has begun. */
+    public void requireEveryWin() {
+        if (!books.winLog().isWhole()) {
+            throw unavailable(new NotFetchedException(books.winLog().lackingBytes()));
+        }
+    }
+
+    private UnavailableException unavailable(IOException cause) {
+        return new UnavailableException("shard " + books.shard() + ": " + cause.getMessage(), cause);
+    }
+
     private void requireMember() {
         if (!log.members().contains(self)) {
             throw new UnavailableException("shard " + books.shard() + ": " + NO_MEMBER);
@@ -343,7 +359,7 @@ public final class HostedShard implements Shard {
                     return attempt.run();
                 } catch (IOException e) {
                     if (patience.hasRunOut(System.nanoTime())) {
-                        throw new UnavailableException("shard " + books.shard() + ": " + e.getMessage(), e);
+                        throw unavailable(e);
                     }
                     Thread.sleep(RETRY);
                 }

@@ -39,6 +39,7 @@ import org.tamberlane.escrow.message.FeedPosition;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.ledger.blocks.BlockLog;
+import org.tamberlane.ledger.blocks.BlockLog.Filling;
 import org.tamberlane.ledger.history.HistoryFiles;
 
 /** One shard's books, win log and history, as the state behind its Raft log. A lock lets one thread at a time own the books. */
@@ -193,7 +194,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
 
     @Override
     public List<Result> apply(byte[] entry) throws IOException {
-        awaitWhole();
+        awaitUsable();
         writing.lock();
         try {
             var wins = new WinRows();
@@ -288,7 +289,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         }
         long winLogEnd = header.readLong();
         awaitsRestore = header.readBoolean();
-        awaitWhole();
+        endRefills();
         lock.lock();
         try {
             // The heap may have no room for both the old books and the new.
@@ -307,7 +308,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     }
 
     @Override
-    public void reset() {
+    public void reset() throws IOException {
         awaitsRestore = false;
         replace(new Books(history), 0);
     }
@@ -315,6 +316,11 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     @Override
     public boolean isWhole() {
         return winLog.isWhole() && history.blocks().isWhole();
+    }
+
+    @Override
+    public boolean isUsable() {
+        return winLog.isUsable() && history.blocks().isUsable();
     }
 
     /** False until the books know the date, without which a campaign has no day, and any migration or restore has finished. */
@@ -419,9 +425,14 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         lacksClocks = books.state().timeline().wallClock().hasFallenBehind();
     }
 
-    private void awaitWhole() {
-        winLog.awaitWhole();
-        history.blocks().awaitWhole();
+    private void awaitUsable() {
+        winLog.awaitUsable();
+        history.blocks().awaitUsable();
+    }
+
+    private void endRefills() {
+        winLog.endRefill();
+        history.blocks().endRefill();
     }
 
     /** Until it is restored, a backup has the epoch of the ledger that was lost. */
@@ -432,8 +443,8 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
                 : OptionalLong.empty();
     }
 
-    private void replace(Books replacement, long winLogEnd) {
-        awaitWhole();
+    private void replace(Books replacement, long winLogEnd) throws IOException {
+        endRefills();
         lock.lock();
         try {
             books = replacement;
@@ -449,8 +460,10 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
             upgradeMark = books.state().upgradeMark();
             noteEpoch();
             noteOwner();
-            winLog.moveEnd(winLogEnd);
-            history.blocks().moveEnd(books.state().history().end());
+            // The books read the history as they apply entries, and never the win log.
+            boolean inRanges = books.state().timeline().format() >= Format.COPIED_RANGES;
+            winLog.moveEnd(winLogEnd, inRanges ? Filling.BEHIND_IF_LONG : Filling.SINGLY);
+            history.blocks().moveEnd(books.state().history().end(), inRanges ? Filling.AT_ONCE : Filling.SINGLY);
         } finally {
             lock.unlock();
         }

@@ -132,8 +132,8 @@ class BlockLogTest {
         cut(files("source").getLast(), 2);
 
         BlockLog restarted = open("source", NOBODY);
-        restarted.moveEnd(snapshotEnd);
-        restarted.awaitWhole();
+        restarted.moveEnd(snapshotEnd, BlockLog.Filling.SINGLY);
+        restarted.awaitUsable();
         assertThat(rows(restarted, 0)).isEqualTo("abcd");
         restarted.append(2 * HOUR, "e".getBytes(UTF_8));
         restarted.append(2 * HOUR, "torn".getBytes(UTF_8));
@@ -219,8 +219,8 @@ class BlockLogTest {
         Files.delete(files("source").getFirst());
 
         BlockLog restarted = open("source", NOBODY);
-        restarted.moveEnd(source.endOffset());
-        restarted.awaitWhole();
+        restarted.moveEnd(source.endOffset(), BlockLog.Filling.SINGLY);
+        restarted.awaitUsable();
 
         assertThatThrownBy(() -> rows(restarted, 0)).hasMessageContaining("damaged at offset 0");
     }
@@ -288,8 +288,8 @@ class BlockLogTest {
                 throw new UncheckedIOException(e);
             }
         });
-        copy.moveEnd(source.endOffset());
-        copy.awaitWhole();
+        copy.moveEnd(source.endOffset(), BlockLog.Filling.SINGLY);
+        copy.awaitUsable();
         assertThat(copy.isWhole()).isTrue();
         return copy;
     }

@@ -192,8 +192,8 @@ class LongHistoryTest {
         try (InputStream in = new BufferedInputStream(Files.newInputStream(snapshot))) {
             books = Books.read(in, files);
         }
-        files.blocks().moveEnd(books.state().history().end());
-        files.blocks().awaitWhole();
+        files.blocks().moveEnd(books.state().history().end(), BlockLog.Filling.SINGLY);
+        files.blocks().awaitUsable();
     }
 
     private HistoryFiles open() throws IOException {

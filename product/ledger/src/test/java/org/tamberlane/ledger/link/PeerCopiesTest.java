@@ -26,7 +26,7 @@ class PeerCopiesTest {
     private final List<Duration> waits = new ArrayList<>();
     private long nowNanos;
     private final PeerCopies copies =
-            new PeerCopies(() -> connected, this::ask, PeerCall.Kind.FETCH_WINS, () -> nowNanos);
+            new PeerCopies(() -> connected, this::ask, new CopyWindows(), PeerCall.Kind.FETCH_WINS, () -> nowNanos);
     private byte[] block;
     private BlockLog source;
 
