@@ -1,5 +1,6 @@
 package org.tamberlane.auction.index;
 
+import java.util.Arrays;
 import java.util.List;
 import org.tamberlane.auction.response.AdTexts;
 import org.tamberlane.auction.rules.CampaignRules;
@@ -23,5 +24,10 @@ public final class RowWriter {
         texts.write(offer, crids);
         Pricer.write(offer, row);
         return this;
+    }
+
+    /** The last row, which stays when the next is written. */
+    public long[] copy() {
+        return Arrays.copyOf(row.words(), row.size());
     }
 }

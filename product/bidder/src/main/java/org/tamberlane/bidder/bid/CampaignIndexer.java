@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -11,6 +12,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +33,10 @@ import org.tamberlane.escrow.wallet.Wallet;
 public final class CampaignIndexer {
     private record Pending(int shard, Definition definition) {}
 
-    private record Written(Offer offer, RowWriter row) {}
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Written(Offer offer, long[] row) {}
+
+    private record Prepared(Pending pending, @Nullable Written written) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(CampaignIndexer.class);
 
@@ -56,6 +62,12 @@ public final class CampaignIndexer {
 
     /** The row of a larger definition may take seconds, so those are written on a thread of their own. */
     private static final int SMALL_BYTES = 16 << 10;
+
+    /** A start hands so many definitions to a processor at once. */
+    private static final int BATCH = 128;
+
+    /** No more are fetched while so many wait, or a large import would be in the heap twice. */
+    private static final int MOST_WAITING = 16_384;
 
     private final int shards;
     private final Executor indexer;
@@ -98,6 +110,13 @@ public final class CampaignIndexer {
             @Override
             public void defined(List<Definition> definitions) {
                 define(shard, definitions);
+            }
+
+            @Override
+            public boolean takesDefinitions() {
+                synchronized (queue) {
+                    return smallBySlot.size() < MOST_WAITING;
+                }
             }
 
             @Override
@@ -257,8 +276,16 @@ public final class CampaignIndexer {
                     return null;
                 }
             }
+        } catch (RuntimeException _) {
+            return null;
+        }
+        return write(definition, largeRows);
+    }
+
+    private static @Nullable Written write(Definition definition, RowWriter rows) {
+        try {
             Offer offer = CampaignCodec.decodeOffer(definition.offer());
-            return new Written(offer, largeRows.write(offer, definition.sequence()));
+            return new Written(offer, rows.write(offer, definition.sequence()).copy());
         } catch (RuntimeException _) {
             return null;
         }
@@ -316,17 +343,33 @@ public final class CampaignIndexer {
         var slotsAndRevisions = new LongArrayList();
         long untilNanos = System.nanoTime() + (rationed ? RUN_NANOS : LOADING_RUN_NANOS);
         synchronized (writer) {
-            for (Pending next; System.nanoTime() - untilNanos < 0 && (next = takePending()) != null; ) {
-                int slot = slot(next.shard(), next.definition().campaign());
-                index(slot, next, null);
-                slotsAndRevisions.add(slot);
-                slotsAndRevisions.add(next.definition().sequence());
-            }
+            Stream<Pending> run = Stream.generate(() -> System.nanoTime() - untilNanos < 0 ? takePending() : null)
+                    .takeWhile(Objects::nonNull);
+            (rationed ? run.map(each -> new Prepared(each, null)) : writtenOnAllProcessors(run))
+                    .forEachOrdered(next -> {
+                        Definition definition = next.pending.definition();
+                        int slot = slot(next.pending.shard(), definition.campaign());
+                        index(slot, next.pending, next.written);
+                        slotsAndRevisions.add(slot);
+                        slotsAndRevisions.add(definition.sequence());
+                    });
             index = slotsAndRevisions.isEmpty() ? index : writer.publish();
         }
         for (int i = 0; i < slotsAndRevisions.size(); i += 2) {
             funded.indexed((int) slotsAndRevisions.getLong(i), slotsAndRevisions.getLong(i + 1));
         }
+    }
+
+    /** Writing rows is most of a start's work, and no request needs the processors yet. The order stays. */
+    private static Stream<Prepared> writtenOnAllProcessors(Stream<Pending> run) {
+        return run.gather(Gatherers.windowFixed(BATCH))
+                .gather(Gatherers.mapConcurrent(2 * Runtime.getRuntime().availableProcessors(), batch -> {
+                    var rows = new RowWriter();
+                    return batch.stream()
+                            .map(each -> new Prepared(each, write(each.definition(), rows)))
+                            .toList();
+                }))
+                .flatMap(List::stream);
     }
 
     private @Nullable Pending takePending() {

@@ -25,7 +25,7 @@ public final class BannerMarkup {
     private static final Pattern NO_HTML = Pattern.compile(
             "(?i)[\\s\\uFEFF]*+(?:(?:<\\?xml[^>]*+>\\s*+)?<VAST[\\s>]|\\{\\s*+\"\\w++\"\\s*+:|https?://[^\\s<]++\\s*+\\z)");
 
-    private static final Set<String> AROUND_IMAGES = Set.of("body", "img", "a", "div", "span", "p", "center", "br");
+    static final Set<String> AROUND_IMAGES = Set.of("img", "a", "div", "span", "p", "center", "br");
 
     private BannerMarkup() {}
 
@@ -65,16 +65,29 @@ public final class BannerMarkup {
         if (!types(banner).equals(List.of(IMAGE_AD))) {
             return List.of();
         }
-        Element body = Jsoup.parseBodyFragment(banner.markup()).body();
-        List<String> types = body.getElementsByTag("img").stream()
-                .map(image -> MediaTypes.ofUrl(image.attr("src").strip()))
-                .toList();
+        return typesOf(
+                PlainImages.sources(banner.markup(), AROUND_IMAGES).orElseGet(() -> parsedSources(banner.markup())));
+    }
+
+    static List<String> typesOf(List<String> sources) {
+        List<String> types =
+                sources.stream().map(source -> MediaTypes.ofUrl(source.strip())).toList();
+        return types.contains("") ? List.of() : types;
+    }
+
+    /** None if it shows more than images. */
+    static List<String> parsedSources(String markup) {
+        Element body = Jsoup.parseBodyFragment(markup).body();
         boolean showsMore = body.hasText()
                 || body.getAllElements().stream()
-                        .anyMatch(each -> !AROUND_IMAGES.contains(each.normalName())
+                        .anyMatch(each -> !(AROUND_IMAGES.contains(each.normalName()) || each.nameIs("body"))
                                 || each.hasAttr("srcset")
                                 || each.attr("style").contains("("));
-        return showsMore || types.contains("") ? List.of() : types;
+        return showsMore
+                ? List.of()
+                : body.getElementsByTag("img").stream()
+                        .map(image -> image.attr("src"))
+                        .toList();
     }
 
     private static boolean startsWith(String markup, int at, String name) {

@@ -3,6 +3,7 @@ package org.tamberlane.campaign.meaning;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,10 +44,12 @@ public final class HttpLoads {
     private static final Pattern NOT_LOADED = Pattern.compile("(?is)" + NAME_ATTRIBUTE + ".*|" + HTTP
             + "s:.*|http:[\\\\/]+www\\.w3\\.org[\\\\/](?!.?Icons)(?:[^.]*|.*\\.(?:dtd|xsd|html(?:#.*)?)\\\\*)");
 
-    /** Spares nearly all markup from being parsed. It begins with a rare character, which makes it quick. */
+    /** Spares nearly all markup from being parsed. It is tried at each of the {@link #RARE} characters. */
     private static final Pattern SUSPECT =
-            Pattern.compile("[:%&\\\\](?i:(?<=tp:|[\\t\\n\\r]:|[\\t\\n\\r]p:|[htp]\\\\|p&|p%)|(?<=data:)(?:text|app)"
+            Pattern.compile("(?s).(?i:(?<=tp:|[\\t\\n\\r]:|[\\t\\n\\r]p:|[htp]\\\\|p&|p%)|(?<=data:)(?:text|app)"
                     + "|(?<=%)[4-7][048]|(?<=&)(?:amp;)*+(?:#|Tab;|NewLine;)|(?<=\\\\)[0-7uxhp])");
+
+    private static final String RARE = ":%&\\";
 
     private static final Set<String> VAST_NAMES = Set.of("idregistry", "authority", "vendor", "type");
     private static final Set<String> TEXT_ATTRIBUTES = Set.of("alt", "title", "onclick", "itemtype", "cite");
@@ -64,10 +67,22 @@ public final class HttpLoads {
         };
     }
 
+    /** Trying the pattern only at those characters is several times as quick as a search. */
+    private static boolean isSuspect(String markup) {
+        Matcher suspect = SUSPECT.matcher(markup).useTransparentBounds(true);
+        for (int i = 0; i < RARE.length(); i++) {
+            char rare = RARE.charAt(i);
+            for (int at = markup.indexOf(rare); at >= 0; at = markup.indexOf(rare, at + 1)) {
+                if (suspect.region(at, markup.length()).lookingAt()) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     private static Stream<String> inHtml(String markup) {
-        return SUSPECT.matcher(markup).find()
-                ? Jsoup.parse(markup).stream().flatMap(HttpLoads::inHtml)
-                : Stream.empty();
+        return isSuspect(markup) ? Jsoup.parse(markup).stream().flatMap(HttpLoads::inHtml) : Stream.empty();
     }
 
     private static Stream<String> inHtml(Element element) {
@@ -87,7 +102,7 @@ public final class HttpLoads {
     }
 
     private static Stream<String> inVast(String markup) {
-        if (!SUSPECT.matcher(markup).find()) {
+        if (!isSuspect(markup)) {
             return Stream.empty();
         }
         return Jsoup.parse(markup, Parser.xmlParser()).stream().flatMap(element -> {

@@ -75,7 +75,11 @@ public final class MediaTypes {
 
     /** The type that a URL's file name implies, or "". */
     public static String ofUrl(String url) {
-        String path = url.split("[?#;]", 2)[0];
+        int end = 0;
+        while (end < url.length() && "?#;".indexOf(url.charAt(end)) < 0) {
+            end++;
+        }
+        String path = url.substring(0, end);
         return TYPE_BY_EXTENSION.getOrDefault(
                 path.substring(path.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT), "");
     }

@@ -73,9 +73,19 @@ public final class TrackerPlaces {
             case Creative.Video video -> canReportShowing(video.media().markup());
             case Creative.Audio audio -> canReportShowing(audio.media().markup());
             // A browser drops a frameset that follows a pixel, and a pixel that follows a frameset.
-            case Creative.Banner banner -> !FRAMESET.matcher(banner.markup()).find();
+            case Creative.Banner banner -> !hasFrameset(banner.markup());
             case Creative.Native _ -> true;
         };
+    }
+
+    private static boolean hasFrameset(String markup) {
+        Matcher frameset = FRAMESET.matcher(markup);
+        for (int tag = markup.indexOf('<'); tag >= 0; tag = markup.indexOf('<', tag + 1)) {
+            if (frameset.region(tag, markup.length()).lookingAt()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean canReportShowing(String vast) {
