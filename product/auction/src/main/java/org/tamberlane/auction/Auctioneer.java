@@ -1,8 +1,10 @@
 package org.tamberlane.auction;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.index.CampaignIndex;
 import org.tamberlane.auction.index.Candidates;
@@ -33,6 +35,9 @@ import org.tamberlane.auction.text.Output;
  *   <li><b>Rank.</b> {@link Ranking} orders them by that, and draws no more matches than it must.
  *   <li><b>Reserve.</b> The first for which the buyer has the money bids.
  * </ol>
+ *
+ * <p>A match may need the user's profile, which takes a round trip. The auction then goes on with a {@link Supposition}, so that
+ * most requests are read and matched only once.
  */
 public final class Auctioneer {
     public static final int MAX_BODY_BYTES = Limits.BODY_BYTES;
@@ -71,6 +76,8 @@ public final class Auctioneer {
 
     private boolean requestIsValid;
     private boolean needsProfile;
+    private boolean supposes;
+    private Supposition supposition = new Supposition();
     private String problem = "";
     private NoBidReason noBidReason = NoBidReason.NO_FUNDED_MATCH;
 
@@ -122,6 +129,28 @@ public final class Auctioneer {
         return needsProfile;
     }
 
+    /** Whether the outcome of {@link #bid} stands only once the profile {@link #confirms} it. */
+    public boolean supposes() {
+        return supposes;
+    }
+
+    /** After a {@link #bid} that {@link #supposes} or {@link #needsProfile}. The spare one takes its place. */
+    public Supposition takeSupposition(Supposition spare) {
+        Supposition taken = supposition;
+        supposition = spare;
+        return taken;
+    }
+
+    /** Whether an earlier request's outcome stands, now that the source has its user's profiles. Its bids are then counted. */
+    public boolean confirms(Supposition earlier, Consumer<User> source, long wallMillis) {
+        request.context.user.recall(source);
+        boolean holds = earlier.holdsFor(request.context.user, wallMillis);
+        for (int i = 0; holds && i < earlier.slots.size(); i++) {
+            buyer.countMatches(earlier.slots.getInt(i), MatchOutcome.BID, 1);
+        }
+        return holds;
+    }
+
     /** Why the last body was refused. */
     public String problem() {
         return problem;
@@ -134,6 +163,11 @@ public final class Auctioneer {
 
     /** Bids on the request last read, and returns the number of bids. Each has been reserved with the {@link Buyer}. */
     public int bid(CampaignIndex index, ExchangeSettings exchange, long wallMillis) {
+        return bid(index, exchange, wallMillis, null);
+    }
+
+    /** The same, for a request that may have had an auction before its profile came. */
+    public int bid(CampaignIndex index, ExchangeSettings exchange, long wallMillis, @Nullable Supposition earlier) {
         if (!requestIsValid) {
             throw new IllegalStateException("no valid request has been read");
         }
@@ -142,6 +176,11 @@ public final class Auctioneer {
         triedAdBytes = 0;
         refusedAdBytes = Long.MAX_VALUE;
         needsProfile = false;
+        supposes = false;
+        supposition.clear();
+        if (earlier != null) {
+            supposition.funnelWeights.addAll(earlier.funnelWeights);
+        }
         NoBidReason refusal = opportunity.open(exchange, index.traits, buyer.rates(), wallMillis)
                 ? refusalOfRequest(index)
                 : NoBidReason.CURRENCY;
@@ -166,6 +205,8 @@ public final class Auctioneer {
                 noBidReason = reason;
             }
         }
+        needsProfile |= supposes && losers.hasPicks();
+        supposes &= !needsProfile;
         if (needsProfile) {
             bidCount = 0;
         } else {
@@ -173,7 +214,11 @@ public final class Auctioneer {
             losers.count(index, postings, fundedSlots);
         }
         for (int i = 0; i < bidCount; i++) {
-            buyer.countMatches(bids[i].slot(), MatchOutcome.BID, 1);
+            if (supposes) {
+                supposition.add(bids[i]);
+            } else {
+                buyer.countMatches(bids[i].slot(), MatchOutcome.BID, 1);
+            }
         }
         if (bidCount == 0) {
             candidates.finish();
@@ -275,9 +320,14 @@ public final class Auctioneer {
         work.add(opportunity.listed / 4);
         windows.startImp();
         ranking.startImp();
+        int weight = funnelWeight(imp);
         for (boolean found = ranking.next(bid.fit); found; found = ranking.nextAfterRefusal(bid.fit)) {
             User user = request.context.user;
             ProfileRules.Verdict verdict = ProfileRules.judge(bid.page(), bid.row(), opportunity);
+            boolean isSupposed = verdict == ProfileRules.Verdict.NEEDS_PROFILE;
+            if (isSupposed && weight == 0) { // The funnel needs the profile for the losers too.
+                verdict = ProfileRules.suppose(bid.page(), bid.row(), user);
+            }
             if (verdict == ProfileRules.Verdict.NEEDS_PROFILE) {
                 needsProfile = true;
                 return NoBidReason.NO_PROFILE;
@@ -286,6 +336,10 @@ public final class Auctioneer {
                 bid.fit.ruleOutFormats(Fit.ALL_FORMATS);
                 work.add(user.entries() / 4);
                 candidates.exclude(bid.slot(), ProfileRules.keyOfRefusal(bid.page(), bid.row(), opportunity));
+                if (verdict == ProfileRules.Verdict.NO_MEMBER) {
+                    supposes = supposition.isInNoAudience = true;
+                    continue;
+                }
                 NoBidReason refusal =
                         verdict == ProfileRules.Verdict.NO_PROFILE ? NoBidReason.NO_PROFILE : NoBidReason.USER;
                 reason = refusal.compareTo(reason) > 0 ? refusal : reason;
@@ -320,7 +374,8 @@ public final class Auctioneer {
                 if (verdict == ProfileRules.Verdict.COUNTS) {
                     ProfileRules.countBid(bid.page(), bid.row(), user);
                 }
-                losers.noteAuction(imp, bid.slot());
+                supposes |= isSupposed;
+                losers.noteAuction(imp, weight, bid.slot());
                 return null;
             }
             bid.fit.ruleOutFormats(windows.formatsRefusedWith(bid));
@@ -330,7 +385,18 @@ public final class Auctioneer {
         if (work.isOutOfTime()) {
             return NoBidReason.TOO_COSTLY;
         }
-        losers.noteAuction(imp, Losers.NO_WINNER);
+        losers.noteAuction(imp, weight, Losers.NO_WINNER);
         return reason;
+    }
+
+    private int funnelWeight(int imp) {
+        IntArrayList weights = supposition.funnelWeights;
+        while (weights.size() < imp) {
+            weights.add(0); // It had no auction.
+        }
+        if (weights.size() == imp) {
+            weights.add(losers.drawWeight());
+        }
+        return weights.getInt(imp);
     }
 }

@@ -57,8 +57,16 @@ final class Losers {
         refusedSlots.add(slot);
     }
 
-    void noteAuction(int imp, int winnerSlot) {
-        int weight = sampler.nextWeight(opportunity.wallMillis);
+    /** How many imps the next one stands for, or 0 if it is not picked. */
+    int drawWeight() {
+        return sampler.nextWeight(opportunity.wallMillis);
+    }
+
+    boolean hasPicks() {
+        return !picks.isEmpty();
+    }
+
+    void noteAuction(int imp, int weight, int winnerSlot) {
         if (weight > 0) {
             picks.add(imp);
             picks.add(weight);
@@ -106,7 +114,7 @@ final class Losers {
         MatchOutcome outcome = switch (ProfileRules.judge(page, row, opportunity)) {
             case PASSES, COUNTS -> otherwise;
             case NEEDS_PROFILE -> CampaignRules.find(Audience.AUDIENCES, page, row) < 0 ? otherwise : null;
-            case BLOCKED -> null;
+            case BLOCKED, NO_MEMBER -> null;
             case CAPPED -> MatchOutcome.CAPPED;
             case UNKNOWN_USER -> MatchOutcome.UNKNOWN_USER;
             case NO_PROFILE -> MatchOutcome.NO_PROFILE;

@@ -65,6 +65,7 @@ final class AnswerQueue implements Responder {
     // Of the request being handled.
     private @Nullable Request request;
     private long arrivalNanos;
+    private int ticket = NO_TICKET;
     private Route route = Route.OUTBOX;
     private boolean last;
 
@@ -160,7 +161,9 @@ final class AnswerQueue implements Responder {
             } else if (first.postponed != null) {
                 postponedBytes -= first.postponed.length();
                 arrivalNanos = first.arrivalNanos;
+                ticket = first.ticket;
                 worker().rations.count(handle(first.postponed));
+                ticket = NO_TICKET;
             }
             worker().places.release(first);
         }
@@ -332,6 +335,11 @@ final class AnswerQueue implements Responder {
         lastWaiting = lastWaiting == null ? place : lastWaiting;
         waiting++;
         return place.ticket;
+    }
+
+    @Override
+    public int ticket() {
+        return ticket;
     }
 
     private Place addPlace() {

@@ -57,4 +57,9 @@ public interface Responder {
     default int postpone() {
         return NO_TICKET;
     }
+
+    /** The one under which the request being handled has waited, if it has. */
+    default int ticket() {
+        return NO_TICKET;
+    }
 }

@@ -102,7 +102,7 @@ abstract class ListenerRig {
         private final Answers answers;
         private final ArrayDeque<Integer> tickets = new ArrayDeque<>();
         private long dueNanos;
-        private boolean resuming;
+        private int resumed = Responder.NO_TICKET;
 
         Handler(Answers answers) {
             this.answers = answers;
@@ -131,8 +131,7 @@ abstract class ListenerRig {
                     return Kind.PATIENT;
                 }
                 case "/wait" -> {
-                    if (resuming) {
-                        resuming = false;
+                    if (resumed != Responder.NO_TICKET && responder.ticket() == resumed) {
                         echo(request, responder, Long.MAX_VALUE / 2);
                     } else if (!responder.postponeIfBehind()) {
                         tickets.add(responder.postpone());
@@ -206,8 +205,9 @@ abstract class ListenerRig {
         @Override
         public long tend(Postponed postponed) {
             while (!tickets.isEmpty() && (waitMillis == 0 || System.nanoTime() - dueNanos >= 0)) {
-                resuming = true;
-                postponed.resume(tickets.remove());
+                resumed = tickets.remove();
+                postponed.resume(resumed);
+                resumed = Responder.NO_TICKET;
             }
             return tickets.isEmpty() ? Long.MAX_VALUE : dueNanos - System.nanoTime();
         }

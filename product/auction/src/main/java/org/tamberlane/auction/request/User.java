@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.text.Text;
@@ -250,7 +251,15 @@ public final class User {
         resolved = false;
     }
 
-    private void resolve() {
+    /** Becomes the user of an earlier request, whose profiles the source now supplies. */
+    public void recall(Consumer<User> source) {
+        resolved = true;
+        clear();
+        source.accept(this);
+        readMemberships();
+    }
+
+    private void clear() {
         status = Status.NO_ID;
         setSeal(null, 0, false, false);
         found.clear();
@@ -262,6 +271,10 @@ public final class User {
         entries = 0;
         memberships.clear();
         ofThisResponse.clear();
+    }
+
+    private void resolve() {
+        clear();
         for (int choice = 0; ids != null && status == Status.NO_ID; choice++) {
             IdKind kind = ID_KINDS[Math.min(choice, ID_KINDS.length - 1)];
             List<Text> read = ids.read(kind, context.terms.eidSources());
@@ -271,6 +284,10 @@ public final class User {
                 break;
             }
         }
+        readMemberships();
+    }
+
+    private void readMemberships() {
         if (status == Status.NOT_ASKED) {
             memberships.add(ANY_AUDIENCE);
         } else if (status == Status.KNOWN && !readProfiles()) {

@@ -18,6 +18,8 @@ public final class ProfileRules {
         /** The same, and its win counts against a cap. */
         COUNTS,
         NEEDS_PROFILE,
+        /** The campaign targets audiences, and the user is supposed to be in none. */
+        NO_MEMBER,
         CAPPED,
         BLOCKED,
         UNKNOWN_USER,
@@ -72,24 +74,44 @@ public final class ProfileRules {
 
     /** For a campaign that has matched. */
     public static Verdict judge(long[] words, int row, Opportunity opportunity) {
+        return judge(words, row, opportunity.request.context.user, opportunity.wallMillis);
+    }
+
+    public static Verdict judge(long[] words, int row, User user, long wallMillis) {
         int clause = CampaignRules.find(CODE, words, row);
         if (clause < 0) {
             return Verdict.PASSES;
         }
-        return switch (opportunity.request.context.user.status()) {
+        return switch (user.status()) {
             case NO_ID ->
                 (Clauses.operand(words[clause]) & BIDS_ON_UNKNOWN) != 0 ? Verdict.PASSES : Verdict.UNKNOWN_USER;
             case NOT_ASKED -> Verdict.NEEDS_PROFILE;
             case UNAVAILABLE -> Verdict.NO_PROFILE;
-            case KNOWN -> judgeKnown(words, row, clause, opportunity.request.context.user, opportunity.wallMillis);
+            case KNOWN -> judgeKnown(words, row, clause, user, wallMillis);
         };
+    }
+
+    /** In place of {@link Verdict#NEEDS_PROFILE}: the verdict if the profile turns out to be empty, as far as that is worth supposing. */
+    public static Verdict suppose(long[] words, int row, User user) {
+        int clause = CampaignRules.find(CODE, words, row);
+        if ((Clauses.operand(words[clause]) & HAS_AUDIENCES) != 0) {
+            return Verdict.NO_MEMBER;
+        }
+        for (int cap = clause + 1; cap < capsEnd(words, clause); cap += 2) {
+            if (user.impressions(words[cap], 0) >= Clauses.high(words[cap + 1])) {
+                return Verdict.NEEDS_PROFILE;
+            }
+        }
+        return capsEnd(words, clause) > clause + 1 ? Verdict.COUNTS : Verdict.PASSES;
     }
 
     /** The {@link ExclusionKeys exclusion key} of the rule by which a campaign has just been refused. */
     public static long keyOfRefusal(long[] words, int row, Opportunity opportunity) {
         User user = opportunity.request.context.user;
         if (user.status() != User.Status.KNOWN) {
-            return user.status() == User.Status.NO_ID ? NEEDS_ID : NEEDS_STORE;
+            return user.status() == User.Status.NO_ID
+                    ? NEEDS_ID
+                    : user.status() == User.Status.NOT_ASKED ? TARGETS : NEEDS_STORE;
         }
         int clause = CampaignRules.find(CODE, words, row);
         int rule = firstBroken(words, clause, user, opportunity.wallMillis);

@@ -100,29 +100,29 @@ public final class AuctionLines {
         }
     }
 
-    public void noBid(BidRequest request, String exchange, Enum<?> reason) {
+    /** The same for a no-bid. */
+    public void writeNoBid(BidRequest request, String exchange, Enum<?> reason, JsonOutput out) {
         if (request.test || ThreadLocalRandom.current().nextDouble() >= noBidShare) {
             return;
         }
-        line.clear();
-        field("request_id", start("no_bid", exchange, System.currentTimeMillis(), line))
+        field("request_id", start("no_bid", exchange, System.currentTimeMillis(), out))
                 .quoted(request.id);
-        word("reason", names.computeIfAbsent(reason, Json::name), line);
+        word("reason", names.computeIfAbsent(reason, Json::name), out);
         if (request.imps.size() > 0) {
             Imp imp = request.imps.get(0);
-            writeImp(request.context, imp, line);
+            writeImp(request.context, imp, out);
             if (imp.offersAnyFormat()) {
                 word(
                         "format",
                         FORMATS.get(imp.banner.offered ? 0 : imp.video.offered ? 1 : imp.audio.offered ? 2 : 3),
-                        line);
+                        out);
             }
             if (imp.banner.offered) {
-                writeSize(imp.banner.formats.get(0).width, imp.banner.formats.get(0).height, line);
+                writeSize(imp.banner.formats.get(0).width, imp.banner.formats.get(0).height, out);
             }
-            price("floor_cpm", imp.floor.inDollars() ? Math.max(0, imp.floor.flatCpmNanoUsd) : -1, line);
+            price("floor_cpm", imp.floor.inDollars() ? Math.max(0, imp.floor.flatCpmNanoUsd) : -1, out);
         }
-        add(line.raw(noBidEnd));
+        out.raw(noBidEnd);
     }
 
     /** A win or a final loss, with the URL that brought it. */

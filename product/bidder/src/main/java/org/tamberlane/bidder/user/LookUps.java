@@ -65,6 +65,13 @@ public final class LookUps implements User.Profiles {
 
     private final class Question implements Runnable, StoreReader.Finds {
         final long[] users = new long[USERS_PER_QUESTION];
+
+        /** The place of each one's id in its request. */
+        final int[] ids = new int[USERS_PER_QUESTION];
+
+        /** Of the key that each request's ids were hashed under. */
+        final long[] fingerprints = new long[USERS_PER_QUESTION];
+
         final int[] tickets = new int[USERS_PER_QUESTION];
 
         /** Where each request's users start, and so where those of the one before end. */
@@ -158,6 +165,14 @@ public final class LookUps implements User.Profiles {
         }
     }
 
+    /** Supplies the profiles that the request being resumed has waited for. */
+    public void recall(User user) {
+        Question question = Objects.requireNonNull(resumed);
+        long fingerprint = Objects.requireNonNull(hasher()).fingerprint();
+        boolean isSameKey = question.fingerprints[resumedPlace] == fingerprint;
+        user.identify(UserHasher.NO_USER, isSameKey ? answer(question, fingerprint, user) : User.Status.UNAVAILABLE);
+    }
+
     private void hash(List<Text> ids, boolean ofDevice, UserHasher keyed) {
         sought.clear();
         idOfSought.clear();
@@ -189,7 +204,7 @@ public final class LookUps implements User.Profiles {
                 return User.Status.UNAVAILABLE;
             }
             common = common.and(seal);
-            user.addProfile(idOfSought.getInt(place - question.starts[resumedPlace]), question.profiles[place]);
+            user.addProfile(question.ids[place], question.profiles[place]);
         }
         user.setSeal(
                 store.audiencesUnder(Objects.requireNonNull(common)),
@@ -199,24 +214,27 @@ public final class LookUps implements User.Profiles {
         return User.Status.KNOWN;
     }
 
-    /** Has the request wait for the user that was last {@link #find found} not to have been asked for. False if it can't. */
-    public boolean postpone(Responder responder) {
+    /** Has the request wait for the user that was last {@link #find found} not to have been asked for, and returns its ticket if it can. */
+    public int postpone(Responder responder) {
         int ticket = responder.postpone();
         if (ticket == Responder.NO_TICKET) {
-            return false;
+            return ticket;
         }
         Question question = Objects.requireNonNull(open);
         int place = question.starts[question.requests];
         for (int i = 0; i < sought.size(); i++, place++) {
             question.seals.setPlain(place, null);
             question.users[place] = sought.getLong(i);
+            question.ids[place] = idOfSought.getInt(i);
         }
+        question.fingerprints[question.requests] =
+                Objects.requireNonNull(hasher).fingerprint();
         question.tickets[question.requests++] = ticket;
         question.starts[question.requests] = place;
         if (place + USERS_PER_REQUEST > USERS_PER_QUESTION) {
             ask();
         }
-        return true;
+        return ticket;
     }
 
     /** See {@link RequestHandler#tend}. */

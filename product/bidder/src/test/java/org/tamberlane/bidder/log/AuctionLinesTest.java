@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.auction.NoBidReason;
 import org.tamberlane.auction.codec.OpenRtbDecoder;
+import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.request.BidRequest;
 import org.tamberlane.campaign.Factor;
 import org.tamberlane.campaign.Rates;
@@ -82,7 +83,8 @@ class AuctionLinesTest {
                 .replace('\'', '"')
                 .getBytes(UTF_8);
         decoder.decode(body, 0, body.length, request);
-        lines.noBid(request, "x", NoBidReason.FORMAT);
-        return Json.parseObject(buffer.take().toString()).path("property").asText();
+        var line = new JsonOutput();
+        lines.writeNoBid(request, "x", NoBidReason.FORMAT, line);
+        return Json.parseObject(line.toString()).path("property").asText();
     }
 }
