@@ -1,6 +1,8 @@
 package org.tamberlane.auction.rules;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.tamberlane.auction.key.Kind;
 
@@ -29,6 +31,19 @@ public final class PriceBounds {
     /** By layer, and then by the number of a group. */
     private double[] ofGroups = {};
 
+    /** The keys to look up in the models of one layer's groups. */
+    private final LongArrayList keys = new LongArrayList();
+
+    /** Where those of each group start, and where the last end. */
+    private final int[] firstKeys = new int[1 << Factors.GROUP_BITS];
+
+    private final LongArrayList keysOfTerm = new LongArrayList();
+    private final IntArrayList zoneOfTerm = IntArrayList.of(0);
+
+    /** Keeps the compiler from dropping reads that are made only to fetch their memory. */
+    @SuppressWarnings("UnusedVariable")
+    private long fetched;
+
     public PriceBounds(Opportunity opportunity) {
         this.opportunity = opportunity;
     }
@@ -46,9 +61,10 @@ public final class PriceBounds {
         if (first >= ofGroups.length) {
             ofGroups = Arrays.copyOf(ofGroups, (layer + 1) << Factors.GROUP_BITS);
         }
+        fetchKeys(factors.groups);
         double highest = 0;
         for (int i = 0; i < factors.groups.length; i++) {
-            ofGroups[first + i + 1] = Math.min(1, judge(factors.groups[i], factors.words, layer));
+            ofGroups[first + i + 1] = Math.min(1, judgeGroup(factors, i, layer));
             highest = Math.max(highest, ofGroups[first + i + 1]);
         }
         return highest;
@@ -72,14 +88,35 @@ public final class PriceBounds {
         return product;
     }
 
-    private double judge(PriceGroup group, long[] words, int layer) {
+    /** Each step is taken for all groups, whose cache misses then overlap. */
+    private void fetchKeys(PriceGroup[] groups) {
+        Models models = opportunity.pricer.models();
+        keys.clear();
+        for (int i = 0; i < groups.length; i++) {
+            Model model = models.get(groups[i].model);
+            if (model != null) {
+                model.addKeys(opportunity, groups[i].zones, keys);
+            }
+            firstKeys[i + 1] = keys.size();
+        }
+        long sum = 0;
+        for (int i = 0; i < groups.length; i++) {
+            Model model = models.get(groups[i].model);
+            sum += model == null ? 0 : model.fetch(keys, firstKeys[i], firstKeys[i + 1]);
+        }
+        fetched = sum;
+        opportunity.work.add(keys.size());
+    }
+
+    private double judgeGroup(Factors factors, int place, int layer) {
+        PriceGroup group = factors.groups[place];
         double product = MARGIN;
         if (group.model != Kind.NO_KEY) {
             Model model = opportunity.pricer.models().get(group.model);
-            product *= model == null ? 0 : model.mostMillionths(opportunity, group.zones) * MILLIONTH;
+            product *= model == null ? 0 : model.mostMillionths(keys, firstKeys[place], firstKeys[place + 1]) * MILLIONTH;
         }
         for (int i = 0; i < group.shared.size(); i++) {
-            product *= factor(group.shared.getLong(i), words, layer);
+            product *= factor(group.shared.getLong(i), factors.words, layer);
         }
         opportunity.work.addScanned(2 * group.shared.size());
         return product;
@@ -107,6 +144,13 @@ public final class PriceBounds {
             return Audience.modifierApplies(words, term + 1, to, opportunity) ? 0 : MILLION;
         }
         Model model = opportunity.pricer.models().get(words[term + 1]);
-        return model == null ? 0 : model.mostMillionths(opportunity, Clauses.operand(words[term]));
+        if (model == null) {
+            return 0;
+        }
+        keysOfTerm.clear();
+        zoneOfTerm.set(0, Clauses.operand(words[term]));
+        model.addKeys(opportunity, zoneOfTerm, keysOfTerm);
+        opportunity.work.add(keysOfTerm.size());
+        return model.mostMillionths(keysOfTerm, 0, keysOfTerm.size());
     }
 }
