@@ -2,7 +2,7 @@ package org.tamberlane.auction.rules;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
 import org.tamberlane.auction.key.Countries;
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.request.BidRequest;
@@ -104,9 +104,15 @@ public final class ExclusionKeys {
 
     /** Keeps only those of the first {@code count} keys that come again after them. */
     private static void keepRepeated(LongArrayList keys, int count) {
-        var later = new LongOpenHashSet(keys.subList(count, keys.size()));
-        keys.size(count);
-        keys.removeIf((long key) -> !later.contains(key));
+        long[] all = keys.elements();
+        Arrays.sort(all, count, keys.size());
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            if (Arrays.binarySearch(all, count, keys.size(), all[i]) >= 0) {
+                all[kept++] = all[i];
+            }
+        }
+        keys.size(kept);
     }
 
     private static LongArrayList addBody(long[] words, int clause, long offset, LongArrayList keys) {

@@ -113,7 +113,8 @@ public final class PriceBounds {
         double product = MARGIN;
         if (group.model != Kind.NO_KEY) {
             Model model = opportunity.pricer.models().get(group.model);
-            product *= model == null ? 0 : model.mostMillionths(keys, firstKeys[place], firstKeys[place + 1]) * MILLIONTH;
+            product *=
+                    model == null ? 0 : model.mostMillionths(keys, firstKeys[place], firstKeys[place + 1]) * MILLIONTH;
         }
         for (int i = 0; i < group.shared.size(); i++) {
             product *= factor(group.shared.getLong(i), factors.words, layer);
