@@ -547,9 +547,10 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [enabled]
+              anyOf: [{required: [enabled]}, {required: [drain, region]}]
               properties:
                 enabled: {type: boolean}
+                drain: {type: boolean, description: "In place of enabled. The region's bidders send their clients away, and still bid, until the region is started"}
                 region: {type: [string, "null"]}
                 exchange: {type: [string, "null"]}
       responses:
@@ -882,6 +883,7 @@ components:
               enabled: {type: boolean}
               stopped_regions: {type: array, items: {type: string}}
               stopped_exchanges: {type: array, items: {type: string}}
+              drained_regions: {type: array, items: {type: string}, description: Absent if there is none}
               shards_differ: {const: true, description: "Some shards lack one of these stops, so turn that switch again"}
   schemas:
     Id: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._~:-]{0,63}$"}

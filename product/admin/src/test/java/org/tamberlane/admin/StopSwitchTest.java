@@ -3,6 +3,7 @@ package org.tamberlane.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -13,9 +14,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.admin.http.Admission;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.escrow.wire.Format;
 
 /** Turns of the stop switch that race, or reach only one of the two shards. */
 @Timeout(60)
@@ -149,6 +152,63 @@ class StopSwitchTest extends ApiTest {
 
         assertThat(turn(true, KEY, "k").expect(200).text("enabled")).isEqualTo("false");
         assertThat(stopped()).containsOnly(true);
+    }
+
+    @Test
+    void aDrainStopsNoBidAndLastsUntilItsRegionIsStarted() {
+        assertThat(drain(", \"region\": \"east\"").expect(200).text("enabled")).isEqualTo("true");
+        assertThat(stopped()).containsOnly(false);
+
+        for (String scope : List.of("", ", \"exchange\": \"one\"")) {
+            api.call("PUT", "/v1/bidding", body(false, scope)).expect(200);
+            api.call("PUT", "/v1/bidding", body(true, scope)).expect(200);
+        }
+        api.call("PUT", "/v1/bidding", body(false, ", \"region\": \"east\"")).expect(200);
+        assertThat(drained()).containsOnly(List.of("east"));
+        assertThat(api.get("/v1/bidding").response().body()).contains("\"drained_regions\"");
+
+        api.call("PUT", "/v1/bidding", body(true, ", \"region\": \"east\""), KEY, "k")
+                .expect(200);
+        assertThat(drained()).containsOnly(List.of());
+        assertThat(stopped()).containsOnly(false);
+
+        drain(", \"region\": \"east\"").expect(200);
+        api.call("PUT", "/v1/bidding", body(true, ", \"region\": \"east\""), KEY, "k")
+                .expect(200);
+        assertThat(drained()).containsOnly(List.of("east"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                ", \"region\": \"nowhere\"",
+                ", \"exchange\": \"one\"",
+                ", \"region\": \"east\", \"enabled\": false"
+            })
+    void aDrainTakesOneKnownRegionAndNothingElse(String scope) {
+        drain(scope).expect(400);
+        assertThat(drained()).containsOnly(List.of());
+    }
+
+    @Test
+    void aDrainWaitsForTheUpgrade() throws IOException {
+        api.close();
+        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.DRAINED_REGIONS - 1);
+
+        assertThat(drain(", \"region\": \"east\"").expect(400).text("field")).isEqualTo("drain");
+        assertThat(api.shards).allMatch(shard -> shard.submitted.isEmpty());
+    }
+
+    private TestApi.Answer drain(String scope) {
+        return api.call("PUT", "/v1/bidding", "{\"drain\": true" + scope + "}");
+    }
+
+    private List<List<String>> drained() {
+        api.shards.forEach(Shard::catchUp);
+        return api.shards.stream()
+                .map(shard -> shard.read(books -> books.reports().stops().drained()))
+                .toList();
     }
 
     private void failIn(int shard, int afterCommands) {

@@ -90,7 +90,7 @@ final class Bidder implements Service {
             throw new UserError("bidders.bid_port: " + e.getMessage(), e);
         }
         listener.onDeath(Node::crash);
-        new BidderReadiness(node.fleet(), uplink, keys, this::isLoaded, warmUp, listener).addTo(node, isReady);
+        new BidderReadiness(node.fleet(), region, uplink, keys, this::isLoaded, warmUp, listener).addTo(node, isReady);
         addGauges(meters);
         meters.gauge(
                 "profile_store",

@@ -22,6 +22,7 @@ import org.tamberlane.node.job.Job;
  */
 record BidderReadiness(
         FleetConfig fleet,
+        String region,
         Uplink uplink,
         KeyCheck keys,
         BooleanSupplier isLoaded,
@@ -32,14 +33,22 @@ record BidderReadiness(
 
     private static final long LOOK_MILLIS = 200;
 
+    /** Of a drained region's connections, each second. The rest end with their age. */
+    private static final double DRAINED_SHARE = 0.1;
+
     void addTo(Node<?> node, AtomicBoolean isReady) {
-        node.readiness().add("bids", () -> whyNoAnswers().or(this::whyNoBids));
+        node.readiness().add("bids", () -> whyNoAnswers().or(this::whyNoBids).or(this::whyDrained));
         node.readiness().add("ledger", () -> whyNoAnswers().or(this::whyNoCommits));
         node.readiness().add("notices", () -> whyNoAnswers().or(this::whyNoNotices));
         node.readiness().speakFor(new BidderWeight(listener, fleet.bidders()));
         Runnable tellListener = () -> {
-            isReady.set(node.readiness().passes("bids") && node.readiness().passes("notices"));
-            listener.setReady(isReady.get());
+            boolean isSound = node.readiness().passes("notices") && whyNoBids().isEmpty();
+            boolean isDrained = whyDrained().isPresent();
+            isReady.set(isSound && !isDrained);
+            listener.setReady(isSound);
+            if (isDrained) {
+                listener.giveUpConnections(DRAINED_SHARE);
+            }
         };
         // Not on the thread of the links, since the checks fail when that is stuck.
         var thread = Executors.newSingleThreadScheduledExecutor(
@@ -63,6 +72,13 @@ record BidderReadiness(
             return Optional.of("loading campaigns");
         }
         return warmUp.isOver() ? keys.whyNoBids() : Optional.of("warming up");
+    }
+
+    private Optional<String> whyDrained() {
+        return uplink.wallets().stream()
+                        .anyMatch(each -> each.permit().stops().drained().contains(region))
+                ? Optional.of("its region is drained")
+                : Optional.empty();
     }
 
     /** With no permit from brokers that stand beside a majority of the ledger, nobody else has one either. */

@@ -23,7 +23,10 @@ import picocli.CommandLine.Parameters;
         name = "bidding",
         description = "The stop switch, for everything, a region or an exchange. Wins are still taken.")
 public final class BiddingCommand extends AdminCommand implements Subcommand {
-    @Parameters(paramLabel = "ACTION", arity = "0..1", description = "stop, start or status (the default).")
+    @Parameters(
+            paramLabel = "ACTION",
+            arity = "0..1",
+            description = "stop, start, status (the default), or drain, which sends a region's clients away.")
     private String action = "status";
 
     @Option(names = "--region", paramLabel = "NAME", description = "Only this region's switch.")
@@ -36,8 +39,9 @@ public final class BiddingCommand extends AdminCommand implements Subcommand {
     protected void run(AdminClient client) throws InterruptedException {
         try (InputStream answer = switch (action) {
             case "status" -> client.sendToAny("/v1/bidding", _ -> {}, true).body();
-            case "stop", "start" -> turn(client, action.equals("start"));
-            default -> throw new UserError("the action must be stop, start or status, not " + action);
+            case "stop", "start" -> turn(client, "enabled", action.equals("start"));
+            case "drain" -> drain(client);
+            default -> throw new UserError("the action must be stop, start, drain or status, not " + action);
         }) {
             print(Json.MAPPER.readTree(answer));
         } catch (IOException e) {
@@ -45,17 +49,24 @@ public final class BiddingCommand extends AdminCommand implements Subcommand {
         }
     }
 
-    private InputStream turn(AdminClient client, boolean enabled) throws InterruptedException {
+    private InputStream drain(AdminClient client) throws InterruptedException {
+        if (region == null || exchange != null) {
+            throw new UserError("drain needs --region, and takes no --exchange");
+        }
+        return turn(client, "drain", true);
+    }
+
+    private InputStream turn(AdminClient client, String field, boolean value) throws InterruptedException {
         String body = Json.MAPPER
                 .createObjectNode()
-                .put("enabled", enabled)
+                .put(field, value)
                 .put("exchange", exchange)
                 .put("region", region)
                 .toString();
         Future<?> warning = warnUnlessConfirmed("The switch");
         try {
             // A stop loosens nothing, so it waits for no read.
-            Optional<String> fence = enabled ? client.position() : Optional.empty();
+            Optional<String> fence = action.equals("start") ? client.position() : Optional.empty();
             Consumer<HttpRequest.Builder> put = request -> {
                 request.header("Content-Type", "application/json").PUT(BodyPublishers.ofString(body));
                 fence.ifPresent(position -> request.header(Position.FENCE_HEADER, position));
@@ -71,6 +82,7 @@ public final class BiddingCommand extends AdminCommand implements Subcommand {
         out.println(state.path("enabled").asBoolean() ? "Bidding is on." : "Bidding is stopped everywhere.");
         state.path("stopped_regions").forEach(name -> out.println("Stopped in region " + name.asText() + "."));
         state.path("stopped_exchanges").forEach(name -> out.println("Stopped for exchange " + name.asText() + "."));
+        state.path("drained_regions").forEach(name -> out.println("Region " + name.asText() + " is drained."));
         if (state.path("shards_differ").asBoolean()) {
             out.println("Some shards have not stopped, and their campaigns may be bidding. Stop or start again.");
         }

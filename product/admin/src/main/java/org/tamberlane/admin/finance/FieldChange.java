@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.campaigns.Difference;
 import org.tamberlane.admin.http.HeavyWork;
+import org.tamberlane.books.command.EditCommand.Switch.Scope;
 import org.tamberlane.books.command.Turn;
 import org.tamberlane.books.history.CampaignChange;
 import org.tamberlane.books.history.CampaignChange.Budgets;
@@ -58,6 +59,9 @@ record FieldChange(
     static FieldChange of(Turn turn) {
         String scope = Json.name(turn.id().scope());
         String name = turn.id().name();
+        if (turn.id().scope() == Scope.DRAIN) {
+            return new FieldChange("drain." + name, null, turn.stopped() ? "drained" : "started");
+        }
         return new FieldChange(
                 name.isEmpty() ? scope : scope + "." + name, null, turn.stopped() ? "stopped" : "started");
     }

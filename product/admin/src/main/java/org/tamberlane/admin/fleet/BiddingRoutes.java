@@ -12,13 +12,16 @@ import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Condition;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
+import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand.Switch;
 import org.tamberlane.books.command.EditCommand.Switch.Scope;
 import org.tamberlane.campaign.json.Fields;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.campaign.json.Value;
 import org.tamberlane.escrow.message.Stops;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.node.config.AdminToken.Role;
 import org.tamberlane.node.config.ExchangeConfig;
 import org.tamberlane.node.config.FleetConfig;
@@ -55,13 +58,30 @@ public record BiddingRoutes(Shards shards, StopSwitches switches, Supplier<Fleet
                     "at most " + MOST_STOPS
                             + " regions and exchanges can be stopped; start those that have left the fleet file");
         }
+        if (turn.scope() == Scope.DRAIN && !shards.all().stream().allMatch(BiddingRoutes::knowsDrains)) {
+            throw Problem.invalid("drain", "needs `ledger upgrade` first");
+        }
         List<Stops> afterwards = switches.turn(once, call.write(), call.seen());
+        if (turn.scope() == Scope.REGION
+                && !turn.stopped()
+                && inAny(afterwards, Stops::drained).anyMatch(turn.name()::equals)) {
+            long key = once.key() == Command.NO_KEY ? Command.NO_KEY : once.key() + 1;
+            Switch end = new Switch(Scope.DRAIN, turn.name(), false, key).by(call.actor());
+            afterwards = switches.turn(end, call.write(), call.seen());
+        }
         LOG.info("{} turned a stop switch: {}", call.actor(), turn);
         send(call, afterwards);
     }
 
+    private static boolean knowsDrains(Shard shard) {
+        return shard.read(books -> books.state().timeline().format()) >= Format.DRAINED_REGIONS;
+    }
+
     private static boolean namesTooMany(Stops stops) {
-        return stops.regions().size() + stops.exchanges().size() > MOST_STOPS;
+        return stops.regions().size()
+                        + stops.exchanges().size()
+                        + stops.drained().size()
+                > MOST_STOPS;
     }
 
     private Switch read(Fields fields) {
@@ -69,8 +89,16 @@ public record BiddingRoutes(Shards shards, StopSwitches switches, Supplier<Fleet
                 fleet.get().regions().stream().map(RegionConfig::name).toList();
         List<String> exchanges =
                 fleet.get().exchanges().stream().map(ExchangeConfig::name).toList();
+        if (Boolean.TRUE.equals(fields.optional("drain", Value::flag))) {
+            for (String other : List.of("enabled", "exchange")) {
+                if (fields.optional(other, value -> value) != null) {
+                    throw fields.invalid(other, "cannot go with drain, which takes only a region");
+                }
+            }
+            return new Switch(Scope.DRAIN, known(fields.required("region"), regions, Stops::drained), true);
+        }
         boolean enabled = fields.required("enabled").flag();
-        String region = fields.optional("region", value -> known(value, regions, Stops::regions));
+        String region = fields.optional("region", value -> known(value, regions, BiddingRoutes::stoppedOrDrained));
         String exchange = fields.optional("exchange", value -> known(value, exchanges, Stops::exchanges));
         if (region != null && exchange != null) {
             throw fields.invalid("exchange", "cannot go with region; each has a switch of its own");
@@ -81,6 +109,10 @@ public record BiddingRoutes(Shards shards, StopSwitches switches, Supplier<Fleet
         return exchange != null
                 ? new Switch(Scope.EXCHANGE, exchange, !enabled)
                 : new Switch(Scope.EVERYTHING, "", !enabled);
+    }
+
+    private static List<String> stoppedOrDrained(Stops stops) {
+        return Stream.concat(stops.regions().stream(), stops.drained().stream()).toList();
     }
 
     /** A name that has left the configuration can still be started. */
@@ -99,6 +131,8 @@ public record BiddingRoutes(Shards shards, StopSwitches switches, Supplier<Fleet
                 Json.MAPPER.createObjectNode().put("enabled", stops.stream().noneMatch(Stops::everything));
         inAny(stops, Stops::regions).forEach(json.putArray("stopped_regions")::add);
         inAny(stops, Stops::exchanges).forEach(json.putArray("stopped_exchanges")::add);
+        inAny(stops, Stops::drained)
+                .forEach(name -> json.withArray("drained_regions").add(name));
         if (stops.stream().distinct().count() > 1) {
             json.put("shards_differ", true);
         }

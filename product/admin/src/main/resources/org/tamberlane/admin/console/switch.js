@@ -76,7 +76,10 @@ export function pastTurns() {
     const { lines } = await callLines("changes?campaign=fleet/bidding", Infinity);
     const rows = lines.slice(-SHOWN_TURNS).map(({ time, actor, field, value }) => {
       const [kind, ...name] = field.split(".");
-      const what = `${value === "stopped" ? "Stopped" : "Started"} ${where({ [kind]: name.join(".") })}`;
+      const what =
+        kind === "drain"
+          ? `${value === "drained" ? "Drained" : "Ended the drain of"} ${name.join(".")}`
+          : `${value === "stopped" ? "Stopped" : "Started"} ${where({ [kind]: name.join(".") })}`;
       return [localTime(time, "UTC").replace("T", " "), actor || "–", what];
     });
     fill(part, el("h2", "Its latest turns"), table(["Time in UTC", "By", "What"], rows.reverse())).hidden =

@@ -253,7 +253,7 @@ public sealed interface EditCommand extends Command {
         }
 
         public Turn.Id id() {
-            return new Turn.Id(scope, scope == Scope.REGION || scope == Scope.EXCHANGE ? name : "");
+            return new Turn.Id(scope, scope == Scope.EVERYTHING || scope == Scope.SHARD ? "" : name);
         }
 
         public enum Scope {
@@ -261,14 +261,20 @@ public sealed interface EditCommand extends Command {
             REGION,
             EXCHANGE,
             /** Everything in one shard, which stops itself after a failed command. No other shard copies it. */
-            SHARD
+            SHARD,
+            /** A region whose bidders send their clients away, and still bid. */
+            DRAIN
         }
 
         public Stops applyTo(Stops stops) {
             return switch (scope) {
-                case EVERYTHING, SHARD -> new Stops(stopped, stops.regions(), stops.exchanges());
-                case REGION -> new Stops(stops.everything(), applyTo(stops.regions()), stops.exchanges());
-                case EXCHANGE -> new Stops(stops.everything(), stops.regions(), applyTo(stops.exchanges()));
+                case EVERYTHING, SHARD -> stops.withEverything(stopped);
+                case REGION ->
+                    new Stops(stops.everything(), applyTo(stops.regions()), stops.exchanges(), stops.drained());
+                case EXCHANGE ->
+                    new Stops(stops.everything(), stops.regions(), applyTo(stops.exchanges()), stops.drained());
+                case DRAIN ->
+                    new Stops(stops.everything(), stops.regions(), stops.exchanges(), applyTo(stops.drained()));
             };
         }
 

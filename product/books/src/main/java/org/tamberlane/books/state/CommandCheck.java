@@ -74,11 +74,18 @@ public final class CommandCheck {
             case UserCommand _ -> format >= Format.USERS;
             case GroupCommand _ -> format >= Format.GROUPS;
             case EditCommand.Delete _ -> format >= Format.DELETED_CAMPAIGNS;
+            case EditCommand.Switch turn -> fits(turn.scope(), format);
+            case EditCommand.CopyTurns copy ->
+                copy.turns().stream().allMatch(turn -> fits(turn.id().scope(), format));
             case EditCommand.SetRates _ -> format >= Format.CURRENCIES;
             case EditCommand.Edit edit ->
                 edit.writes().stream().allMatch(write -> CampaignCodec.fits(write.campaign(), format));
             default -> true;
         };
+    }
+
+    private static boolean fits(EditCommand.Switch.Scope scope, int format) {
+        return scope != EditCommand.Switch.Scope.DRAIN || format >= Format.DRAINED_REGIONS;
     }
 
     private static Optional<String> whyNoTime(long wallMillis) {

@@ -92,9 +92,7 @@ final class Leases {
                         renewal.sequence(),
                         timeline.brokerPermit(),
                         false,
-                        awaitsTime || timeline.wallClock.hasFallenBehind()
-                                ? new Stops(true, stops.regions(), stops.exchanges())
-                                : stops,
+                        awaitsTime || timeline.wallClock.hasFallenBehind() ? stops.withEverything(true) : stops,
                         lease.sendGrants(),
                         page,
                         !page.isEmpty() && page.getLast().sequence() < campaigns.listings.lastSequence(),

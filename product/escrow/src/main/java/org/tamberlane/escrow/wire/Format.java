@@ -316,6 +316,9 @@ public final class Format {
     /** Replicas copy the win log and the history in ranges of bytes, and note on disk what they have yet to fetch. */
     public static final int COPIED_RANGES = 9;
 
+    /** A region has a second switch, which drains it. */
+    public static final int DRAINED_REGIONS = 9;
+
     // The range of formats, and their revisions
 
     /**
