@@ -11,8 +11,6 @@ NO_FLOOD = re.compile(
 FLOOD_CHECK = re.compile(r".*\bflood\b.*NOT EXERCISED.*")
 # The check prints only eight cases, so any more could be of another kind.
 SLOW_REFUSAL = re.compile(r"says so in 0.5 s: VIOLATED in [1-8] of.*\n.*\n(  ! \d{3} ms .*status=503]\n)+")
-# The test asserts this last, after its audit.
-SLOW_DRAIN = "[the spools drained within 60 s]"
 
 
 def missed_only_its_flood(output: str) -> bool:
@@ -25,10 +23,6 @@ def only_refused_slowly(output: str) -> bool:
     return symptoms == 1 and not SCRIPT_FAILURE.search(rest)
 
 
-def only_drained_slowly(output: str) -> bool:
-    return SLOW_DRAIN in output
-
-
 @dataclass(frozen=True)
 class KnownFailure:
     reason: str
@@ -38,5 +32,4 @@ class KnownFailure:
 KNOWN_FAILURES = {
     "promise-clients": KnownFailure("an edit without a majority was refused after over 0.5 s", only_refused_slowly),
     "promise-spools": KnownFailure("bids stayed low after a restart, so no flood was checked", missed_only_its_flood),
-    "system.faults.OverloadFaultsTest": KnownFailure("the spools took over 60 s to drain", only_drained_slowly),
 }

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -43,7 +42,6 @@ class OverloadFaultsTest {
                         .with("bid_on_everything", true)
                         .with("win_share", 1))) {
             double leastShare = 1;
-            boolean recoveredInTime;
             try (Exchange overload = run.addLoad(Phase.of(WINS_PER_SECOND, ofSeconds(SECONDS)))) {
                 for (int second = 5; second <= SECONDS; second += 5) {
                     double savedBefore = mean(run, "notices_total", "kind=\"win\",outcome=\"saved\"");
@@ -54,7 +52,10 @@ class OverloadFaultsTest {
                     leastShare = Math.min(leastShare, mean(run, "bid_share", ""));
                     run.cut();
                 }
-                recoveredInTime = awaitRecovery(run);
+                TestCluster.await(
+                        "full bidding and empty spools",
+                        ofSeconds(60),
+                        () -> mean(run, "spool_bytes", "") == 0 && mean(run, "bid_share", "") == 1);
                 overload.await();
             }
 
@@ -64,30 +65,6 @@ class OverloadFaultsTest {
             assertThat(mean(run, "notices_total", "kind=\"win\",outcome=\"unsaved\""))
                     .isZero();
             run.auditWithoutFault();
-            // Last, so that lab/runner can tell this known issue from any other failure.
-            assertThat(recoveredInTime).as("the spools drained within 60 s").isTrue();
-        }
-    }
-
-    /** False if slow spools made it take over 60 s. It then waits as long again, so that the run is still audited. */
-    private static boolean awaitRecovery(FaultRun run) throws Exception {
-        long startNanos = System.nanoTime();
-        var spooledNanos = new AtomicLong();
-        for (boolean inTime = true; ; inTime = false) {
-            try {
-                TestCluster.await("full bidding and empty spools", ofSeconds(60), () -> {
-                    if (mean(run, "spool_bytes", "") > 0) {
-                        spooledNanos.set(System.nanoTime() - startNanos);
-                        return false;
-                    }
-                    return mean(run, "bid_share", "") == 1;
-                });
-                return inTime;
-            } catch (AssertionError late) {
-                if (!inTime || spooledNanos.get() < ofSeconds(50).toNanos()) {
-                    throw late;
-                }
-            }
         }
     }
 

@@ -27,12 +27,16 @@ final class Backlog {
     private static final int MOST_TAKERS = 2_000;
     private static final int REPORTS_PER_ENTRY = 10_000;
 
+    /** Of each message of claims, however full the log. They are those of the smallest accounts. */
+    private static final int LEAST_NAMES = 64;
+
     private final List<LeaseCommand.OpenLease> opens = new ArrayList<>();
     private final Long2ObjectLinkedOpenHashMap<LeaseCommand.Renew> renewalByLease =
             new Long2ObjectLinkedOpenHashMap<>();
     private final SequencedMap<Long, Claims> claimsByTaker = new LinkedHashMap<>();
     private final List<NoticeCommand.CountBids> counts = new ArrayList<>();
     private final LongLinkedOpenHashSet latestCountIds = new LongLinkedOpenHashSet();
+    private final NeededClaims neededClaims;
     final NoticeBacklog notices;
 
     /** How many notices may go before the next claims, which so take half of a full log at most. */
@@ -40,6 +44,7 @@ final class Backlog {
 
     Backlog(ShardState state) {
         notices = new NoticeBacklog(state);
+        neededClaims = new NeededClaims(state);
     }
 
     void add(String peer, Open open) {
@@ -58,7 +63,8 @@ final class Backlog {
 
     /** Only a taker's newest count. */
     void add(Claims claims) {
-        if (claimsByTaker.size() < MOST_TAKERS || claimsByTaker.containsKey(claims.taker())) {
+        boolean hasRoom = claimsByTaker.size() < MOST_TAKERS || claimsByTaker.containsKey(claims.taker());
+        if (hasRoom && neededClaims.admit(claims)) {
             claimsByTaker.merge(
                     claims.taker(), claims, BinaryOperator.maxBy(Comparator.comparingLong(Claims::stampMillis)));
         }
@@ -93,8 +99,12 @@ final class Backlog {
         counts.clear();
         int claimed = 0;
         boolean claimsTurn = noticesFirst == 0 || !notices.hasWins();
+        // Nothing is applied while names are looked up. Past the log's pace they would keep those very wins waiting.
+        int namesLeft = notices.waitingWins() > flow.winRoom() ? flow.winRoom() : Integer.MAX_VALUE;
         while (claimsTurn && claimed < flow.winRoom() && !claimsByTaker.isEmpty()) {
-            Claims claims = claimsByTaker.pollFirstEntry().getValue();
+            Claims named = claimsByTaker.pollFirstEntry().getValue();
+            Claims claims = neededClaims.cutDown(named, Math.max(LEAST_NAMES, namesLeft));
+            namesLeft = Math.max(0, namesLeft - named.bids().size());
             entry.add(new NoticeCommand.Keep(claims));
             claimed += claims.size();
         }

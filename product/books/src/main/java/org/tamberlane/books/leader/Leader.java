@@ -64,7 +64,6 @@ public final class Leader {
     private final Outbox outbox;
     private final LedgerClock clock;
     private final Backlog backlog;
-    private final NeededClaims neededClaims;
     private final EntryFlow flow;
     private final DateWait dateWait;
     private final Deque<InFlight> inFlight = new ArrayDeque<>();
@@ -74,7 +73,6 @@ public final class Leader {
     public Leader(Books books, Pacer pacer, Outbox outbox, long nowNanos) {
         this.state = books.state();
         this.backlog = new Backlog(state);
-        this.neededClaims = new NeededClaims(state);
         this.pacer = pacer;
         this.outbox = outbox;
         this.clock = new LedgerClock(nowNanos);
@@ -93,7 +91,7 @@ public final class Leader {
             case Open open when state.leases().size() < MOST_LEASES -> backlog.add(peer, open);
             case Renewal renewal -> receive(peer, renewal);
             case Notices notices -> backlog.notices.add(new NoticeCommand.Settle(peer, notices));
-            case Claims claims -> neededClaims.of(claims).ifPresent(backlog::add);
+            case Claims claims -> backlog.add(claims);
             case NoticeMessage.BidsSent sent when state.isNews(sent) -> backlog.add(sent);
             case DefinitionMessage.FetchPiece fetch ->
                 outbox.send(peer, state.models().answer(fetch));

@@ -6,11 +6,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -40,23 +40,26 @@ final class NeededClaims {
         this.state = state;
     }
 
-    Optional<Claims> of(Claims claims) {
+    /** Whether these are newer than any of their taker's that the log has, or is about to have. */
+    boolean admit(Claims claims) {
         if (!state.isNews(claims) || claims.stampMillis() <= latestByTaker.getOrDefault(claims.taker(), -1L)) {
-            return Optional.empty();
+            return false;
         }
         latestByTaker.putLast(claims.taker(), claims.stampMillis());
         if (latestByTaker.size() > MOST_TAKERS) {
             latestByTaker.pollFirstEntry();
         }
-        return Optional.of(cutDown(claims));
+        return true;
     }
 
     /**
      * Leaves out the campaigns that don't exist, the wins that these claims can't pay for, and those that are on record, as
      * one is if its exchange has repeated it at another bidder. An account stays listed, so that the claims have stood
      * without a break.
+     *
+     * @param mostNames of the named wins to look up. The others stay claimed, which only holds money for longer
      */
-    private Claims cutDown(Claims claims) {
+    Claims cutDown(Claims claims, int mostNames) {
         List<Claim> largest = new ArrayList<>(claims.largest());
         Map<AccountId, NavigableMap<Long, Integer>> placesByStamp = new HashMap<>();
         for (int place = 0; place < largest.size(); place++) {
@@ -65,7 +68,9 @@ final class NeededClaims {
         }
         Map<AccountId, Long> needlessOfUnlisted = new HashMap<>();
         int searchesLeft = MOST_SEARCHES;
-        for (Bid bid : claims.bids()) {
+        Iterator<Bid> names = claims.bids().iterator();
+        for (int left = mostNames; left > 0 && names.hasNext(); left--) {
+            Bid bid = names.next();
             if (bid.stampMillis() < state.timeline().oldestStampMillis() && --searchesLeft < 0) {
                 continue;
             }

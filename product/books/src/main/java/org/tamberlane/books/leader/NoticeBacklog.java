@@ -81,6 +81,10 @@ final class NoticeBacklog {
         return !wins.isEmpty() || !forwarded.isEmpty();
     }
 
+    int waitingWins() {
+        return wins.notices() + forwarded.notices();
+    }
+
     boolean isEmpty() {
         return !hasWins() && losses.isEmpty();
     }

@@ -60,7 +60,8 @@ public final class MessageLimits {
             case Claims claims ->
                 claims.largest().size() <= Claims.MOST_LISTED
                         && claims.itemsOfBids() <= Claims.MOST_LISTED
-                        && claims.bids().stream().allMatch(MessageLimits::hasNoText)
+                        && (claims.bids() instanceof BidNames
+                                || claims.bids().stream().allMatch(MessageLimits::hasNoText))
                         && claims.groups().size() <= MOST_GROUPS
                         && claims.otherCampaigns().length() <= MOST_CAMPAIGNS;
             case Notices batch ->

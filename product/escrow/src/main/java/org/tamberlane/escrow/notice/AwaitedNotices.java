@@ -92,8 +92,13 @@ final class AwaitedNotices {
     }
 
     boolean hasWaited(long nanos, long nowNanos) {
+        return longestWaitNanos(nowNanos) >= nanos;
+    }
+
+    /** Negative if none had been taken by then. */
+    long longestWaitNanos(long nowNanos) {
         Batch oldest = sent.isEmpty() ? unsent.peek() : sent.peek();
-        return oldest != null && nowNanos - oldest.takenNanos >= nanos;
+        return oldest == null ? -1 : nowNanos - oldest.takenNanos;
     }
 
     void addTo(WaitingWins waiting) {

@@ -2,11 +2,12 @@ package org.tamberlane.escrow.notice;
 
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.NoticeMessage.Receipts;
+import org.tamberlane.escrow.message.PackedNotices;
 
 /**
  * Lowers the share of requests that a bidder bids on while the ledger is working and still can't keep up with the wins.
- * Only fewer bids can end that. Wins follow their bids by seconds, so it acts gently, and keeps some wins waiting. The
- * control thread owns it.
+ * Only fewer bids can end that. Wins follow their bids by seconds, so it acts gently, and keeps some wins waiting. Only a
+ * surge lowers the share at once. The control thread owns it.
  */
 final class BidThrottle {
     /** A win that is answered sooner has met no full queue. */
@@ -55,6 +56,18 @@ final class BidThrottle {
     private static final long OUTAGE_NANOS =
             NoticeSender.STALL_NANOS - NoticeSender.ALLOWANCE_MILLIS * Terms.NANOS_PER_MILLI;
 
+    /** So much beyond the usual time of an answer is a queue. */
+    private static final long QUEUED_NANOS = 150 * Terms.NANOS_PER_MILLI;
+
+    /** A smaller {@link WinRates#surge}, as after the loss of a region, is left to its waits. */
+    private static final double HARMLESS_SURGE = 2;
+
+    /** The share falls with this power of a surge, since the wins of the latest bids are yet to come. */
+    private static final double SURGE_POWER = 4;
+
+    /** About 2% of requests. */
+    private static final double MOST_FOR_SURGE = 4;
+
     private static final double MOST_GROWTH = 3;
     private static final double SMOOTHING_SECONDS = 0.5;
 
@@ -66,6 +79,8 @@ final class BidThrottle {
     /** For so long after new wins got 503, repeats count as their retries. */
     private static final long RETRIES_NANOS = 10_000 * Terms.NANOS_PER_MILLI;
 
+    private final WinRates rates = new WinRates();
+
     /** Minus the logarithm of the share that the past waits have called for. */
     private double lasting;
 
@@ -73,6 +88,7 @@ final class BidThrottle {
     private double waitSeconds;
     private double repeatShare;
     private boolean behind;
+    private long usualNanos = SILENCE_NANOS;
     private long progressNanos;
 
     /** A wait counts only from here on. What came before was an election, an outage or a window that had yet to grow. */
@@ -114,6 +130,11 @@ final class BidThrottle {
         heardNanos = nowNanos;
     }
 
+    /** Takes all wins as they arrive. */
+    void arrived(PackedNotices wins) {
+        rates.arrived(wins);
+    }
+
     /** @param growth how many times as many wins are waiting as when these were taken */
     void answered(Receipts answer, boolean isBehind, long takenNanos, double growth) {
         behind = isBehind;
@@ -127,6 +148,8 @@ final class BidThrottle {
             seconds *= Math.min(growth, MOST_GROWTH);
         }
         int wins = answer.receipts().size();
+        rates.answered(wins);
+        usualNanos = answer.usualMillis() * Terms.NANOS_PER_MILLI;
         repeatShare += (Math.min(answer.repeats(), wins) - repeatShare * wins) / (wins + RECENT_WINS);
 
         latestWaitSeconds = seconds * shareOfNewWins();
@@ -155,26 +178,36 @@ final class BidThrottle {
         }
     }
 
-    /** Fewer bids would not lessen a flood of repeats, unless those are the retries that too many wins have caused. */
+    /** Fewer bids would not lessen an outage's wins, nor a flood of repeats other than the retries that too many wins cause. */
     private double shareOfNewWins() {
-        return lastNanos - retriesUntilNanos < 0 ? 1 : 1 - repeatShare;
+        return Math.min(lastNanos - retriesUntilNanos < 0 ? 1 : 1 - repeatShare, rates.shareSinceOutage());
     }
 
     boolean seesMostlyRepeats() {
         return repeatShare > MOSTLY;
     }
 
-    /** Call it first in each tick. Returns the share from now on. */
-    double update(int waiting, boolean anyPending, long nowNanos) {
+    /**
+     * Call it first in each tick. Returns the share from now on.
+     *
+     * @param oldestNanos how long the first of the wins that are {@code waiting} has waited
+     */
+    double update(int waiting, long oldestNanos, boolean anyPending, long nowNanos) {
         double seconds = (nowNanos - lastNanos) / 1e9;
         lastNanos = nowNanos;
+        rates.pass(seconds);
+        // An outage in the middle of an overload excuses none of its wins.
+        if (nowNanos - heardNanos >= OUTAGE_NANOS && lasting == 0 && waitSeconds < HARMLESS_SECONDS) {
+            rates.outageAt(stampMillis);
+        }
         progressNanos = waiting == 0 ? nowNanos : progressNanos;
         if (waiting == 0 || nowNanos - progressNanos >= NoticeSender.STALL_NANOS) {
             latestWaitSeconds = 0;
         }
         boolean refusing = nowNanos - refusingUntilNanos < 0;
-        waitSeconds += (Math.max(latestWaitSeconds, refusing ? REFUSED_SECONDS : 0) - waitSeconds)
-                * Math.min(1, seconds / SMOOTHING_SECONDS);
+        double refusedSeconds = refusing ? REFUSED_SECONDS * rates.shareSinceOutage() : 0;
+        waitSeconds +=
+                (Math.max(latestWaitSeconds, refusedSeconds) - waitSeconds) * Math.min(1, seconds / SMOOTHING_SECONDS);
         // New wins go first, so pending ones get on only while no new ones queue.
         double aimedSeconds = anyPending && behind ? UNQUEUED_SECONDS : AIMED_SECONDS;
         double change = waitSeconds < (behind ? UNQUEUED_SECONDS : HARMLESS_SECONDS)
@@ -185,7 +218,20 @@ final class BidThrottle {
                         * Math.max(1, waitSeconds / STEP_SECONDS);
         double most = refusing ? MOST_LASTING_WHILE_REFUSING : Math.max(MOST_LASTING, lasting);
         lasting = Math.clamp(lasting + change * seconds, 0, most);
-        return StrictMath.exp(-lasting - Math.max(0, waitSeconds - HARMLESS_SECONDS) / STEP_SECONDS);
+        return StrictMath.exp(
+                -lasting - Math.max(forSurge(oldestNanos), (waitSeconds - HARMLESS_SECONDS) / STEP_SECONDS));
+    }
+
+    /**
+     * Minus the logarithm of the share that a surge of wins calls for. It does not wait for the ledger to say that it is
+     * behind, which takes seconds, in each of which the bids may win many seconds of its work.
+     */
+    private double forSurge(long oldestNanos) {
+        if (oldestNanos < usualNanos + QUEUED_NANOS || lastNanos - progressNanos >= SILENCE_NANOS) {
+            return 0;
+        }
+        double surge = Math.max(1, rates.surge() * shareOfNewWins() / HARMLESS_SURGE);
+        return Math.min(SURGE_POWER * StrictMath.log(surge), MOST_FOR_SURGE);
     }
 
     private double releasePerSecond(boolean anyPending) {

@@ -149,7 +149,7 @@ public final class NoticeCommitter {
         tickNanos = nowNanos;
         booksTime = terms.time();
         throttle.sawStamp(stampMillis, nowNanos);
-        bidShare = throttle.update(wins.size(), !pending.isEmpty(), nowNanos);
+        bidShare = throttle.update(wins.size(), wins.longestWaitNanos(nowNanos), !pending.isEmpty(), nowNanos);
         boolean overdue = wins.hasWaited(ClaimSender.OVERDUE_NANOS, nowNanos) || pending.needsClaims();
         boolean claiming = claims.isDue(stampMillis, overdue, nowNanos);
         // Claims must count every win that was taken under an older stamp than theirs.
@@ -323,6 +323,7 @@ public final class NoticeCommitter {
         }
         for (Intake.Batch batch : batches) {
             taken += batch.senders().size();
+            throttle.arrived(batch.notices());
             if (overloaded) {
                 keep(batch.notices(), batch.senders(), WaitingWins.UNCOUNTED, true);
             } else {

@@ -48,7 +48,7 @@ class BidThrottleTest {
         double share = 1;
         for (int step = 0; step < seconds * 10; step++) {
             nowNanos += STEP_NANOS;
-            share = throttle.update(0, anyPending, nowNanos);
+            share = throttle.update(0, 0, anyPending, nowNanos);
             throttle.heardLedger(nowNanos);
             eachStep.run();
         }
