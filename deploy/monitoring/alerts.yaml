@@ -167,7 +167,7 @@ groups:
         expr: increase(tamberlane_bidder_auction_log_dropped_lines_total[10m]) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} drops lines of its auction log, which is the only record of clicks."
+          summary: "{{ $labels.instance }} drops lines of its auction log."
       - alert: DiskFilling
         expr: predict_linear(tamberlane_data_dir_free_bytes[1h], 6 * 3600) < 0 or tamberlane_data_dir_free_bytes < 2e9
         for: 10m

@@ -73,6 +73,7 @@ class SimulationTest {
         "HUGE_TOTALS, 3, WINS",
         "RATES, 1, WINS",
         "MULTIPLIERS, 1, WINS",
+        "CLICKS, 8, CONVERSIONS",
         "PRICES, 10, WINS",
         "MODELS, 10, FAULTS",
         "MANY_DAYS, 3, WINS",

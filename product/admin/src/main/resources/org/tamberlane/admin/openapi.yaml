@@ -342,7 +342,7 @@ paths:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
         - $ref: "#/components/parameters/advertiser"
-        - {name: group_by, in: query, description: "advertiser, order or exchange, day or month, or one of each with a comma between", schema: {type: string}}
+        - {name: group_by, in: query, description: "advertiser, order or exchange, day or month, creative, hour, or one of each with a comma between. Creatives and hours are summed from the win log", schema: {type: string}}
         - {name: time_zone, in: query, description: "Sums the win log by the dates of its bids in this zone. It gets 410 if wins since `from` may have expired", schema: {type: string}}
         - $ref: "#/components/parameters/format"
       responses:
@@ -369,6 +369,25 @@ paths:
           description: A line for each win
           content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/Win"}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/events:
+    get:
+      summary: The clicks and conversions that were counted, from the win log
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/campaign"
+        - {name: day, in: query, description: The budget day of the arrival, schema: {$ref: "#/components/schemas/Day"}}
+        - {name: exchange, in: query, schema: {type: string}}
+        - {name: from, in: query, description: "The first budget day, or the first time of arrival", schema: {type: string}}
+        - {name: to, in: query, description: "The last budget day, or the time to stop before", schema: {type: string}}
+        - {name: after, in: query, description: "The cursor of the last whole line received, as for wins", schema: {type: string}}
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200":
+          description: A line for each click or conversion
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Event"}}
             text/csv: {schema: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/refused-notices:
@@ -1038,7 +1057,8 @@ components:
         app_bundle: {type: string}
         markup: {type: string, maxLength: 65536, description: "Required for banner, and for video and audio without vast_url"}
         vast_url: {type: string, description: In place of a video's or audio spot's markup}
-        click_url: {type: string, description: Where the click macro leads}
+        click_url: {type: string, description: Where the click macros lead}
+        click_domains: {type: array, maxItems: 20, items: {type: string}, description: "Where the click prefix may lead, beside the domain"}
         preview_url: {type: string, description: Sent as iurl}
         full_crid: {type: boolean, description: "Set by an edit of mimes, bitrate, linear, secure or banner_type, which its crid then covers"}
         weight: {type: integer, minimum: 1, maximum: 1000000, default: 1}
@@ -1132,7 +1152,7 @@ components:
         rows: {$ref: "#/components/schemas/Count"}
     Spend:
       type: object
-      description: A group has its own key in place of campaign and advertiser; an exchange has no budget, limit, held or refused amounts. With time_zone no line has those or final, and each has cost
+      description: A group has its own key in place of campaign and advertiser; an exchange has no budget, limit, held or refused amounts. With time_zone, by creative or by hour, no line has those or final, and each has cost
       additionalProperties: false
       required: [charged, written_off, wins, late_wins]
       properties:
@@ -1145,6 +1165,11 @@ components:
         total_charged: {$ref: "#/components/schemas/Dollars", description: "Of one advertiser or order, over all days"}
         total_held: {$ref: "#/components/schemas/Dollars", description: The same}
         month: {type: string, pattern: "^[0-9]{4}-[0-9]{2}$", description: In place of day}
+        creative: {type: [string, "null"], description: Null for events of a creative that a restore lost}
+        hour: {type: string, format: date-time, description: "Its start, in UTC or in time_zone"}
+        clicks: {$ref: "#/components/schemas/Count"}
+        conversions: {$ref: "#/components/schemas/Count"}
+        conversion_value: {$ref: "#/components/schemas/Dollars"}
         cost: {$ref: "#/components/schemas/Dollars", description: What the exchanges bill}
         budget: {$ref: "#/components/schemas/Dollars", description: What was asked for}
         limit: {oneOf: [{$ref: "#/components/schemas/Dollars"}, {type: "null"}], description: "What is in force. Null for a group's month whose days have expired, if they are needed to tell it"}
@@ -1162,6 +1187,20 @@ components:
         final: {type: boolean, description: The line can no longer change}
         refused: {$ref: "#/components/schemas/Dollars", description: "Wins that got 410, and count against this day's budget and the total budget"}
         refused_earlier: {$ref: "#/components/schemas/SignedDollars", description: "Wins that got 410 and that their own, final day had room for. They count against the total budget"}
+    Event:
+      type: object
+      additionalProperties: false
+      required: [event, bid_id, campaign, creative, exchange, time, value, day, cursor]
+      properties:
+        event: {enum: [click, conversion]}
+        bid_id: {type: string}
+        campaign: {$ref: "#/components/schemas/Id"}
+        creative: {type: [string, "null"], description: Null if a restore lost it}
+        exchange: {type: string}
+        time: {type: string, format: date-time, description: When the ledger counted it}
+        value: {$ref: "#/components/schemas/Dollars", description: Zero for a click}
+        day: {$ref: "#/components/schemas/Day"}
+        cursor: {type: string}
     Win:
       type: object
       additionalProperties: false

@@ -144,6 +144,28 @@ class ConsolePagesTest extends BrowserTest {
     }
 
     @Test
+    void spendByCreativeAndHourHasRatesAndTotalsAndCanBeSorted() {
+        api.put(campaign("zeal"));
+        var wins = new TestWins(api);
+        wins.add("sale", "one", 1_000_000);
+        wins.add("zeal", "one", 2_000_000);
+        wins.add("zeal", "one", 2_000_000);
+        wins.addEvents("zeal", "one", "c");
+        open("read", "spend");
+        control("[name=group]").sendKeys("Creative");
+        control("[name=period]").sendKeys("Hour");
+        browser.executeScript("for (const date of document.querySelectorAll('[type=date]')) date.value = '2020-01-04'");
+        press("Show");
+        awaitText("tbody tr", "2020-01-04T12:00:00Z " + MARKUP + " sale c $0.001");
+        awaitText("tfoot", "Total $0.005 $0.00 $0.005 3 1 33.33% 1 $0.005 $2.50");
+
+        press("Click rate");
+        awaitText("tbody tr", "zeal c $0.004 $0.00 $0.004 2 1 50.00% 1 $0.004 $2.50");
+        press("Click rate");
+        awaitText("tbody tr", "sale c");
+    }
+
+    @Test
     void spendIsGroupedAndDownloaded(@TempDir Path dir) throws IOException {
         browser.executeCdpCommand(
                 "Browser.setDownloadBehavior", Map.of("behavior", "allow", "downloadPath", dir.toString()));

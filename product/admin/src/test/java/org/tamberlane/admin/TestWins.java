@@ -10,6 +10,8 @@ import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage;
+import org.tamberlane.escrow.message.ShownBid;
+import org.tamberlane.escrow.wire.TextRange;
 
 /** Commits wins that have no lease, a second apart from the start of a {@link TestApi}. */
 final class TestWins {
@@ -36,6 +38,27 @@ final class TestWins {
                 bidTime,
                 DAY,
                 shard.read(books -> books.state().timeline().terms().epoch()));
+    }
+
+    /** A click, and a conversion of $2.50. */
+    void addEvents(String id, String exchange, String creative) {
+        MemoryShard shard = api.shardOf(id);
+        shard.catchUp();
+        int index = api.shards.indexOf(shard);
+        ShownBid bid = shard.read(books -> new ShownBid(
+                index,
+                books.reports().standing(id).orElseThrow().number(),
+                books.state().timeline().terms().epoch(),
+                1,
+                0,
+                bids++,
+                START.toEpochMilli(),
+                exchange,
+                ShownBid.digest(new TextRange().set(creative)),
+                false));
+        shard.commit(new NoticeCommand.Settle(
+                "broker",
+                new NoticeMessage.Notices(index, bids, List.of(bid.click(), bid.conversion(0, 2_500_000_000L)))));
     }
 
     void add(String id, String exchange, long costNanoUsd, Instant bidTime, LocalDate day, long epoch) {

@@ -72,7 +72,7 @@ public final class Bid {
 
     /** Roughly the most bytes that its ad takes in a response. */
     long adBytes() {
-        return ad().size(imp().nativeSlot, opportunity.billsByMarkup());
+        return ad().size(imp().nativeSlot, opportunity.billsByMarkup(), request.context);
     }
 
     void setReservation(Reservation made, int heldSeconds) {

@@ -275,7 +275,9 @@ final class Market implements Buyer, Reservation {
 
     @Override
     public void writeBidId(Output<?> out) {
-        out.raw('b').number(written++);
+        // A macro repeats the id of the bid that has begun.
+        boolean beginsBid = out.length() > 0 && out.bytes()[out.length() - 1] == '"';
+        out.raw('b').number(beginsBid ? written++ : written - 1);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.tamberlane.campaign;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,27 @@ public record Creative(
 
     /** Markup or a native ad's link may hold this, for an address that logs a click and leads to {@link Serving#clickUrl}. */
     public static final String CLICK_MACRO = "${TAMBERLANE_CLICK_URL}";
+
+    /** The texts that it serves, in which {@link Macro}s are filled. */
+    public List<String> servedTexts() {
+        return switch (format) {
+            case Banner banner -> List.of(banner.markup());
+            case Video video -> List.of(video.media().markup());
+            case Audio audio -> List.of(audio.media().markup());
+            case Native ad -> {
+                List<String> texts = new ArrayList<>(ad.impressionTrackers());
+                texts.add(ad.link());
+                ad.assets()
+                        .forEach(asset -> texts.add(
+                                switch (asset) {
+                                    case Title title -> title.text();
+                                    case Image image -> image.url();
+                                    case Data data -> data.text();
+                                }));
+                yield texts;
+            }
+        };
+    }
 
     public Creative withServing(Serving other) {
         return new Creative(

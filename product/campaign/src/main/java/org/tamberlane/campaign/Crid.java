@@ -34,6 +34,9 @@ public final class Crid {
         if (!creative.serving().clickUrl().isEmpty()) {
             add(creative.serving().clickUrl());
         }
+        if (!creative.serving().clickDomains().isEmpty()) {
+            add("click_domains", creative.serving().clickDomains());
+        }
         if (creative.serving().fullCrid()) {
             add("delivery", delivery(creative));
         }

@@ -13,6 +13,7 @@ import java.util.List;
  * @param clickUrl where {@link Creative#CLICK_MACRO} leads
  * @param previewUrl an image of it, for the exchange's reviewers
  * @param fullCrid its {@link Crid} covers {@link Crid#delivery} too
+ * @param clickDomains where {@link Macro#CLICK_PREFIX} may lead, beside the creative's own domain
  */
 public record Serving(
         List<Registration> exchanges,
@@ -21,8 +22,9 @@ public record Serving(
         String vastUrl,
         String clickUrl,
         String previewUrl,
-        boolean fullCrid) {
-    public static final Serving USUAL = new Serving(List.of(), Disclosure.NONE, 1, "", "", "", false);
+        boolean fullCrid,
+        List<String> clickDomains) {
+    public static final Serving USUAL = new Serving(List.of(), Disclosure.NONE, 1, "", "", "", false, List.of());
 
     /** The order is part of the stored format. */
     public enum Approval {
@@ -78,10 +80,10 @@ public record Serving(
     }
 
     public Serving withExchanges(List<Registration> others) {
-        return new Serving(others, dsa, weight, vastUrl, clickUrl, previewUrl, fullCrid);
+        return new Serving(others, dsa, weight, vastUrl, clickUrl, previewUrl, fullCrid, clickDomains);
     }
 
     public Serving withFullCrid(boolean isFull) {
-        return new Serving(exchanges, dsa, weight, vastUrl, clickUrl, previewUrl, isFull);
+        return new Serving(exchanges, dsa, weight, vastUrl, clickUrl, previewUrl, isFull, clickDomains);
     }
 }

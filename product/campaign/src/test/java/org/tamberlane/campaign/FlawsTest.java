@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.InvalidFieldException;
 import org.tamberlane.campaign.json.Json;
@@ -237,6 +239,10 @@ class FlawsTest {
         "{{Tamberlane-Billing-Url}}, true",
         "${TAMBERLANE_BILLING}, true",
         "${TAMBERLANE_BILLING_URL}, false",
+        "${TAMBERLANE_USER_ID}, true",
+        "${tamberlane_bid_id}, true",
+        "%24%7BTAMBERLANE_CLICK_ID%7D, true",
+        "${TAMBERLANE_BID_ID}${TAMBERLANE_CLICK_ID}${TAMBERLANE_CACHEBUSTER}${TAMBERLANE_PROPERTY}, false",
         "${AUCTION_PRICE}, false",
         "[TIMESTAMP], false",
         "https://tamberlane.example/billing_url, false",
@@ -254,6 +260,9 @@ class FlawsTest {
     @ParameterizedTest
     @CsvSource({
         "click_url, ${AUCTION_ID}",
+        "click_url, ${TAMBERLANE_PROPERTY}",
+        "click_url, ${GDPR}",
+        "preview_url, ${TAMBERLANE_BID_ID}",
         "click_url, %%CACHEBUSTER%%",
         "click_url, %7BTAMBERLANE_BILING_URL%7D",
         "preview_url, ${TAMBERLANE_CLICK_URL}"
@@ -268,6 +277,7 @@ class FlawsTest {
     @CsvSource({
         "cb=[CACHEBUSTING], 1",
         "id={gclid}, 1",
+        "id=${TAMBERLANE_CLICK_ID}&bid=${TAMBERLANE_BID_ID}, 0",
         "utm_source=TAMBERLANE_DSP, 0",
         "filter[SIZE]=%C3%A9&price=$5, 0"
     })
@@ -293,10 +303,11 @@ class FlawsTest {
 
     @ParameterizedTest
     @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
-        {'markup':'<img src=//a.example?c=${GDPR_CONSENT_755}>'}    => markup    => consent
+        {'markup':'<img src=//a.example?c=${ADDTL_CONSENT}>'}       => markup    => consent
+        {'click_domains':['b.example']}                             => click_domains => is not used
         {'markup':'<img src=//a.example?c=%24%7BUS_PRIVACY%7D>'}    => markup    => consent
         {'exchanges':{'x':{'ext':{'a':'${GPP_SID}'}}}}              => exchanges.x.ext => consent
-        {VIDEO 'vast_url':'https://a.example?g=${GDPR}'}            => vast_url  => consent
+        {VIDEO 'vast_url':'https://a.example?g=${GDPR_CONSENT_N}'}  => vast_url  => consent
         {VIDEO 'vast_url':'https://a.example','click_url':'https://b.example'} => click_url => is not used
         {'click_url':'https://b.example'}                           => click_url => is not used
         {'markup':'https://a.example/ad.png'}                       => markup    => not HTML
@@ -317,6 +328,32 @@ class FlawsTest {
         ObjectNode json = with("cities", "Bonn");
         ((ObjectNode) json.at("/creatives/0")).putObject("dsa").put("paid", "λ".repeat(letters));
         assertThat(Flaws.of(CampaignJson.read(json))).hasSize(warnings);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
+    {'markup':'${TAMBERLANE_CLICK_PREFIX}'}   => markup '${TAMBERLANE_CLICK_PREFIX}' has ${TAMBERLANE_CLICK_PREFIX}, so the creative needs a click_url
+    {'click_domains':['co.uk']}               => click_domains[0] must be a domain that has one owner
+    {'click_domains':['https://a.example/']}  => click_domains[0] must be a domain
+    """)
+    void aClickThatCouldLeadAnywhereOrNowhereIsRefused(String fields, String message) {
+        assertThat(catchThrowable(() -> CampaignJson.read(withCreative(fields))))
+                .hasMessageStartingWith("creatives[0]." + message);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
+    {'markup':'${TAMBERLANE_CLICK_URL}${GDPR}','click_url':'https://a.example'}               => true
+    {'markup':'${TAMBERLANE_CACHEBUSTER}'}                                                    => false
+    {'markup':'${TAMBERLANE_CLICK_URL}','click_url':'https://a.example/${TAMBERLANE_BID_ID}'} => false
+    {'click_domains':['b.example']}                                                           => false
+    """)
+    void whatAnOlderBidderWouldServeUnfilledWaitsForTheUpgrade(String fields, boolean fitsFormat8) {
+        Campaign campaign = CampaignJson.read(withCreative(fields));
+        PackedCampaign packed = PackedCampaign.of(campaign);
+        assertThat(CampaignCodec.fits(packed, 8)).isEqualTo(fitsFormat8);
+        assertThat(CampaignCodec.fits(packed, 9)).isTrue();
+        assertThat(packed.unpack()).isEqualTo(campaign);
     }
 
     private static ObjectNode withCreative(String fields) {

@@ -15,6 +15,7 @@ import org.tamberlane.books.state.Timeline;
 import org.tamberlane.consensus.Replica;
 import org.tamberlane.escrow.bidder.Source;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.ledger.shard.HostedShard;
 import org.tamberlane.node.config.ExchangeConfig;
@@ -98,6 +99,16 @@ final class LedgerMetrics {
                         / 1e3);
         gauge(shards, "commands_not_applied", "Commands in the log that this process refused or failed at.", shard ->
                 (double) shard.books().commandsNotApplied());
+        gauge(
+                shards,
+                "click_room_used",
+                "The share of its room for a day's clicks that the shard has used. At 1 it counts no more.",
+                shard -> shard.books().withBooks(books -> books.state().events().fullness(Notice.Kind.CLICK)));
+        gauge(
+                shards,
+                "conversion_room_used",
+                "The same for 30 days' conversions. At 1 new ones get 503.",
+                shard -> shard.books().withBooks(books -> books.state().events().fullness(Notice.Kind.CONVERSION)));
         gauge(
                 shards,
                 "win_log_bytes",

@@ -62,9 +62,16 @@ class ReleasedDataTest {
     /** These fall as the old leases run out. */
     private static final List<String> PASSING_FIGURES = List.of("held", "limit");
 
-    /** Releases before format 6 did not report these, so they must be zero. */
-    private static final List<String> LATER_FIGURES =
-            List.of("held_long", "written_off_restore", "refused", "refused_earlier", "charged_earlier");
+    /** Older releases did not report these, so they must be zero. */
+    private static final List<String> LATER_FIGURES = List.of(
+            "held_long",
+            "written_off_restore",
+            "refused",
+            "refused_earlier",
+            "charged_earlier",
+            "clicks",
+            "conversions",
+            "conversion_value");
 
     @Parameter(0)
     private String release;
@@ -218,7 +225,8 @@ class ReleasedDataTest {
         return ((ObjectNode) row)
                 .remove(PASSING_FIGURES)
                 .remove(LATER_FIGURES.stream()
-                        .filter(name -> row.path(name).asText().equals("0.00"))
+                        .filter(name ->
+                                List.of("0", "0.00").contains(row.path(name).asText()))
                         .toList());
     }
 }

@@ -20,6 +20,8 @@ public final class Tally {
         TIMELY_WINS_COMMITTED_LATE,
         CORRECTIONS,
         FINAL_LOSSES,
+        CLICKS,
+        CONVERSIONS,
         EDITS,
         EDITS_REFUSED,
         PATCHES,

@@ -87,7 +87,7 @@ final class MalformedScript extends Script implements Observer {
 
     @Override
     public void sent(String campaign, Bid bid, long windowMillis) {
-        var kind = dice.pick(List.of(Notice.Kind.values()));
+        var kind = dice.pick(OUTCOMES);
         dice.pick(world.bidders()).take(new Notice(kind, bid, bid.reservedNanoUsd(), world.wallMillis()), _ -> {});
     }
 

@@ -31,7 +31,9 @@ public enum Scenario {
     MANY_DAYS(2, ManyDaysScript::new),
     SILENT_EXCHANGE(1, SilentExchangeScript::new),
     /** Runs only by name, so that each seed keeps its scenario. */
-    MULTIPLIERS(0, setup -> new RatesScript(setup, true));
+    MULTIPLIERS(0, setup -> new RatesScript(setup, true)),
+    /** The same. */
+    CLICKS(0, EventsScript::new);
 
     private final int perThousand;
 

@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
+import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.simulator.check.Stall;
 import org.tamberlane.simulator.check.Tally;
 import org.tamberlane.simulator.world.BidderNode;
@@ -29,6 +31,10 @@ abstract class Script {
 
     /** Far from any midnight in UTC. */
     static final long NOON_MILLIS = Instant.parse("2027-01-05T12:00:00Z").toEpochMilli();
+
+    /** The kinds of notice that settle a bid. */
+    static final List<Notice.Kind> OUTCOMES =
+            Stream.of(Notice.Kind.values()).filter(kind -> !kind.isEvent()).toList();
 
     final Dice dice;
     final Tally tally;

@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 /** {@code tamberlane spend}. */
 @Command(
         name = "spend",
-        description = "Shows spend by campaign, advertiser, exchange, day or month.",
+        description = "Shows spend by campaign, advertiser, exchange, creative, hour, day or month.",
         subcommands = ReconcileCommand.class)
 public final class SpendCommand extends AdminCommand implements Subcommand {
     private static final List<String> SHOWN = List.of(
@@ -24,8 +24,10 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
             "advertiser",
             "order",
             "exchange",
+            "creative",
             "day",
             "month",
+            "hour",
             "cost",
             "budget",
             "limit",
@@ -37,6 +39,9 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
             "refused",
             "refused_earlier",
             "wins",
+            "clicks",
+            "conversions",
+            "conversion_value",
             "final");
     private static final Set<String> MONEY = Set.of(
             "cost",
@@ -48,8 +53,11 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
             "held_long",
             "written_off",
             "refused",
-            "refused_earlier");
-    private static final Set<String> RARE = Set.of("charged_earlier", "held_long", "refused", "refused_earlier");
+            "refused_earlier",
+            "conversion_value");
+    private static final Set<String> COUNTS = Set.of("wins", "clicks", "conversions");
+    private static final Set<String> RARE = Set.of(
+            "charged_earlier", "held_long", "refused", "refused_earlier", "clicks", "conversions", "conversion_value");
 
     @Option(names = "--from", paramLabel = "DATE", description = "The first day. Default: the current day or month.")
     private @Nullable String from;
@@ -60,7 +68,8 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
     @Option(
             names = "--group-by",
             paramLabel = "GROUP",
-            description = "advertiser, order or exchange, day or month, or one of each, as in exchange,month.")
+            description =
+                    "advertiser, order or exchange, day or month, creative, hour, or one of each, as in exchange,month.")
     private @Nullable String groupBy;
 
     @Option(
@@ -128,7 +137,7 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
             if (MONEY.contains(name)) {
                 cells.add(Money.format(sum(cells).movePointRight(9).toBigIntegerExact()));
                 table.addNumbers(name, cells);
-            } else if (name.equals("wins")) {
+            } else if (COUNTS.contains(name)) {
                 cells.add(sum(cells).toPlainString());
                 table.addNumbers(name, cells);
             } else {

@@ -12,6 +12,7 @@ public final class ConsoleRoutes {
             "dom",
             "format",
             "charts",
+            "spend-table",
             "fleet",
             "campaigns",
             "campaign",

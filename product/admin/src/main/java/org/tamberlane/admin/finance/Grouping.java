@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Locale;
 import org.tamberlane.admin.http.Query;
 
-/** What a spend report has a line for: each name, on each day or in each month. */
-record Grouping(By by, boolean isMonthly) {
+/** What a spend report has a line for: each name, on each day or in each month, and within those perhaps each creative or hour. */
+record Grouping(By by, boolean isMonthly, boolean byCreative, boolean byHour) {
     enum By {
         CAMPAIGN,
         ADVERTISER,
@@ -21,33 +21,58 @@ record Grouping(By by, boolean isMonthly) {
     }
 
     static Grouping of(Query query) {
-        return query.parsed("group_by", "advertiser, order or exchange, day or month, or one of each", Grouping::parse)
-                .orElse(new Grouping(By.CAMPAIGN, false));
+        return query.parsed(
+                        "group_by",
+                        "advertiser, order or exchange, day or month, creative, hour, or one of each",
+                        Grouping::parse)
+                .orElse(new Grouping(By.CAMPAIGN, false, false, false));
     }
 
     private static Grouping parse(String text) {
         List<String> words =
                 new ArrayList<>(List.of(text.strip().toLowerCase(Locale.ROOT).split("\\s*,\\s*", -1)));
         boolean isMonthly = !words.remove("day") && words.remove("month");
-        return switch (String.join(",", words)) {
-            case "advertiser" -> new Grouping(By.ADVERTISER, isMonthly);
-            case "order" -> new Grouping(By.ORDER, isMonthly);
-            case "exchange" -> new Grouping(By.EXCHANGE, isMonthly);
-            case String _ when words.isEmpty() -> new Grouping(By.NOTHING, isMonthly);
+        boolean byCreative = words.remove("creative");
+        boolean byHour = words.remove("hour");
+        By by = switch (String.join(",", words)) {
+            case "advertiser" -> By.ADVERTISER;
+            case "order" -> By.ORDER;
+            case "exchange" -> By.EXCHANGE;
+            case "campaign" -> {
+                if (isMonthly && !byCreative && !byHour) {
+                    throw new IllegalArgumentException(text);
+                }
+                yield By.CAMPAIGN;
+            }
+            case String _ when words.isEmpty() -> byCreative ? By.CAMPAIGN : By.NOTHING;
             default -> throw new IllegalArgumentException(text);
         };
+        return new Grouping(by, isMonthly, byCreative, byHour);
     }
 
-    /** The columns that name a line. */
+    /** Whether the books keep no such totals. */
+    boolean needsWinLog() {
+        return byCreative || byHour;
+    }
+
+    /** The columns that name a line. A creative's id is only its campaign's. */
     List<String> columns() {
-        String period = isMonthly ? "month" : "day";
-        return switch (by) {
-            case CAMPAIGN -> List.of("campaign", "advertiser", period);
-            case ADVERTISER -> List.of("advertiser", period);
-            case ORDER -> List.of("order", period);
-            case EXCHANGE -> List.of("exchange", period);
-            case NOTHING -> List.of(period);
-        };
+        List<String> columns = new ArrayList<>(
+                switch (by) {
+                    case CAMPAIGN -> List.of("campaign", "advertiser");
+                    case ADVERTISER -> List.of("advertiser");
+                    case ORDER -> List.of("order");
+                    case EXCHANGE -> List.of("exchange");
+                    case NOTHING -> List.<String>of();
+                });
+        if (byCreative) {
+            columns.addAll(by == By.CAMPAIGN ? List.of("creative") : List.of("campaign", "creative"));
+        }
+        columns.add(isMonthly ? "month" : "day");
+        if (byHour) {
+            columns.add("hour");
+        }
+        return columns;
     }
 
     /** Of the period that has this date. */

@@ -69,10 +69,8 @@ public record SpendRoutes(Shards shards) {
         call.ticket().moveTo(Lane.DOWNLOAD, 0);
         var heap = new ReportHeap(call.ticket());
         Instant now = now(shards);
-        if (zone.isPresent()) {
-            DayRange range =
-                    asked.orElse(DayRange.from(grouping.firstDay(zone.get().dateAt(now.toEpochMilli()))));
-            var spend = new ZonedSpend(grouping, zone.get(), range, isAsked, heap);
+        if (zone.isPresent() || grouping.needsWinLog()) {
+            var spend = new LoggedSpend(grouping, zone, asked, now, isAsked, heap);
             for (Shard shard : shards.all()) {
                 spend.add(shard);
             }

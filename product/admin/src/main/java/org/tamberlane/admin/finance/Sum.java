@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.books.report.DaySpend;
+import org.tamberlane.books.report.Events;
 import org.tamberlane.books.report.MonthSpend;
 import org.tamberlane.books.report.Refused;
 import org.tamberlane.books.report.Totals;
@@ -26,7 +27,9 @@ record Sum(
         long lateWins,
         BigInteger refused,
         BigInteger refusedEarlier,
-        BigInteger chargedEarlier) {
+        BigInteger chargedEarlier,
+        Events events) {
+    private static final List<String> EVENT_COLUMNS = List.of("clicks", "conversions", "conversion_value");
 
     private static final List<String> SHARED_COLUMNS = List.of(
             "charged",
@@ -39,13 +42,15 @@ record Sum(
             "final");
 
     /** The columns of an exchange. A new one goes last in both lists, for readers that count them. */
-    static final List<String> WIN_COLUMNS = Stream.concat(SHARED_COLUMNS.stream(), Stream.of("written_off_restore"))
+    static final List<String> WIN_COLUMNS = Stream.of(SHARED_COLUMNS, List.of("written_off_restore"), EVENT_COLUMNS)
+            .flatMap(List::stream)
             .toList();
 
     static final List<String> COLUMNS = Stream.of(
                     List.of("budget", "limit", "held"),
                     SHARED_COLUMNS,
-                    List.of("refused", "refused_earlier", "written_off_restore", "held_long", "charged_earlier"))
+                    List.of("refused", "refused_earlier", "written_off_restore", "held_long", "charged_earlier"),
+                    EVENT_COLUMNS)
             .flatMap(List::stream)
             .toList();
 
@@ -85,7 +90,8 @@ record Sum(
                 wins.lateWins(),
                 spend.refused(),
                 spend.refusedEarlier(),
-                spend.chargedEarlier());
+                spend.chargedEarlier(),
+                wins.events());
     }
 
     private static Sum of(
@@ -104,7 +110,8 @@ record Sum(
                 totals.lateWins(),
                 BigInteger.valueOf(refused.nanoUsd()),
                 BigInteger.valueOf(refused.earlierNanoUsd()),
-                BigInteger.valueOf(chargedEarlier));
+                BigInteger.valueOf(chargedEarlier),
+                totals.events());
     }
 
     Sum plus(Sum other) {
@@ -122,7 +129,8 @@ record Sum(
                 lateWins + other.lateWins,
                 refused.add(other.refused),
                 refusedEarlier.add(other.refusedEarlier),
-                chargedEarlier.add(other.chargedEarlier));
+                chargedEarlier.add(other.chargedEarlier),
+                events.plus(other.events));
     }
 
     /** With a group's own daily budget, if it has one, in place of the sum of its campaigns'. */
@@ -149,7 +157,8 @@ record Sum(
                 lateWins,
                 refused,
                 refusedEarlier,
-                chargedEarlier);
+                chargedEarlier,
+                events);
     }
 
     /** Writes {@link #COLUMNS}. */
@@ -166,17 +175,22 @@ record Sum(
                 .money(restore)
                 .money(heldLong)
                 .money(chargedEarlier);
+        writeEvents(table);
     }
 
     /** Writes {@link #WIN_COLUMNS}. */
     void writeWins(Table table, boolean isFinal) throws IOException {
         writeShared(table).flag(isFinal);
-        table.money(restore);
+        writeEvents(table.money(restore));
     }
 
     /** Writes {@link #INVOICE_COLUMNS}. */
     void writeInvoice(Table table) throws IOException {
-        writeShared(table.money(charged.add(writtenOff()))).money(restore);
+        writeEvents(writeShared(table.money(charged.add(writtenOff()))).money(restore));
+    }
+
+    private void writeEvents(Table table) throws IOException {
+        table.number(events.clicks()).number(events.conversions()).money(events.valueNanoUsd());
     }
 
     private BigInteger writtenOff() {

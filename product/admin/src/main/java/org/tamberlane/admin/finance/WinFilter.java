@@ -54,9 +54,7 @@ final class WinFilter {
         }
 
         Predicate<WinRow> before(int daysLater) {
-            return isDay
-                    ? win -> win.recorded().day() < value + daysLater
-                    : win -> win.bid().timeMillis() < value;
+            return isDay ? win -> win.recorded().day() < value + daysLater : win -> win.timeMillis() < value;
         }
     }
 

@@ -32,7 +32,7 @@ record WinPrinter(Table.Format format) implements Download.Printer<WinPrinter.Li
             "exchange_cost",
             "exchange_currency");
 
-    record Line(WinRow win, String cursor) {}
+    record Line(WinRow win, String creative, String cursor) {}
 
     @Override
     public void print(List<Line> lines, OutputStream text) throws IOException {
@@ -44,7 +44,7 @@ record WinPrinter(Table.Format format) implements Download.Printer<WinPrinter.Li
             Bid bid = win.bid();
             table.text(bid.id())
                     .text(win.campaign())
-                    .text(bid.creative())
+                    .text(line.creative())
                     .text(days.computeIfAbsent(win.day(), LocalDate::toString))
                     .text(bid.exchange())
                     .text(bid.requestId())

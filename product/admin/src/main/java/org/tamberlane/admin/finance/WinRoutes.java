@@ -18,19 +18,21 @@ import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.wins.WinRow;
 
 /**
- * Downloads the win log, one shard after another. Each line's cursor holds the next row of every shard, so it resumes at
+ * Downloads the win log's wins or its events, one shard after another. Each line's cursor holds the next row of every shard, so it resumes at
  * any node, and also fetches just the wins that came since.
  */
 public record WinRoutes(Shards shards) {
     private static final int BATCH_ROWS = 1_000;
+    private static final String[] PARAMETERS = {"campaign", "day", "exchange", "from", "to", "after", "format"};
 
     public List<Route> routes() {
         return List.of(
-                Route.get("/v1/wins", this::download, "campaign", "day", "exchange", "from", "to", "after", "format")
+                Route.get("/v1/wins", call -> download(call, false), PARAMETERS).scoped(),
+                Route.get("/v1/events", call -> download(call, true), PARAMETERS)
                         .scoped());
     }
 
-    private void download(Call call) throws IOException {
+    private void download(Call call, boolean ofEvents) throws IOException {
         Predicate<WinRow> wanted = WinFilter.of(call.query());
         Optional<WinCursor.Given> after = call.query()
                 .parsed(
@@ -57,14 +59,18 @@ public record WinRoutes(Shards shards) {
 
         Table.Format format = call.format().orElse(Table.Format.JSONL);
         OutputStream out = call.reply().stream(format.contentType());
-        new Table(format, WinPrinter.COLUMNS, out).headings().finish();
-        var download = new Download<>(out, BATCH_ROWS, new WinPrinter(format));
+        new Table(format, ofEvents ? EventPrinter.COLUMNS : WinPrinter.COLUMNS, out)
+                .headings()
+                .finish();
+        var download = new Download<WinPrinter.Line>(
+                out, BATCH_ROWS, ofEvents ? new EventPrinter(format) : new WinPrinter(format));
         var last = new Last();
         Map<String, Boolean> isOwn = new HashMap<>();
         for (Shard shard : asked) {
             int index = shards.all().indexOf(shard);
             LongFunction<String> cursorAt = cursor.textFor(index);
             long fromRow = cursor.nextRow(index);
+            var creatives = new CreativeIds(shard);
             shard.scanWins(fromRow, (row, win) -> {
                 // Its wins may have expired while the earlier shards were sent.
                 boolean isFirst = cursor.nextRow(index) == fromRow;
@@ -74,14 +80,15 @@ public record WinRoutes(Shards shards) {
                     cursor.requireKept(index, fromRow);
                 }
                 cursor.moveTo(index, row + 1);
-                if (wanted.test(win)
+                if (win.isEvent() == ofEvents
+                        && wanted.test(win)
                         && (!call.advertisers().isLimited()
                                 || isOwn.computeIfAbsent(
                                         win.campaign(), id -> call.advertisers().own(shard, id)))) {
                     if (last.line != null) {
                         download.add(last.line);
                     }
-                    last.line = new WinPrinter.Line(win, cursorAt.apply(row + 1));
+                    last.line = new WinPrinter.Line(win, creatives.of(win), cursorAt.apply(row + 1));
                     last.shard = index;
                     last.nextRow = row + 1;
                 }
@@ -89,7 +96,9 @@ public record WinRoutes(Shards shards) {
         }
         if (last.line != null) {
             download.add(new WinPrinter.Line(
-                    last.line.win(), cursor.textFor(last.shard).apply(last.nextRow)));
+                    last.line.win(),
+                    last.line.creative(),
+                    cursor.textFor(last.shard).apply(last.nextRow)));
         }
         download.finish();
     }

@@ -90,6 +90,7 @@ function creative(value) {
     domain: ["Advertiser's domain", text],
     ...BY_TYPE[value.type],
     click_url: ["Where a click leads", text],
+    click_domains: ["Other domains that a click prefix may lead to", texts],
     categories: ["Categories", texts],
     category_taxonomy: ["Their taxonomy's code", whole],
     attributes: ["Attribute codes", codes],

@@ -1,27 +1,13 @@
 /** Spend between two dates, as a chart, a table and a download. */
 import { callLines, download } from "./api.js";
 import { dayChart } from "./charts.js";
-import { el, fill, set, table } from "./dom.js";
+import { el, fill, set } from "./dom.js";
 import { button } from "./editors.js";
-import { count, daysBefore, dollars } from "./format.js";
+import { daysBefore } from "./format.js";
+import { spendTable } from "./spend-table.js";
 
 const SHOWN_LINES = 500;
-const GROUPS = { "": "Nothing", advertiser: "Advertiser", order: "Order", exchange: "Exchange" };
-const NAMES = { day: "Day", month: "Month", order: "Order", advertiser: "Advertiser", exchange: "Exchange" };
-const AMOUNTS = { charged: "Charged", written_off: "Written off", cost: "Cost", held: "Held" };
-
-/** @type {(lines: any[]) => HTMLElement} */
-function spendTable(lines) {
-  const [names, amounts] = [NAMES, AMOUNTS].map((all) => Object.entries(all).filter(([name]) => name in lines[0]));
-  return table(
-    [...[...names, ...amounts].map(([, heading]) => heading), "Wins"],
-    lines.map((line) => [
-      ...names.map(([name]) => line[name] ?? "None"),
-      ...amounts.map(([name]) => (line[name] === null ? "" : dollars(line[name]))),
-      count(line.wins),
-    ]),
-  );
-}
+const GROUPS = { "": "Nothing", advertiser: "Advertiser", order: "Order", exchange: "Exchange", creative: "Creative" };
 
 /** @type {(root: HTMLElement, report: (work: Promise<void>) => void) => import("./main.js").Page} */
 export function reportsPage(root, report) {
@@ -39,7 +25,7 @@ export function reportsPage(root, report) {
       field("From", "from", date(daysBefore(today, 6))),
       field("To", "to", date(today)),
       field("Group by", "group", select(GROUPS)),
-      field("For each", "period", select({ day: "Day", month: "Month" })),
+      field("For each", "period", select({ day: "Day", month: "Month", hour: "Hour" })),
       field("Only this advertiser", "advertiser", el("input")),
       field("An invoice's zone, or each campaign's", "time_zone", el("input")),
     ),
@@ -68,10 +54,11 @@ export function reportsPage(root, report) {
   async function show() {
     const mine = ++latest;
     fill(result);
-    const totals = callLines(path({ group: "" }), SHOWN_LINES);
+    const { group, period } = form.elements;
+    const totals = callLines(path({ group: "", period: period.value === "hour" ? "day" : period.value }), SHOWN_LINES);
     const [all, grouped] = await Promise.all([
       totals,
-      form.elements.group.value ? callLines(path(), SHOWN_LINES) : totals,
+      group.value || period.value === "hour" ? callLines(path(), SHOWN_LINES) : totals,
     ]);
     if (mine !== latest) {
       return;
@@ -84,8 +71,12 @@ export function reportsPage(root, report) {
             "section.card",
             el("h2", "Charged"),
             dayChart(all.lines.map((line) => ({ day: line.day ?? line.month, charged: line.charged }))),
-            spendTable(grouped.lines),
-            grouped.isCut && el("p.muted", `These are the first ${SHOWN_LINES} lines. The download has them all.`),
+            spendTable(grouped.lines, all.isCut ? [] : all.lines),
+            grouped.isCut &&
+              el(
+                "p.muted",
+                `These are the first ${SHOWN_LINES} lines, and only they are sorted. The download has them all.`,
+              ),
           ),
     );
   }

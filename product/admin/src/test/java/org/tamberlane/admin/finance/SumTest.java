@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.admin.http.Table;
+import org.tamberlane.books.report.Events;
 
 class SumTest {
     @Test
@@ -17,7 +18,8 @@ class SumTest {
         var table = new Table(Table.Format.CSV, Sum.COLUMNS, csv);
         BigInteger credit = BigInteger.valueOf(-1_500_000);
 
-        new Sum(ZERO, ZERO, ZERO, ZERO, credit, ZERO, ZERO, credit, ZERO, 0, 0, ZERO, ZERO, ZERO).write(table, false);
+        new Sum(ZERO, ZERO, ZERO, ZERO, credit, ZERO, ZERO, credit, ZERO, 0, 0, ZERO, ZERO, ZERO, Events.NONE)
+                .write(table, false);
         table.finish();
 
         assertThat(csv.toString(UTF_8)).startsWith("0.00,0.00,0.00,-0.0015,-0.0015,0.00,0.00,-0.0015,");

@@ -33,7 +33,7 @@ public final class JsonEncoder implements ResponseEncoder {
 
     private final JsonOutput out = new JsonOutput();
     private final BidExt ext = new BidExt(out);
-    private final Output.Plain page = new Output.Plain();
+    private final MacroValues macros = new MacroValues();
     private final long[] seats = new long[Limits.IMPS];
 
     @Override
@@ -97,15 +97,11 @@ public final class JsonEncoder implements ResponseEncoder {
         reservation.writeWinUrl(bid, out);
         AdView ad = bid.ad();
         BillingNotice notice = exchange.rules().billingNotice();
-        ad.gaps.start(urlFrom, out.length(), notice == BillingNotice.MARKUP);
+        ad.gaps.start(urlFrom, out.length(), notice == BillingNotice.MARKUP, macros.of(bid));
         if (notice == BillingNotice.NURL) {
             ad.gaps.repeatBillingUrl(out.raw("\",\"nurl\":\""));
         }
-        if (ad.clickUrl() != AdView.NONE) {
-            page.clear();
-            ad.write(ad.clickUrl(), page);
-            reservation.writeClickUrl(page, ad.gaps.click);
-        }
+
         if (exchange.finalLosses() || exchange.rules().reportsLosses()) {
             reservation.writeLossUrl(bid, out.raw(LOSS_URL));
         }

@@ -1,5 +1,6 @@
 package org.tamberlane.auction.privacy;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.tamberlane.auction.text.Effort;
 import org.tamberlane.auction.text.Text;
 
@@ -7,6 +8,8 @@ import org.tamberlane.auction.text.Text;
 public final class PrivacySignals {
     private static final int TRACKING_RESTRICTED = 1;
     private static final int TRACKING_DENIED = 2;
+    private static final int MOST_US_PRIVACY_BYTES = 16;
+    private static final int MOST_GPP_SECTIONS = 32;
 
     public final DsaTerms dsa = new DsaTerms();
 
@@ -16,8 +19,12 @@ public final class PrivacySignals {
     public boolean gdprAffirmed;
     public boolean gdprDenied;
     boolean hasUsPrivacy;
-    final Text consent = new Text();
-    final Text gpp = new Text();
+    public final Text consent = new Text();
+    public final Text gpp = new Text();
+
+    // These two are only for ads' macros.
+    public final Text usPrivacy = new Text();
+    public final IntArrayList gppSectionIds = new IntArrayList();
 
     /** The sections that {@code gpp_sid} says apply, if it is stated. */
     long gppSections;
@@ -32,6 +39,8 @@ public final class PrivacySignals {
         hasUsPrivacy = false;
         consent.clear();
         gpp.clear();
+        usPrivacy.clear();
+        gppSectionIds.clear();
         gppSections = 0;
         gppSectionsStated = false;
     }
@@ -52,7 +61,12 @@ public final class PrivacySignals {
 
     public void addUsPrivacy(Text text) {
         hasUsPrivacy |= !text.isEmpty();
-        forbidden |= !text.isEmpty() && !UsSections.usPrivacyAllows(text);
+        boolean forbids = !text.isEmpty() && !UsSections.usPrivacyAllows(text);
+        forbidden |= forbids;
+        // Of two strings, an ad server must hear the one that opts out.
+        if ((usPrivacy.isEmpty() || forbids) && text.length() <= MOST_US_PRIVACY_BYTES) {
+            usPrivacy.copy(text);
+        }
     }
 
     public void addConsent(Text text, Effort effort) {
@@ -65,6 +79,9 @@ public final class PrivacySignals {
 
     /** -1 says that no section applies, and 0 that it is not yet known. The header and its checksum say nothing. */
     public void addGppSection(int id) {
+        if (id != 0 && gppSectionIds.size() < MOST_GPP_SECTIONS && !gppSectionIds.contains(id)) {
+            gppSectionIds.add(id);
+        }
         if (id != 0 && id != GppString.HEADER && id != GppString.SIGNAL_INTEGRITY) {
             gppSectionsStated = true;
             gppSections |= id > 0 ? GppString.bit(id) : 0;

@@ -1,11 +1,16 @@
 package org.tamberlane.auction.request;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import org.tamberlane.auction.key.KeySet;
 import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.privacy.PrivacyPolicy;
 import org.tamberlane.auction.privacy.PrivacySignals;
 import org.tamberlane.auction.privacy.PrivacyTerms;
+import org.tamberlane.auction.text.Output;
 import org.tamberlane.auction.text.Text;
+import org.tamberlane.campaign.meaning.PropertyNames;
+import org.tamberlane.campaign.model.ModelColumn;
 
 /** Where the ad would be shown, and to whom: what campaigns target. A value that makes no sense matches no target, and passes no block. */
 public final class Context {
@@ -52,6 +57,16 @@ public final class Context {
     public void nameProperty(Text name) {
         if (!name.isEmpty() && name.length() <= Kind.MAX_UNTIDY_BYTES) {
             propertyName.copy(name);
+        }
+    }
+
+    /** Appends the site's domain or the app's id, in UTF-8. A path or a query is left out, as it could name the user. */
+    public void writeProperty(Output<?> out) {
+        if (!Kind.PROPERTY.writePlain(propertyName, out)) {
+            String sent = propertyName.toString();
+            String app = siteDomain == Kind.NO_KEY ? PropertyNames.appOfPage(sent) : "";
+            out.raw(ModelColumn.settledProperty(app.isEmpty() ? PropertyNames.host(sent) : app)
+                    .getBytes(UTF_8));
         }
     }
 

@@ -6,7 +6,9 @@ import java.util.List;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.rules.Clauses;
 import org.tamberlane.auction.settings.ExtMember;
+import org.tamberlane.campaign.ClickDomains;
 import org.tamberlane.campaign.Creative;
+import org.tamberlane.campaign.Macro;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Serving;
 import org.tamberlane.campaign.meaning.Declarations;
@@ -37,6 +39,16 @@ public final class AdTexts {
 
     static final int DISCLOSURE = 5;
     static final int CLICK_URL = 6;
+    static final int CLICK_DOMAINS = 7;
+
+    // The creatives of our wrapper, which only track. A bar stands for the address that a player calls.
+    private static final String TRACKING =
+            "<TrackingEvents><Tracking event=\"start\"><![CDATA[|?event=start]]></Tracking>"
+                    + "<Tracking event=\"complete\"><![CDATA[|?event=complete]]></Tracking></TrackingEvents>";
+    private static final String LINEAR_TRACKERS = "<Creative><Linear>" + TRACKING
+            + "<VideoClicks><ClickTracking><![CDATA[|?event=click]]></ClickTracking></VideoClicks></Linear></Creative>";
+    private static final String OVERLAY_TRACKERS = "<Creative><NonLinearAds>" + TRACKING
+            + "<NonLinear><NonLinearClickTracking><![CDATA[|?event=click]]></NonLinearClickTracking></NonLinear></NonLinearAds></Creative>";
 
     private final Clauses out;
     private final TextPool pool = new TextPool();
@@ -63,6 +75,7 @@ public final class AdTexts {
                 writeSeats(offer);
             }
             writeServing(creatives.get(i).serving());
+            writeClickDomains(creatives.get(i));
             write(offer.id(), crids.get(i), creatives.get(i));
             out.words()[starts + 1 + i] = Clauses.pack(start, out.size());
         }
@@ -94,6 +107,14 @@ public final class AdTexts {
         template.clicks = !serving.clickUrl().isEmpty();
         if (template.clicks) {
             template.open(CLICK_URL, 0).raw(serving.clickUrl());
+            template.close();
+        }
+    }
+
+    private void writeClickDomains(Creative creative) {
+        if (template.clicks
+                && creative.servedTexts().stream().anyMatch(text -> text.contains(Macro.CLICK_PREFIX.text()))) {
+            template.open(CLICK_DOMAINS, 0).raw(ClickDomains.digests(creative));
             template.close();
         }
     }
@@ -135,6 +156,8 @@ public final class AdTexts {
             template.markup(markup.substring(0, place), false);
             template.gap(Gaps.Gap.PIXEL);
             template.markup(markup.substring(place), false);
+        } else if (!creative.serving().vastUrl().isEmpty() && markup.endsWith(Protocols.WRAPPER_END)) {
+            writeWrapper(markup, creative.format() instanceof Creative.Video video && !video.linear());
         } else {
             writeVast(markup);
         }
@@ -142,6 +165,19 @@ public final class AdTexts {
         if (creative.format() instanceof Creative.Native ad) {
             NativeMarkup.write(ad, template);
         }
+    }
+
+    /** The trackers are no part of the stored markup, which would give every wrapped ad another {@code crid}. */
+    private void writeWrapper(String markup, boolean isOverlay) {
+        writeVast(markup.substring(0, markup.length() - Protocols.WRAPPER_END.length()));
+        String[] parts = (isOverlay ? OVERLAY_TRACKERS : LINEAR_TRACKERS).split("\\|", -1);
+        for (int i = 0; i < parts.length; i++) {
+            if (i > 0) {
+                template.gap(Gaps.PLAYED_URL);
+            }
+            template.markup(parts[i], false);
+        }
+        template.markup(Protocols.WRAPPER_END, false);
     }
 
     private void writeVast(String markup) {

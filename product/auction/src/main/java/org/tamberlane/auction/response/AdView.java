@@ -2,11 +2,13 @@ package org.tamberlane.auction.response;
 
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.key.Kind;
+import org.tamberlane.auction.request.Context;
 import org.tamberlane.auction.request.NativeSlot;
 import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Clauses;
 import org.tamberlane.auction.rules.Fit;
 import org.tamberlane.auction.text.Output;
+import org.tamberlane.campaign.ClickDomains;
 
 /** Reads the {@link AdTexts} of the creative that one bid shows. Reused by one thread. */
 public final class AdView {
@@ -51,10 +53,10 @@ public final class AdView {
     }
 
     /** Roughly the most bytes that it takes in a response. */
-    public long size(NativeSlot slot, boolean withTracker) {
+    public long size(NativeSlot slot, boolean withTracker, Context request) {
         int next = Clauses.end(words, markup);
-        return Template.size(words, markup, withTracker)
-                + (next < end ? NativeMarkup.size(words, next, end, slot, withTracker) : 0);
+        return Template.size(words, markup, withTracker, request)
+                + (next < end ? NativeMarkup.size(words, next, end, slot, withTracker, request) : 0);
     }
 
     public void writeCreativeId(Output<?> out) {
@@ -89,6 +91,11 @@ public final class AdView {
     /** As it is. */
     public int clickUrl() {
         return find(AdTexts.CLICK_URL, 0, first);
+    }
+
+    /** As {@link ClickDomains#digests}. Only an ad with a click prefix has them. */
+    public int clickDomains() {
+        return find(AdTexts.CLICK_DOMAINS, 0, first);
     }
 
     /** The JSON member of a registration's {@code ext} that follows another, or its first after {@link #NONE}. */

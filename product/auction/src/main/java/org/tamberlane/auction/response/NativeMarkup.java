@@ -2,6 +2,7 @@ package org.tamberlane.auction.response;
 
 import java.util.List;
 import org.tamberlane.auction.json.JsonOutput;
+import org.tamberlane.auction.request.Context;
 import org.tamberlane.auction.request.NativeSlot;
 import org.tamberlane.auction.request.WantedAsset;
 import org.tamberlane.auction.response.Gaps.Gap;
@@ -35,12 +36,12 @@ final class NativeMarkup {
             switch (asset) {
                 case Creative.Title title -> {
                     text.raw(json(",'title':{'text':'"));
-                    template.escaped(title.text(), true);
+                    template.words(title.text());
                     text.raw(json("'}}"));
                 }
                 case Creative.Data data -> {
                     text.raw(json(",'data':{'type':" + data.dataType() + ",'value':'"));
-                    template.escaped(data.text(), true);
+                    template.words(data.text());
                     text.raw(json("'}}"));
                 }
                 case Creative.Image image -> {
@@ -81,13 +82,13 @@ final class NativeMarkup {
     }
 
     /** The most bytes that {@link #fill} appends, for the templates in a range. */
-    static long size(long[] words, int first, int end, NativeSlot slot, boolean withTracker) {
+    static long size(long[] words, int first, int end, NativeSlot slot, boolean withTracker, Context request) {
         int olderLink = Clauses.end(words, first);
         long largest = 0;
         for (int asset = Clauses.end(words, olderLink); asset < end; asset = Clauses.end(words, asset)) {
-            largest = Math.max(largest, Template.size(words, asset, withTracker));
+            largest = Math.max(largest, Template.size(words, asset, withTracker, request));
         }
-        return Template.size(words, slot.takesEventPixels ? first : olderLink, withTracker)
+        return Template.size(words, slot.takesEventPixels ? first : olderLink, withTracker, request)
                 + largest * slot.assets.size();
     }
 

@@ -1,9 +1,10 @@
 package org.tamberlane.auction.response;
 
 import org.tamberlane.auction.json.JsonOutput;
+import org.tamberlane.auction.request.Context;
 import org.tamberlane.auction.rules.Clauses;
 import org.tamberlane.auction.text.Output;
-import org.tamberlane.campaign.Creative;
+import org.tamberlane.campaign.Macro;
 
 /**
  * Text of a bid that is written ahead, with {@link Gaps}. It is one of a row's {@link Clauses}, whose body has
@@ -20,7 +21,7 @@ final class Template {
     private final TextPool pool;
     private int clause;
 
-    /** Whether the creative has a page for its clicks. Without one, the click macro is text. */
+    /** Whether the creative has a page for its clicks. Without one, the click macros are text. */
     boolean clicks;
 
     Template(Clauses out, TextPool pool) {
@@ -46,10 +47,10 @@ final class Template {
     }
 
     /** The most bytes that {@link #fill} appends. */
-    static long size(long[] words, int clause, boolean withTracker) {
+    static long size(long[] words, int clause, boolean withTracker, Context request) {
         long bytes = 0;
         for (int at = clause + 1, end = Clauses.end(words, clause); at < end; at++) {
-            bytes += words[at] < 0 ? Gaps.mostBytes(words[at], withTracker) : Clauses.low(words[at]);
+            bytes += words[at] < 0 ? Gaps.mostBytes(words[at], withTracker, request) : Clauses.low(words[at]);
         }
         return bytes;
     }
@@ -65,18 +66,28 @@ final class Template {
         return text;
     }
 
-    /** Appends the inside of a string, in which each of our macros leaves a gap. A native ad's JSON lies in a string of its own. */
+    /** Appends the inside of a string, in which each {@link Macro} leaves a gap. A native ad's JSON lies in a string of its own. */
     void markup(String markup, boolean escapedTwice) {
+        withGaps(markup, escapedTwice, true);
+    }
+
+    /** The same for a native ad's own words, which take no address. */
+    void words(String words) {
+        withGaps(words, true, false);
+    }
+
+    private void withGaps(String markup, boolean escapedTwice, boolean takesAddresses) {
         int from = 0;
-        for (int macro = markup.indexOf("${"); macro >= 0; macro = markup.indexOf("${", macro + 1)) {
-            boolean bills = markup.startsWith(Creative.BILLING_MACRO, macro);
-            if (!bills && !(clicks && markup.startsWith(Creative.CLICK_MACRO, macro))) {
+        for (int at = markup.indexOf("${"); at >= 0; at = markup.indexOf("${", at + 1)) {
+            Macro macro = Macro.at(markup, at);
+            if (macro == null || !(takesAddresses || macro.isValue()) || (macro.isClick() && !clicks)) {
                 continue;
             }
-            escaped(markup.substring(from, macro), escapedTwice);
-            gap(bills ? Gaps.Gap.BILLING : Gaps.Gap.CLICK);
-            from = markup.indexOf('}', macro) + 1;
-            if (from < markup.length() && AFTER_URL.indexOf(markup.charAt(from)) < 0) {
+            escaped(markup.substring(from, at), escapedTwice);
+            gap(Gaps.wordOf(macro));
+            from = markup.indexOf('}', at) + 1;
+            boolean endsInToken = macro == Macro.BILLING_URL || macro == Macro.CLICK_URL;
+            if (endsInToken && from < markup.length() && AFTER_URL.indexOf(markup.charAt(from)) < 0) {
                 text.raw(';');
             }
         }
@@ -84,11 +95,15 @@ final class Template {
     }
 
     void gap(Gaps.Gap gap) {
-        endText();
-        out.add(gap.word());
+        gap(gap.word());
     }
 
-    void escaped(String part, boolean twice) {
+    void gap(long word) {
+        endText();
+        out.add(word);
+    }
+
+    private void escaped(String part, boolean twice) {
         if (twice) {
             escapedOnce.clear();
             escapedOnce.escaped(part);

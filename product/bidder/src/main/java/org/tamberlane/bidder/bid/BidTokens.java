@@ -17,12 +17,14 @@ import org.tamberlane.escrow.wire.TextRange;
 /** Fills one thread's token with all that is remembered of a bid. */
 final class BidTokens {
     private final Token token = new Token();
+    private final Token shown = new Token();
     private final int thread;
     private final int shards;
     private final StoreConnection store;
 
     BidTokens(int thread, int shards, StoreConnection store) {
         this.store = store;
+        shown.set(BidField.NUMBER, -1);
         this.thread = thread;
         this.shards = shards;
     }
@@ -57,6 +59,23 @@ final class BidTokens {
         token.ratePicoUsd = currency == Currencies.USD ? 0 : bid.ratePicoUsd();
         token.statesPrice = bid.multiplierMillionths() != Imp.ONE_IN_MILLIONTHS && permit.hasStatedPrices();
         return token;
+    }
+
+    /** The bid that was last filled, with only what its clicks and conversions need. */
+    Token shown(Bid bid, Exchange exchange) {
+        // All of a bid's addresses must have one time, since the ledger files its events by that.
+        boolean isFilled =
+                shown.number() == token.number() && shown.lease() == token.lease() && shown.shard() == token.shard();
+        if (!isFilled) {
+            shown.setAccount(token.shard(), token.campaign(), 0, 0, token.epoch())
+                    .setBid(token.lease(), thread, token.number(), 0, token.source())
+                    .setAmounts(Long.signum(token.reservedNanoUsd()), 0)
+                    .set(BidField.TIME, bid.wallMillis() + store.clockCorrectionMillis());
+        }
+        Output<?> creative = bid.creativeId();
+        shown.creativeText().set(creative.bytes(), 0, creative.length());
+        view(exchange.auction().nameText(), shown.exchangeText());
+        return shown;
     }
 
     /** The one that was last filled. */

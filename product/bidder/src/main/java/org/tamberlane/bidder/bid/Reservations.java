@@ -13,6 +13,7 @@ import org.tamberlane.auction.Reservation;
 import org.tamberlane.auction.ResponseEncoder;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.bidder.settings.Exchange;
+import org.tamberlane.bidder.url.EventUrls;
 import org.tamberlane.bidder.url.NoticeUrls;
 import org.tamberlane.campaign.Rates;
 import org.tamberlane.escrow.Windows;
@@ -68,9 +69,35 @@ final class Reservations implements Buyer {
         }
 
         @Override
-        public void writeClickUrl(Output<?> page, Output<?> out) {
-            String macro = Objects.requireNonNull(exchange).auction().rules().clickMacro();
-            Objects.requireNonNull(urls).events().writeClick(tokens.last(), page, macro, out);
+        public void writeClickUrl(Bid bid, Output<?> page, Output<?> domains, Output<?> out) {
+            events().writeClick(shown(bid), page, domains, clickMacro(), out);
+        }
+
+        @Override
+        public void writeClickJoint(Output<?> out) {
+            EventUrls.writeClickJoint(clickMacro(), out);
+        }
+
+        @Override
+        public void writeClickId(Bid bid, Output<?> out) {
+            events().writeClickId(shown(bid), out);
+        }
+
+        @Override
+        public void writePlayedUrl(Bid bid, Output<?> out) {
+            events().writePlayed(shown(bid), out);
+        }
+
+        private Token shown(Bid bid) {
+            return tokens.shown(bid, Objects.requireNonNull(exchange));
+        }
+
+        private EventUrls events() {
+            return Objects.requireNonNull(urls).events();
+        }
+
+        private String clickMacro() {
+            return Objects.requireNonNull(exchange).auction().rules().clickMacro();
         }
 
         @Override

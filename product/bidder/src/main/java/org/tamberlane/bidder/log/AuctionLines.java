@@ -16,7 +16,6 @@ import java.util.zip.CRC32C;
 import org.tamberlane.auction.Bid;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.key.Countries;
-import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.notice.MacroText;
 import org.tamberlane.auction.notice.NoticeMultiplier;
 import org.tamberlane.auction.request.BidRequest;
@@ -32,9 +31,8 @@ import org.tamberlane.campaign.Conversion;
 import org.tamberlane.campaign.Rates;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.campaign.json.Json;
-import org.tamberlane.campaign.meaning.PropertyNames;
-import org.tamberlane.campaign.model.ModelColumn;
 import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.message.ShownBid;
 
 /** Writes one thread's lines of the {@link AuctionLog}. What is not known is left out, and so are test requests. */
 public final class AuctionLines {
@@ -52,7 +50,7 @@ public final class AuctionLines {
     private final String noBidEnd;
 
     private final JsonOutput line = new JsonOutput();
-    private final JsonOutput property = new JsonOutput();
+    private final Output.Plain property = new Output.Plain();
     private final Output.Plain bidId = new Output.Plain();
     private final Text term = new Text();
     private final CRC32C hash = new CRC32C();
@@ -179,6 +177,13 @@ public final class AuctionLines {
         add(line.raw("}\n"));
     }
 
+    /** What a player tells of our wrapper: a click, a start or a completion. */
+    public void played(String event, ShownBid bid) {
+        line.clear();
+        word("bid_id", bid.id(), start(event, bid.exchange(), System.currentTimeMillis(), line));
+        add(line.raw("}\n"));
+    }
+
     private boolean startLoss(NoticeFields bid) {
         identify(bid);
         if (!isSampled()) {
@@ -237,17 +242,9 @@ public final class AuctionLines {
 
     private void writeProperty(Context context, JsonOutput out) {
         property.clear();
-        if (!Kind.PROPERTY.writePlain(context.propertyName, property)) {
-            // A path or a query could name the user.
-            String sent = context.propertyName.toString();
-            String app = context.siteDomain == Kind.NO_KEY ? PropertyNames.appOfPage(sent) : "";
-            property.escaped(ModelColumn.settledProperty(app.isEmpty() ? PropertyNames.host(sent) : app));
-        }
+        context.writeProperty(property);
         if (property.length() > 0) {
-            field("property", out)
-                    .raw('"')
-                    .raw(property.bytes(), 0, property.length())
-                    .raw('"');
+            field("property", out).quoted(term.view(property.bytes(), 0, property.length()));
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.tamberlane.bidder.settings.Settings;
+import org.tamberlane.bidder.url.EventUrls;
 import org.tamberlane.bidder.url.NoticeUrls;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.node.config.SigningKey;
@@ -27,6 +28,7 @@ public final class Meters {
     final LatencyHistogram latency;
     final Counter wins;
     private final Counter notices;
+    private final Counter events;
     private final List<CounterDataPoint> winOutcomes;
     private final List<CounterDataPoint> lossOutcomes;
     private final List<CounterDataPoint> feedbackOutcomes;
@@ -48,6 +50,11 @@ public final class Meters {
                 PREFIX + "request_seconds",
                 "From the earliest that a bid request can have reached the machine to its answer.");
         registry.register(latency);
+        events = counter(
+                "events_total", "Clicks and conversions, with repeats, by what became of them.", "event", "outcome");
+        for (String event : List.of(EventUrls.CLICK, EventUrls.CONVERSION)) {
+            events.initLabelValues(event, label(NoticeOutcome.UNSAVED));
+        }
         winOutcomes = outcomesOf(NoticeUrls.WIN);
         lossOutcomes = outcomesOf(NoticeUrls.LOSS);
         Counter feedback = counter(
@@ -72,6 +79,14 @@ public final class Meters {
         (kind.equals(NoticeUrls.WIN) ? winOutcomes : lossOutcomes)
                 .get(outcome.ordinal())
                 .inc();
+    }
+
+    public void countEvent(String event, NoticeOutcome outcome) {
+        events.labelValues(event, label(outcome)).inc();
+    }
+
+    public void countMalformedConversion() {
+        events.labelValues(EventUrls.CONVERSION, MALFORMED).inc();
     }
 
     public void countFeedback(NoticeOutcome outcome) {

@@ -1,10 +1,9 @@
 package org.tamberlane.bidder.route;
 
-import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.bidder.log.AuctionLines;
+import org.tamberlane.bidder.notice.EventEndpoint;
 import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.bidder.url.EventUrls;
 import org.tamberlane.bidder.url.Target;
@@ -14,41 +13,24 @@ import org.tamberlane.http.Responder;
 import org.tamberlane.http.framing.Answer;
 import org.tamberlane.http.framing.Request;
 
-/** Serves what needs no key and moves no money, on one thread: clicks, reported losses, and the exchanges' readiness pages. */
+/** Serves what needs no key and never reaches the ledger, on one thread: reported losses, and the exchanges' readiness pages. */
 public record Pages(@Nullable AuctionLines log, BooleanSupplier isReady) {
     static final Pages IDLE = new Pages(null, () -> false);
 
     private static final Answer NOT_OURS = Answer.error(403, "not a token of ours");
-    private static final List<String> PURPOSE_HEADERS = List.of("sec-purpose", "purpose", "x-purpose", "x-moz");
-    private static final Pattern AHEAD_OF_USER = Pattern.compile("(?i)pre(?:fetch|render|view|load)|instant");
 
-    RequestHandler.Kind event(Target target, EventUrls urls, Request request, Responder responder) {
+    RequestHandler.Kind report(Target target, EventUrls urls, Request request, Responder responder) {
         Token token = urls.read(target);
         if (token == null) {
             responder.send(NOT_OURS);
             return RequestHandler.Kind.KEYLESS;
         }
-        boolean isClick = target.kind().equals(EventUrls.CLICK);
-        responder.send(isClick ? Answer.redirect(EventUrls.pageOf(token)) : Answer.NO_CONTENT);
+        responder.send(Answer.NO_CONTENT);
         // A test bid reserves nothing.
-        if (log != null && !isOnlyLooking(request) && token.reservedNanoUsd() > 0) {
-            if (isClick) {
-                log.click(token);
-            } else {
-                log.loss(token, target);
-            }
+        if (log != null && !EventEndpoint.isOnlyLooking(request) && token.reservedNanoUsd() > 0) {
+            log.loss(token, target);
         }
-        // Anyone who sees an ad has its click's address, so that earns a connection no place.
-        return isClick ? RequestHandler.Kind.KEYLESS : RequestHandler.Kind.PATIENT;
-    }
-
-    /** A link checker asks with HEAD, and a browser says when it fetches ahead of its user. */
-    private static boolean isOnlyLooking(Request request) {
-        return request.method() == Request.Method.OTHER
-                || PURPOSE_HEADERS.stream()
-                        .map(request::header)
-                        .anyMatch(purpose -> purpose != null
-                                && AHEAD_OF_USER.matcher(purpose).find());
+        return RequestHandler.Kind.PATIENT;
     }
 
     /** Null unless the request is for an exchange's {@code ready_path}. */

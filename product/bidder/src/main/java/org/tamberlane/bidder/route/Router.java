@@ -12,6 +12,7 @@ import org.tamberlane.auction.request.Feedback;
 import org.tamberlane.bidder.bid.BidEndpoint;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
 import org.tamberlane.bidder.metrics.Meters;
+import org.tamberlane.bidder.notice.EventEndpoint;
 import org.tamberlane.bidder.notice.FeedbackLosses;
 import org.tamberlane.bidder.notice.NoticeEndpoint;
 import org.tamberlane.bidder.settings.Exchange;
@@ -50,6 +51,7 @@ public final class Router implements RequestHandler {
     private final BidEndpoint bids;
     private final NoticeEndpoint notices;
     private final FeedbackLosses losses;
+    private final EventEndpoint events;
     private final Meters meters;
     private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
     private final List<BidRoute> knownRoutes = new ArrayList<>();
@@ -69,6 +71,7 @@ public final class Router implements RequestHandler {
         notices =
                 new NoticeEndpoint(committersByShard, answers, bids::isPastWindow, bids::clockCorrectionMillis, meters);
         losses = new FeedbackLosses(committersByShard, bids::epochOf, meters);
+        events = new EventEndpoint(committersByShard, answers, meters);
         this.meters = meters;
         settings = latestSettings.get();
         urls = new NoticeUrls(settings);
@@ -81,6 +84,7 @@ public final class Router implements RequestHandler {
         bids.logTo(pages.log());
         notices.logTo(pages.log());
         losses.logTo(pages.log());
+        events.logTo(pages.log());
         return this;
     }
 
@@ -106,7 +110,12 @@ public final class Router implements RequestHandler {
             case "bid" -> bidOnNewRoute(request, responder);
             case NoticeUrls.WIN, NoticeUrls.LOSS ->
                 notice(request.method() != Request.Method.OTHER, ONLY_GET_OR_POST, responder);
-            case EventUrls.CLICK, EventUrls.REPORT -> pages.event(target, urls.events(), request, responder);
+            case EventUrls.REPORT -> pages.report(target, urls.events(), request, responder);
+            case EventUrls.CLICK, EventUrls.CONVERSION, EventUrls.PLAYED -> {
+                // A ready_path may lie under the newer two.
+                Answer page = pages.readiness(request, settings);
+                yield page != null ? refuse(page, responder) : events.handle(target, urls.events(), request, responder);
+            }
             default -> refuse(Objects.requireNonNullElse(pages.readiness(request, settings), NOT_FOUND), responder);
         };
     }

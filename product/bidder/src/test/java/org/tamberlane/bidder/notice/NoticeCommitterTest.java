@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.escrow.flow.Lane;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Message;
@@ -36,6 +38,7 @@ import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.message.ShownBid;
 import org.tamberlane.escrow.message.TakenBy;
 import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.escrow.notice.NoticeOutcome;
@@ -551,6 +554,29 @@ class NoticeCommitterTest {
         try (var files = Files.list(dataDir.resolve("notices-0"))) {
             return files.toList();
         }
+    }
+
+    @Test
+    void eventsWaitForTheUpgradeAndAFloodOfClicksLeavesRoomForConversionsAndGoesBehindWins() {
+        ShownBid bid = ShownBid.of(new NoticeFields().set(win(1)));
+        committer.tick("a", 0, new LedgerTerms(8, 1, 300_000, 0, 0, 0, 0, List.of()), nowNanos);
+        assertThat(submit(bid.conversion(0, 0))).isCompletedWithValue(NoticeOutcome.UNSAVED);
+
+        var terms = new LedgerTerms(Format.EVENTS, 1, 300_000, 0, 0, 0, 0, List.of());
+        committer.tick("a", 0, terms, nowNanos);
+        assertThat(Stream.generate(() -> submit(bid.click())).limit(50_000).filter(outcome -> !outcome.isDone()))
+                .hasSize(2_000);
+        CompletableFuture<NoticeOutcome> conversion = submit(bid.conversion(0, 0));
+        submit(win(1));
+        committer.tick("a", 0, terms, nowNanos);
+        assertThat(conversion).isNotDone();
+        assertThat(sent.getFirst().notices()).extracting(Notice::kind).containsExactly(Notice.Kind.WIN);
+        assertThat(sent.stream().skip(1).map(Lane::of)).containsOnly(Lane.LOSSES);
+
+        committer.receive(new NoticeMessage.Receipts(0, sent.getFirst().batch(), List.of(Receipt.SAVED)), nowNanos);
+        committer.tick("a", 0, terms, nowNanos += 3 * SECOND);
+        assertThat(conversion).isCompletedWithValue(NoticeOutcome.UNSAVED);
+        assertThat(submit(bid.click())).as("the places are free again").isNotDone();
     }
 
     private void tick(String broker, long stampMillis, long atNanos) {

@@ -27,6 +27,7 @@ public record MonthSpend(
         BigInteger chargedEarlier) {
     private static final Tag<BigInteger> CHARGED_EARLIER =
             new Tag<>(1, BigInteger.ZERO, WireWriter::wideAmount, WireReader::wideAmount);
+    private static final Tag<Events> EVENTS = Events.tag(2);
 
     /** @param name of the exchange, or else of the order, or empty for campaigns that have none */
     public record Key(String advertiser, boolean isExchange, String name) {
@@ -92,20 +93,35 @@ public record MonthSpend(
             spend.ofOrder.write(out);
             spend.ofAdvertiser.write(out);
         }
-        out.tagged(CHARGED_EARLIER, spend.chargedEarlier);
+        out.tagged(CHARGED_EARLIER, spend.chargedEarlier).tagged(EVENTS, spend.uncharged.events());
     }
 
     public static MonthSpend read(WireReader in) {
         return new MonthSpend(
-                new Key(in.text(), in.flag(), in.text()),
-                in.wideAmount(),
-                in.wideAmount(),
-                in.wideAmount(),
-                Totals.read(in).withRestore(in.wideAmount()),
-                in.wideAmount(),
-                in.wideAmount(),
-                in.more() ? GroupDays.read(in) : GroupDays.NONE,
-                in.more() ? GroupDays.read(in) : GroupDays.NONE,
-                in.tagged(CHARGED_EARLIER));
+                        new Key(in.text(), in.flag(), in.text()),
+                        in.wideAmount(),
+                        in.wideAmount(),
+                        in.wideAmount(),
+                        Totals.read(in).withRestore(in.wideAmount()),
+                        in.wideAmount(),
+                        in.wideAmount(),
+                        in.more() ? GroupDays.read(in) : GroupDays.NONE,
+                        in.more() ? GroupDays.read(in) : GroupDays.NONE,
+                        in.tagged(CHARGED_EARLIER))
+                .with(in.tagged(EVENTS));
+    }
+
+    private MonthSpend with(Events events) {
+        return new MonthSpend(
+                key,
+                budget,
+                limit,
+                charged,
+                uncharged.with(events),
+                refused,
+                refusedEarlier,
+                ofOrder,
+                ofAdvertiser,
+                chargedEarlier);
     }
 }

@@ -3,6 +3,7 @@ package org.tamberlane.books.report;
 import java.math.BigInteger;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -15,6 +16,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param afterWindowNanoUsd written off because the win came after its window, and free money did not cover it
  * @param restoreNanoUsd written off because the budgets of a restored backup did not cover it
  * @param lateWins those among {@code wins} that followed a final loss or came after their window, charged or not
+ * @param events the clicks and conversions that came meanwhile, whose bids may be older
  */
 public record Totals(
         long chargedNanoUsd,
@@ -23,8 +25,30 @@ public record Totals(
         BigInteger afterWindowNanoUsd,
         BigInteger restoreNanoUsd,
         long wins,
-        long lateWins) {
+        long lateWins,
+        Events events) {
     public static final Totals NONE = new Totals(0, 0, 0, 0, 0, 0);
+
+    private static final Tag<Events> EVENTS = Events.tag(1);
+
+    public Totals(
+            long chargedNanoUsd,
+            BigInteger aboveBidNanoUsd,
+            BigInteger afterLossNanoUsd,
+            BigInteger afterWindowNanoUsd,
+            BigInteger restoreNanoUsd,
+            long wins,
+            long lateWins) {
+        this(
+                chargedNanoUsd,
+                aboveBidNanoUsd,
+                afterLossNanoUsd,
+                afterWindowNanoUsd,
+                restoreNanoUsd,
+                wins,
+                lateWins,
+                Events.NONE);
+    }
 
     public Totals(
             long chargedNanoUsd,
@@ -54,7 +78,24 @@ public record Totals(
 
     public Totals withRestore(BigInteger nanoUsd) {
         return new Totals(
-                chargedNanoUsd, aboveBidNanoUsd, afterLossNanoUsd, afterWindowNanoUsd, nanoUsd, wins, lateWins);
+                chargedNanoUsd, aboveBidNanoUsd, afterLossNanoUsd, afterWindowNanoUsd, nanoUsd, wins, lateWins, events);
+    }
+
+    public Totals with(Events others) {
+        return new Totals(
+                chargedNanoUsd,
+                aboveBidNanoUsd,
+                afterLossNanoUsd,
+                afterWindowNanoUsd,
+                restoreNanoUsd,
+                wins,
+                lateWins,
+                others);
+    }
+
+    /** Whether it has clicks or conversions, and nothing of any win. */
+    public boolean hasOnlyEvents() {
+        return !events.isNone() && with(Events.NONE).equals(NONE);
     }
 
     public Totals plus(Totals other) {
@@ -65,7 +106,8 @@ public record Totals(
                 afterWindowNanoUsd.add(other.afterWindowNanoUsd),
                 restoreNanoUsd.add(other.restoreNanoUsd),
                 wins + other.wins,
-                lateWins + other.lateWins);
+                lateWins + other.lateWins,
+                events.plus(other.events));
     }
 
     public boolean includes(Totals part) {
@@ -85,7 +127,8 @@ public record Totals(
                 afterWindowNanoUsd.subtract(other.afterWindowNanoUsd),
                 restoreNanoUsd.subtract(other.restoreNanoUsd),
                 wins - other.wins,
-                lateWins - other.lateWins);
+                lateWins - other.lateWins,
+                events.minus(other.events));
     }
 
     /** Its write-offs alone, without those that a correction takes back. */
@@ -104,13 +147,15 @@ public record Totals(
         out.records(totalsByExchange.entrySet(), (item, entry) -> {
             entry.getValue().write(item.text(entry.getKey()));
             entry.getValue().writeRestore(item);
+            item.tagged(EVENTS, entry.getValue().events);
         });
     }
 
     public static SortedMap<String, Totals> readByExchange(WireReader in) {
         SortedMap<String, Totals> totalsByExchange = new TreeMap<>();
         for (int left = in.index(); left > 0; left--) {
-            in.recordInto(item -> totalsByExchange.put(item.text(), read(item).readRestore(item)));
+            in.recordInto(item -> totalsByExchange.put(
+                    item.text(), read(item).readRestore(item).with(item.tagged(EVENTS))));
         }
         return totalsByExchange;
     }

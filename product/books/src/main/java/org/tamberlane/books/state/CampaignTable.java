@@ -163,7 +163,7 @@ final class CampaignTable {
         for (Day day : book.recentDays()) {
             // What a dead holder had does not count as used, but it lapses.
             boolean mayHaveBid = day.usedNanoUsd() != 0 || (awaitsUnknownBids && day.lapsedNanoUsd() != 0);
-            if ((mayHaveBid || day.hasBills()) && !day.isFinal(timeline.oldestStampMillis())) {
+            if ((mayHaveBid || day.hasWins()) && !day.isFinal(timeline.oldestStampMillis())) {
                 return Optional.of("it bid on " + day.date() + ", which is not final yet");
             }
             if (day.heldNanoUsd() != 0) {

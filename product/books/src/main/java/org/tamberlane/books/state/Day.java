@@ -301,6 +301,11 @@ public final class Day {
     }
 
     /** Whether any win counts on it. */
+    boolean hasWins() {
+        return !totals.toMap().values().stream().allMatch(Totals::hasOnlyEvents) || !refused.equals(Refused.NONE);
+    }
+
+    /** Whether any win, click or conversion counts on it. */
     boolean hasBills() {
         return totals.size() > 0 || !refused.equals(Refused.NONE);
     }

@@ -27,6 +27,7 @@ final class Outcomes {
     final LossTrust trust;
     final PastHorizons horizons = new PastHorizons();
     final WinTotals totals;
+    final CountedEvents events;
     final RefusedNotices refused;
     final RestoreWriteOffs restoreWriteOffs;
     private final Corrections corrections;
@@ -49,6 +50,7 @@ final class Outcomes {
         this.claimants = claimants;
         finalDays = new FinalDays(timeline, history);
         totals = new WinTotals(timeline);
+        events = new CountedEvents(timeline, campaigns, totals);
         refused = new RefusedNotices(timeline, known, totals);
         corrections = new Corrections(timeline, known, lost, charges, finalDays, totals);
         restoreWriteOffs = new RestoreWriteOffs(timeline, history, campaigns, known, totals);
@@ -67,7 +69,7 @@ final class Outcomes {
     }
 
     boolean isMereRepeat(NoticeFields notice) {
-        return notice.kind() != Notice.Kind.FINAL_LOSS
+        return notice.isWin()
                 && notice.stampMillis() >= timeline.oldestStampMillis()
                 && (winsLast() ? isSettled(notice) : unarchived.isMereRepeat(notice));
     }
@@ -82,6 +84,9 @@ final class Outcomes {
 
     /** Records a notice. It has a finding if it needs one. */
     Receipt record(NoticeFields notice, @Nullable Finding finding, WinSink winLog) {
+        if (notice.isEvent()) {
+            return events.record(notice, winLog);
+        }
         timeline.restoreWait.learnWindowOf(notice, campaigns);
         boolean isOurs = timeline.epochs.shareCampaignOf(notice);
         if (notice.isLoss()) {
@@ -185,6 +190,7 @@ final class Outcomes {
 
     /** Forgets the losses that are past the horizon and all claims, and moves out the wins that are past the horizon. */
     void forgetOld() {
+        events.forgetOld();
         recent.forgetBefore(timeline.oldestStampMillis());
         if (winsLast()) {
             horizons.note(timeline.settings(), timeline.bidStampMillis());

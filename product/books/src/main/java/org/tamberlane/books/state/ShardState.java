@@ -327,6 +327,10 @@ public final class ShardState {
         return outcomes.totals.rows;
     }
 
+    public CountedEvents events() {
+        return outcomes.events;
+    }
+
     public List<Refusals> refusals() {
         return outcomes.refused.all();
     }

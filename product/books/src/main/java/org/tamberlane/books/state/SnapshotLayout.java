@@ -22,8 +22,9 @@ import org.tamberlane.escrow.wire.WireWriter;
 /** The order in which a snapshot holds the parts of a shard's state: a header, and then the pages. */
 public final class SnapshotLayout {
     /** The parts that snapshots have gained since format 8, by their tags. A new one takes the next number. */
-    private static final SortedMap<Integer, Function<ShardState, SnapshotPart>> TAGGED_PARTS = new TreeMap<>(
-            Map.<Integer, Function<ShardState, SnapshotPart>>ofEntries(Map.entry(1, state -> state.recentFiles)));
+    private static final SortedMap<Integer, Function<ShardState, SnapshotPart>> TAGGED_PARTS =
+            new TreeMap<>(Map.<Integer, Function<ShardState, SnapshotPart>>ofEntries(
+                    Map.entry(1, state -> state.recentFiles), Map.entry(2, state -> state.outcomes.events)));
 
     private SnapshotLayout() {}
 

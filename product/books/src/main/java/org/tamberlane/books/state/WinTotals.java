@@ -49,6 +49,15 @@ final class WinTotals {
         winLog.add(book.id, notAhead(notice), win, timeline.ledgerMillis());
     }
 
+    /** Counts a click or a conversion on its campaign's present day. */
+    void logEvent(NoticeFields event, CampaignBook book, WinSink winLog) {
+        book.beforeChange();
+        Day day = book.today();
+        WinRow row = WinRow.ofEvent(book.id, event.notice().in(TakenBy.NONE), day.epochDay(), timeline.ledgerMillis());
+        count(countedUnder(event, day), row.totals(), book, day);
+        winLog.add(row);
+    }
+
     /** A capped win from a bidder whose clock has just leapt would count for too long, and would outlast its user's erasure. */
     private NoticeFields notAhead(NoticeFields notice) {
         long bidMillis = notice.bidTimeMillis();

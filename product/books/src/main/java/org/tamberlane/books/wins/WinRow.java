@@ -4,6 +4,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.report.Events;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.campaign.Rates;
 import org.tamberlane.escrow.message.Bid;
@@ -11,7 +12,7 @@ import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 
 /**
- * One line of the win log: a win, or a correction of one, whose amounts are differences. The rows of a campaign and day
+ * One line of the win log: a win, an event, or a correction of a win, whose amounts are differences. The rows of a campaign and day
  * sum exactly to its spend.
  *
  * @param campaign the campaign's id
@@ -48,6 +49,21 @@ public record WinRow(
                 RecordedWin.of(new NoticeFields().set(notice), notice.bid().day(), chargedNanoUsd, timing),
                 null,
                 0);
+    }
+
+    /** A click or a conversion, which is listed among the wins, on the day of its arrival and at no cost. */
+    public static WinRow ofEvent(String campaign, Notice event, int day, long ledgerMillis) {
+        return new WinRow(
+                campaign, event, new RecordedWin(day, 0, 0, 0, Timing.IN_WINDOW, Notice.Kind.WIN), null, ledgerMillis);
+    }
+
+    public boolean isEvent() {
+        return notice.kind().isEvent();
+    }
+
+    /** By which reports date it: a win's bid, or an event's arrival. */
+    public long timeMillis() {
+        return isEvent() ? notice.timeMillis() : bid().timeMillis();
     }
 
     public Bid bid() {
@@ -131,6 +147,9 @@ public record WinRow(
 
     /** What this row adds to its day. */
     public Totals totals() {
+        if (isEvent()) {
+            return Totals.NONE.with(Events.of(notice));
+        }
         return corrected == null ? recorded.totals() : recorded.totals().minus(corrected.totals());
     }
 }

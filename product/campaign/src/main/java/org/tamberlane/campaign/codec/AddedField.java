@@ -22,6 +22,9 @@ enum AddedField {
     PREVIEW_URL(45, 7),
     SEATS(46, 7),
     FULL_CRID(47, 7),
+    CLICK_DOMAINS(48, 9),
+    // It follows from the creative's texts, and only keeps them from bidders that would not fill their macros.
+    NEWER_MACROS(49, 9),
     USERS(60, 7),
     // No write sets this one, so none need be searched for it. The books add it for bidders, from format 9 on.
     CAP_GROWTH(61, 7);

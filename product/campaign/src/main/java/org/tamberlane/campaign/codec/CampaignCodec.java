@@ -77,7 +77,14 @@ public final class CampaignCodec {
         }
         byte[] bytes = encode(campaign);
         var in = new ByteSource(bytes);
-        getCampaign(in, bytes);
+        try {
+            getCampaign(in, bytes);
+        } catch (IllegalArgumentException unreadable) {
+            // Builds of formats 7 and 8 stored an offer unread, so their entries must replay as they did.
+            if (format < AddedField.USERS.format) {
+                throw unreadable;
+            }
+        }
         return format >= in.leastFormat();
     }
 

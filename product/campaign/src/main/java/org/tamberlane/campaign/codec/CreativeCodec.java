@@ -13,6 +13,7 @@ import org.tamberlane.campaign.Creative.Native;
 import org.tamberlane.campaign.Creative.Size;
 import org.tamberlane.campaign.Creative.Title;
 import org.tamberlane.campaign.Creative.Video;
+import org.tamberlane.campaign.Macro;
 import org.tamberlane.campaign.Serving;
 
 /** The creatives within {@link CampaignCodec}'s format. */
@@ -39,10 +40,13 @@ final class CreativeCodec {
         out.putOptional(creative.language(), ByteSink::putText);
         out.putOptional(creative.appBundle(), ByteSink::putText);
         putServing(out, creative.serving());
+        boolean hasNewerMacros = Macro.needsFormat9(creative.serving().clickUrl())
+                || creative.servedTexts().stream().anyMatch(Macro::needsFormat9);
+        out.putAdded(AddedField.NEWER_MACROS, hasNewerMacros, false, ByteSink::putFlag);
     }
 
     static Creative get(ByteSource in) {
-        return new Creative(
+        var creative = new Creative(
                 in.getText(),
                 getFormat(in),
                 in.getText(),
@@ -53,6 +57,8 @@ final class CreativeCodec {
                 in.getOptional(ByteSource::getText),
                 in.getOptional(ByteSource::getText),
                 getServing(in));
+        var _ = in.getAdded(AddedField.NEWER_MACROS, false, ByteSource::getFlag);
+        return creative;
     }
 
     private static void putServing(ByteSink out, Serving serving) {
@@ -71,6 +77,7 @@ final class CreativeCodec {
         out.putAdded(AddedField.CLICK_URL, serving.clickUrl(), "", ByteSink::putText);
         out.putAdded(AddedField.PREVIEW_URL, serving.previewUrl(), "", ByteSink::putText);
         out.putAdded(AddedField.FULL_CRID, serving.fullCrid(), false, ByteSink::putFlag);
+        out.putAdded(AddedField.CLICK_DOMAINS, serving.clickDomains(), List.<String>of(), ByteSink::putTexts);
     }
 
     private static Serving getServing(ByteSource in) {
@@ -84,7 +91,8 @@ final class CreativeCodec {
                 in.getAdded(AddedField.VAST_URL, "", ByteSource::getText),
                 in.getAdded(AddedField.CLICK_URL, "", ByteSource::getText),
                 in.getAdded(AddedField.PREVIEW_URL, "", ByteSource::getText),
-                in.getAdded(AddedField.FULL_CRID, false, ByteSource::getFlag));
+                in.getAdded(AddedField.FULL_CRID, false, ByteSource::getFlag),
+                in.getAdded(AddedField.CLICK_DOMAINS, List.of(), ByteSource::getTexts));
     }
 
     private static void putRegistration(ByteSink out, Serving.Registration registration) {

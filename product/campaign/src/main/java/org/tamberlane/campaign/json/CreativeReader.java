@@ -15,6 +15,7 @@ import org.tamberlane.campaign.Creative.Native;
 import org.tamberlane.campaign.Creative.Size;
 import org.tamberlane.campaign.Creative.Title;
 import org.tamberlane.campaign.Creative.Video;
+import org.tamberlane.campaign.Macro;
 import org.tamberlane.campaign.meaning.Protocols;
 
 /** Reads and validates one creative. */
@@ -30,6 +31,9 @@ final class CreativeReader {
     private static final Pattern MIME = Pattern.compile("[\\w.+-]{1,100}/[\\w.+-]{1,100}");
     private static final Pattern URL = Pattern.compile("(?i)https?://[\\p{L}\\p{N}!-~]{1,4000}");
     private static final Pattern SECURE_URL = Pattern.compile("(?i)https://[\\p{L}\\p{N}!-~]{1,4000}");
+
+    private static final Pattern CLICK_LINK = Pattern.compile(
+            Pattern.quote(Creative.CLICK_MACRO) + "|" + Pattern.quote(Macro.CLICK_PREFIX.text()) + "[!-~]{0,4000}");
 
     private enum Type {
         BANNER,
@@ -49,7 +53,7 @@ final class CreativeReader {
     static Creative read(Fields fields) {
         String id = fields.required("id").id();
         Type type = fields.required("type").oneOf(Type.values());
-        String domain = fields.required("domain").matching(DOMAIN, "a domain such as acme.example");
+        String domain = domain(fields.required("domain"));
         boolean secure = fields.optional("secure", true, Value::flag);
         String vastUrl = type == Type.VIDEO || type == Type.AUDIO
                 ? fields.optional("vast_url", "", value -> url(value, secure))
@@ -71,6 +75,10 @@ final class CreativeReader {
                 fields.optional("language", CreativeReader::language),
                 fields.optional("app_bundle", Value::line),
                 ServingJson.read(fields, vastUrl));
+    }
+
+    static String domain(Value value) {
+        return value.matching(DOMAIN, "a domain such as acme.example");
     }
 
     private static Banner banner(Fields fields) {
@@ -152,7 +160,8 @@ final class CreativeReader {
     }
 
     private static String link(Value value) {
-        return Creative.CLICK_MACRO.equals(value.node().textValue()) ? Creative.CLICK_MACRO : url(value, false);
+        String text = value.node().asText("");
+        return CLICK_LINK.matcher(text).matches() ? text : url(value, false);
     }
 
     private static String tracker(Value value, boolean secure) {

@@ -8,10 +8,12 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.tamberlane.campaign.ClickDomains;
 import org.tamberlane.campaign.Serving;
 import org.tamberlane.campaign.Serving.Approval;
 import org.tamberlane.campaign.Serving.Disclosure;
 import org.tamberlane.campaign.Serving.Registration;
+import org.tamberlane.campaign.meaning.RegisteredDomains;
 
 /** Reads and writes the fields of a creative's {@link Serving}. */
 public final class ServingJson {
@@ -35,7 +37,8 @@ public final class ServingJson {
                 vastUrl,
                 fields.optional("click_url", "", ServingJson::address),
                 fields.optional("preview_url", "", ServingJson::address),
-                fields.optional("full_crid", false, Value::flag));
+                fields.optional("full_crid", false, Value::flag),
+                fields.list("click_domains", ClickDomains.MOST, ServingJson::clickDomain));
     }
 
     static void write(Serving serving, ObjectNode json) {
@@ -43,6 +46,9 @@ public final class ServingJson {
             json.put("vast_url", serving.vastUrl()).remove("markup");
         }
         putStated(json, "click_url", serving.clickUrl());
+        if (!serving.clickDomains().isEmpty()) {
+            serving.clickDomains().forEach(json.putArray("click_domains")::add);
+        }
         putStated(json, "preview_url", serving.previewUrl());
         if (serving.fullCrid()) {
             json.put("full_crid", true);
@@ -118,6 +124,15 @@ public final class ServingJson {
     private static String address(Value value) {
         return value.matching(
                 ADDRESS, "an http or https URL of up to 1,000 ASCII characters, with any others percent-encoded");
+    }
+
+    private static String clickDomain(Value value) {
+        String domain = CreativeReader.domain(value);
+        String ascii = ClickDomains.ascii(domain);
+        if (ascii.isEmpty() || RegisteredDomains.isSuffix(ascii)) {
+            throw value.mustBe("a domain that has one owner, such as acme.example");
+        }
+        return domain;
     }
 
     private static void putStated(ObjectNode json, String name, String text) {

@@ -7,9 +7,11 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Creative;
+import org.tamberlane.campaign.Macro;
 import org.tamberlane.campaign.Pricing;
 import org.tamberlane.campaign.Segment;
 import org.tamberlane.campaign.Serving;
@@ -17,12 +19,18 @@ import org.tamberlane.campaign.Targeting;
 
 /** Finds the {@link Flaw}s of a campaign. */
 public final class Flaws {
+    private static final String UNKNOWN_MACRO = Stream.of(Macro.values())
+            .filter(Macro::isOurs)
+            .map(Macro::text)
+            .collect(Collectors.joining(", ", "has a misspelt or encoded macro; ours are ", ""));
+
     private final List<Flaw> found = new ArrayList<>();
 
     /** Of the creative that is being checked. */
     private Serving serving = Serving.USUAL;
 
     private boolean usesClickMacro;
+    private boolean usesClickPrefix;
 
     private Flaws() {}
 
@@ -72,6 +80,7 @@ public final class Flaws {
     private void checkCreative(String path, Creative creative) {
         serving = creative.serving();
         usesClickMacro = false;
+        usesClickPrefix = false;
         checkServing(path);
         add(
                 path + "domain",
@@ -103,7 +112,14 @@ public final class Flaws {
             warn(
                     path + "click_url",
                     serving.clickUrl(),
-                    "is not used, as the ad has no " + Creative.CLICK_MACRO + ", so no click leads there or is logged");
+                    "is not used, as the ad has no " + Creative.CLICK_MACRO + " or " + Macro.CLICK_PREFIX.text()
+                            + ", so no click leads there");
+        }
+        if (!serving.clickDomains().isEmpty() && !usesClickPrefix) {
+            warn(
+                    path + "click_domains",
+                    String.join(", ", serving.clickDomains()),
+                    "is not used, as the ad has no " + Macro.CLICK_PREFIX.text());
         }
         if (creative.secure()) {
             HttpLoads.first(creative)
@@ -116,10 +132,12 @@ public final class Flaws {
 
     private void checkServing(String path) {
         String page = serving.clickUrl();
-        String unfilled = ", which nobody can fill, since the page is signed into the click's address";
-        if (Macros.hasAny(page)) {
+        String rest = Macro.without(page, Macro::isId);
+        String unfilled =
+                ", which nobody can fill: only " + Macro.BID_ID.text() + " and " + Macro.CLICK_ID.text() + " work here";
+        if (Macros.hasAny(rest)) {
             add(path + "click_url", page, "has a macro" + unfilled);
-        } else if (Macros.seemsToHaveAny(page)) {
+        } else if (Macros.seemsToHaveAny(rest)) {
             warn(path + "click_url", page, "seems to have a macro" + unfilled);
         }
         checkUnfilled(path + "preview_url", serving.previewUrl());
@@ -287,23 +305,26 @@ public final class Flaws {
                     text.contains(Creative.BILLING_MACRO)
                             ? "has the billing macro, which belongs in impression_trackers"
                             : Damage.ofText(text));
-            checkUnfilled(path + "assets[" + i + "].text", text.replace(Creative.BILLING_MACRO, ""));
+            checkUnfilled(path + "assets[" + i + "].text", Macro.without(text, macro -> !macro.isClick()));
         }
     }
 
     private void checkMarkup(String field, String markup) {
-        usesClickMacro |= markup.contains(Creative.CLICK_MACRO);
-        checkConsent(field, markup);
-        if (serving.clickUrl().isEmpty() && markup.contains(Creative.CLICK_MACRO)) {
-            add(field, markup, "has " + Creative.CLICK_MACRO + ", so the creative needs a click_url");
+        for (Macro click : List.of(Macro.CLICK_URL, Macro.CLICK_PREFIX)) {
+            if (markup.contains(click.text())) {
+                usesClickMacro = true;
+                usesClickPrefix |= click == Macro.CLICK_PREFIX;
+                add(
+                        field,
+                        markup,
+                        serving.clickUrl().isEmpty()
+                                ? "has " + click.text() + ", so the creative needs a click_url"
+                                : null);
+            }
         }
-        add(
-                field,
-                markup,
-                Macros.hasOurs(markup.replace(Creative.BILLING_MACRO, "").replace(Creative.CLICK_MACRO, ""))
-                        ? "has a misspelt or encoded " + Creative.BILLING_MACRO
-                                + (serving.clickUrl().isEmpty() ? "" : " or " + Creative.CLICK_MACRO)
-                        : Damage.ofText(markup));
+        String rest = Macro.without(markup, _ -> true);
+        checkConsent(field, rest);
+        add(field, markup, Macros.hasOurs(rest) ? UNKNOWN_MACRO : Damage.ofText(markup));
     }
 
     private void checkList(String path, String list, List<String> entries, Function<String, Reading> reader) {

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 public final class Macros {
     /** Our name in capitals before an underscore, anything like it in a macro's brackets, or a billing URL there under any other name. */
     private static final Pattern MISSPELT_MACRO = Pattern.compile(
-            "TAMBERLANE_|(?:[{\\[]|%7[Bb]|%%)\\s{0,9}+(?i:t[ambe]{2}[amberlni]{5,9}[_ -]\\w{0,12}[_ -]?(?:url|bil)|(?:t\\w{0,12}_)?billing_url\\s{0,9}+(?:}|%7D))");
+            "TAMBERLANE_|(?i:\\$\\{tamberlane_)|(?:[{\\[]|%7[Bb]|%%)\\s{0,9}+(?i:t[ambe]{2}[amberlni]{5,9}[_ -]\\w{0,12}[_ -]?(?:url|bil)|(?:t\\w{0,12}_)?billing_url\\s{0,9}+(?:}|%7D))");
 
     /** Our name as a parameter's plain value, as in {@code utm_source=TAMBERLANE_DSP}. */
     private static final Pattern SOURCE_TAG = Pattern.compile("=TAMBERLANE_(?!\\w*URL)");

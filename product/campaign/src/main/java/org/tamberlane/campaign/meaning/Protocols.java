@@ -11,6 +11,9 @@ public final class Protocols {
     /** For a version of VAST that OpenRTB has no code for, and so no player lists. */
     public static final int UNKNOWN = 0;
 
+    /** Follows the place of a {@link #wrapper}'s creatives. */
+    public static final String WRAPPER_END = "</Creatives></Wrapper></Ad></VAST>";
+
     private static final List<String> VERSIONS = List.of("1.0", "2.0", "3.0", "4.0", "4.1", "4.2", "4.3");
 
     // OpenRTB's codes for those versions.
@@ -48,10 +51,9 @@ public final class Protocols {
         int version = Math.max(INLINE.indexOf(protocol), WRAPPED.indexOf(protocol));
         return version < 1
                 ? Optional.empty()
-                : Optional.of(
-                        "<VAST version=\"" + VERSIONS.get(version)
-                                + "\"><Ad id=\"1\"><Wrapper><AdSystem>Tamberlane</AdSystem>"
-                                + "<VASTAdTagURI><![CDATA[" + url.replace(">", "%3E") + "]]></VASTAdTagURI>"
-                                + "<Impression><![CDATA[about:blank]]></Impression><Creatives></Creatives></Wrapper></Ad></VAST>");
+                : Optional.of("<VAST version=\"" + VERSIONS.get(version)
+                        + "\"><Ad id=\"1\"><Wrapper><AdSystem>Tamberlane</AdSystem>"
+                        + "<VASTAdTagURI><![CDATA[" + url.replace(">", "%3E") + "]]></VASTAdTagURI>"
+                        + "<Impression><![CDATA[about:blank]]></Impression><Creatives>" + WRAPPER_END);
     }
 }

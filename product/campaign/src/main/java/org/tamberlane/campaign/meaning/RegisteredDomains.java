@@ -19,7 +19,8 @@ public final class RegisteredDomains {
         return host.substring(host.indexOf('.') + 1);
     }
 
-    private static boolean isSuffix(String host) {
+    /** Whether anyone can register a name under it, as under co.uk. */
+    public static boolean isSuffix(String host) {
         return InternetDomainName.isValid(host) && InternetDomainName.from(host).isPublicSuffix();
     }
 }

@@ -62,14 +62,22 @@ public record Notice(
         UNPRICED_WIN,
         FINAL_LOSS,
         /** A win with a readable price, but not the multiplier that its bid asked for. It costs the number reserved. Up to 0.3.0-beta.3, a zero in a second-price auction with no floor was one too. */
-        WIN_WITHOUT_MULTIPLIER;
+        WIN_WITHOUT_MULTIPLIER,
+        /** This and the next are made by a {@link ShownBid}, from {@link Format#EVENTS} on. */
+        CLICK,
+        /** Its cost is its value, which is no money of ours. */
+        CONVERSION;
+
+        public boolean isEvent() {
+            return this == CLICK || this == CONVERSION;
+        }
 
         /** Whether a notice of this kind says more of a win's cost than one of the other, and so corrects it. */
         public boolean corrects(Kind earlier) {
             return switch (this) {
                 case WIN -> earlier != WIN;
                 case WIN_WITHOUT_MULTIPLIER -> earlier == UNPRICED_WIN;
-                case UNPRICED_WIN, FINAL_LOSS -> false;
+                case UNPRICED_WIN, FINAL_LOSS, CLICK, CONVERSION -> false;
             };
         }
     }

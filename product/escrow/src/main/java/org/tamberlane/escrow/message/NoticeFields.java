@@ -284,6 +284,9 @@ public class NoticeFields {
 
     /** The oldest format whose readers drop none of it. */
     public final int leastFormat() {
+        if (isEvent()) {
+            return Format.EVENTS;
+        }
         if ((numbers[STATED_CPM] | numbers[STATED_RATE]) != 0) {
             return Format.STATED_PRICES;
         }
@@ -306,6 +309,16 @@ public class NoticeFields {
 
     public final boolean isLoss() {
         return numbers[KIND] == Notice.Kind.FINAL_LOSS.ordinal();
+    }
+
+    /** Whether it is a click or a conversion. */
+    public final boolean isEvent() {
+        return numbers[KIND] >= Notice.Kind.CLICK.ordinal();
+    }
+
+    /** All other notices go behind these, and may be shed. */
+    public final boolean isWin() {
+        return !isLoss() && !isEvent();
     }
 
     public final int shard() {

@@ -62,11 +62,11 @@ public final class PackedNotices extends AbstractList<Notice> {
                 forwarded = notice.isForwarded();
                 takenStampMillis = notice.takenStampMillis();
             }
-            losses += notice.isLoss() ? 1 : 0;
+            losses += notice.isWin() ? 0 : 1;
             int text = notice.textBytes();
             textBytes += text;
             leastFormat = Math.max(leastFormat, notice.leastFormat());
-            textsFit &= text <= MessageLimits.mostTextBytes(notice.isLoss())
+            textsFit &= text <= MessageLimits.mostTextBytes(!notice.isWin())
                     && notice.exchangeText().hasAtMost(MessageLimits.LONGEST_NAME);
             oldestStampMillis = Math.min(oldestStampMillis, notice.stampMillis());
         }
@@ -189,6 +189,7 @@ public final class PackedNotices extends AbstractList<Notice> {
                 .toList());
     }
 
+    /** Clicks and conversions count among them, since they share their lane. */
     public int losses() {
         return summary.losses;
     }

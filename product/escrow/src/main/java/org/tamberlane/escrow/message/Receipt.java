@@ -12,5 +12,7 @@ public enum Receipt {
     /** Not on record yet, since other shards must first allow for it in a group's budget. Send it again. */
     DEFERRED,
     /** Past the horizon, and not on record. No books would take it. */
-    GONE
+    GONE,
+    /** A click or a conversion that the books have no room to tell from its repeats. It may be sent again later. */
+    FULL
 }

@@ -72,6 +72,7 @@ public final class NoticeCommitter {
     private final Intake newWins;
     private final Intake newSurplus;
     private final Intake newLosses;
+    private final EventPlaces eventPlaces = new EventPlaces();
     private final AwaitedNotices wins;
     private final AwaitedNotices losses;
     private final PendingWins pending;
@@ -122,17 +123,27 @@ public final class NoticeCommitter {
      * @param isSurplus the notice is likely a repeat. In a flood such a win is spooled at once, and so delays no other
      */
     public void submit(NoticeFields notice, boolean isSurplus, Sender sender, int ticket) {
-        if (!notice.isLoss()) {
+        if (notice.isWin()) {
             inMemory.incrementAndGet();
             synchronized (recent) {
                 (isSurplus && isFlooded() ? newSurplus : newWins).add(notice, sender, ticket);
                 recent.add(notice);
             }
-        } else if (inMemory.get() < SHED_LOSSES_AT) {
-            inMemory.incrementAndGet();
-            newLosses.add(notice, sender, ticket);
         } else {
+            submitBehindWins(notice, sender, ticket);
+        }
+    }
+
+    /** A loss, a click or a conversion is never spooled. If it is shed or has no receipt in time, its sender is told so. */
+    private void submitBehindWins(NoticeFields notice, Sender sender, int ticket) {
+        Sender admitted = inMemory.get() >= SHED_LOSSES_AT
+                ? null
+                : notice.isLoss() ? sender : eventPlaces.take(notice.kind(), sender);
+        if (admitted == null) {
             sender.answer(ticket, NoticeOutcome.UNSAVED);
+        } else {
+            inMemory.incrementAndGet();
+            newLosses.add(notice, admitted, ticket);
         }
     }
 
@@ -148,6 +159,7 @@ public final class NoticeCommitter {
     public void tick(String broker, long stampMillis, LedgerTerms terms, long nowNanos) {
         tickNanos = nowNanos;
         booksTime = terms.time();
+        eventPlaces.follow(terms);
         throttle.sawStamp(stampMillis, nowNanos);
         bidShare = throttle.update(wins.size(), wins.longestWaitNanos(nowNanos), !pending.isEmpty(), nowNanos);
         boolean overdue = wins.hasWaited(ClaimSender.OVERDUE_NANOS, nowNanos) || pending.needsClaims();

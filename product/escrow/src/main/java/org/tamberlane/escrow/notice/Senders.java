@@ -26,6 +26,7 @@ final class Senders {
             switch (receipts.get(i)) {
                 case SAVED -> senders[i].answer(tickets[i], NoticeOutcome.SAVED);
                 case GONE, REFUSED -> senders[i].answer(tickets[i], NoticeOutcome.GONE);
+                case FULL -> senders[i].answer(tickets[i], NoticeOutcome.UNSAVED);
                 case DEFERRED -> add(senders[i], tickets[i]);
             }
         }

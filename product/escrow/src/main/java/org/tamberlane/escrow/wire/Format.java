@@ -306,6 +306,10 @@ public final class Format {
     /** The books number each growth of a cap past the wins that stores kept for it, so that those are fed again. */
     public static final int CAP_GROWTHS = 9;
 
+    // Format 9: clicks and conversions
+    /** A notice may be a click or a conversion, which the books count once and list among the wins. */
+    public static final int EVENTS = 9;
+
     // Format 9: keys
 
     // Format 9: backups

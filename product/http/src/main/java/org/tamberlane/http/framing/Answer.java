@@ -15,6 +15,14 @@ public final class Answer {
 
     private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~]");
 
+    /** No answer depends on a cookie, so any site may read it. */
+    private static final String FOR_ANY_SITE = """
+            Cache-Control: no-store\r
+            Access-Control-Allow-Origin: *\r
+            Access-Control-Expose-Headers: Tamberlane-Error\r
+            Cross-Origin-Resource-Policy: cross-origin\r
+            """;
+
     private final byte[] keepingAlive;
     private final byte[] closing;
 
@@ -45,6 +53,25 @@ public final class Answer {
     /** To a URL of printable ASCII. */
     public static Answer redirect(String url) {
         return new Answer(302, "Found", "Content-Length: 0\r\nCache-Control: no-store\r\nLocation: " + url + "\r\n");
+    }
+
+    /** The same for a page's pixel or script, on any site. It must have no body. */
+    public Answer forBrowsers() {
+        String head = new String(keepingAlive, US_ASCII);
+        int lineEnd = head.indexOf("\r\n");
+        int status = Integer.parseInt(head, "HTTP/1.1 ".length(), "HTTP/1.1 000".length(), 10);
+        return new Answer(
+                status,
+                head.substring("HTTP/1.1 000 ".length(), lineEnd),
+                head.substring(lineEnd + 2, head.length() - 2) + FOR_ANY_SITE);
+    }
+
+    /** Lets a script on any site send a GET or a POST, with any headers. */
+    public static Answer preflight() {
+        return new Answer(
+                204,
+                "No Content",
+                "Access-Control-Allow-Methods: GET, POST\r\nAccess-Control-Allow-Headers: *\r\n" + FOR_ANY_SITE);
     }
 
     /** A 204 of over so many bytes. */

@@ -82,6 +82,11 @@ public final class Request {
         return head.method;
     }
 
+    /** For telling apart those that are {@link Method#OTHER}. */
+    public boolean hasMethod(String name) {
+        return Ascii.equals(bytes, start, targetFrom() - 1, name);
+    }
+
     /** The path and query as sent, still percent-encoded. */
     public String target() {
         return new String(bytes, start + head.targetStart, head.targetEnd - head.targetStart, ISO_8859_1);

@@ -80,8 +80,9 @@ final class Pinning {
             if (key.id() != signing.signWith() && signing.isPinned(key) && signing.wasSigner(key.id())) {
                 Instant due = Instant.now().plus(longestWaitForANotice()).truncatedTo(ChronoUnit.SECONDS);
                 neededUntilById.merge(key.id(), due, (earlier, _) -> earlier.isAfter(due) ? earlier : due);
-                say.accept("Key %d stops signing. If the nodes get these files now, it may be removed after %s."
-                        .formatted(key.id(), neededUntilById.get(key.id())));
+                say.accept(
+                        "Key %d stops signing. If the nodes get these files now, it may be removed after %s. Keep it for 30 days if ads count conversions."
+                                .formatted(key.id(), neededUntilById.get(key.id())));
             }
         }
         neededUntilById.keySet().retainAll(byId.keySet());

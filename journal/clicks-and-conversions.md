@@ -1,0 +1,61 @@
+# Clicks and conversions
+
+**Problem.** In a week's trial as a user, an ad server's tag got no macros, its click got 403, and nothing counted a conversion. So the product could not tell an advertiser what an ad achieved. [The manual](../docs/conversions.md) has what was built.
+
+## What it does under each fault
+
+This was settled before the code, because earlier features each worked alone and broke where they met another.
+
+| Meets | Does | Test |
+|---|---|---|
+| Several shards | An event goes to its bid's shard. Reports sum the shards, and the cursor holds a row of each. | `ConversionsTest`, admin's `EventsTest`, the simulator's `CLICKS` |
+| An order | An order's and an advertiser's lines sum their campaigns' events. No budget, share or round sees them. | admin's `EventsTest` |
+| A limited token | It sees only its own advertisers' events and lines. | admin's `EventsTest` |
+| A leader's death | The bidder and broker repeat the batch. A conversion has 204 within 2.5 s or gets 503, and its repeat counts once. | `ConversionsTest`, `CLICKS` |
+| A cut-off region | Redirects go on. Its clicks are dropped and counted in a metric, and its conversions get 503. | The same |
+| A killed bidder | Nothing that it acknowledged is lost, since 204 follows the commit. Clicks of its last moment may be. | The same |
+| Overload | Events wait behind wins at every step, and each kind has 2,000 places at a bidder. Full books refuse only what is new. | `NoticeCommitterTest`, books' `EventsTest` |
+| Midnight | An event counts on its campaign's present day, which is never final. | books' `EventsTest`, `CLICKS` |
+| A wrong clock | The books' time dates and judges it. They forget only by time that has surely passed, and refuse what they have forgotten, even if the time is taken back. A bid's own time is its bidder's, so a bidder that is over a day behind loses its clicks, unless a store of users corrects it. | books' `EventsTest`, `CLICKS` |
+| A restore | The backup's events and hashes come back together, so all may be sent again. An id of a campaign that the backup lacked gets 410, and never counts for the campaign that takes its number. | books' `EventsTest` |
+| A deleted campaign | Events do not keep it from being deleted, and still count afterwards. | books' `EventsTest` |
+| A rotated key | Every listed key verifies. Without its key an id gets 403. | `ClickIdsTest` |
+| The upgrade | Until format 9, a bidder sends no event and answers conversions with 503, and the books refuse a campaign with a newer macro. Players that call an older bidder's `/played/` get 404. | `NoticeCommitterTest`, `FlawsTest`, books' `EventsTest` |
+
+## Decisions
+
+**The lane of losses, and no spool.** An event is a notice of a new kind, so brokers, the leader and the log needed no change: all that is no win shares the losses' lane, which already yields to wins, reports and claims. The study proposed to spool conversions. But the spool exists to hold money: its sums, claims and overflow rules assume wins, and anyone with a click id could fill it and crowd wins out of the disk. A spooled conversion would still get 503, as a spooled win does. The price is that a pixel which fires while its region is cut off is lost, and the manual says so.
+
+**A lane of their own** would need another window and queue at each of three steps. A bound on places at the bidder gives losses the same protection: events take at most 4,000 of the 20,000 at which losses are shed.
+
+**Rows of the win log, and no second log.** That brings the cursor, retention, repair, backups and restores for nothing. Each reader of the log was checked: only `/v1/wins` had to learn to skip them.
+
+**A digest of the creative.** A click id has 75 bytes, of which the bid's identity, time and signature take 46, and a creative's id may have 64. Three ways to get the name back:
+
+| Where | Costs |
+|---|---|
+| The books keep each campaign's creatives that have won | A look-up for every win, also of ads that count nothing |
+| The books decode the offer for each event | Up to 64 KB a creative under the books' lock, and a replaced creative is lost |
+| The reader looks in the campaign, then in its history (chosen) | Nothing in the books. The history lasts 92 days, against 30 for a conversion and 35 for its row |
+
+With a `win_retention` of over 62 days, an old event of a long-replaced creative can therefore lose its name, and shows null.
+
+**Hashes in pages of ten minutes.** Bitmaps of bid numbers suit wins, which are dense. Clicks are a few in a thousand, for 30 days of leases. A 64-bit hash in a page of 40,000 collides with a chance of 4 in 10^11 a page. A conversion has a second key for its place among its bid's ten. The bound is by arithmetic: 12 million keys at 11 to 22 bytes.
+
+**Ids in `click_url` are filled at the click.** The click's token has all that a click id needs, so the usual set-up costs a bid no second signature.
+
+**Domains travel as digests.** Twenty names would not fit in a token beside a page of 1,000 characters. A fast hash would let anyone find a name of their own with the same digest, and so make an open redirect, so it is 80 bits of SHA-256.
+
+**The wrapper's trackers are added by the bidder.** The stored wrapper is part of the `crid`, so changing it would have sent every such ad back into review. They use another purpose than conversions, since every publisher can read a wrapper.
+
+**The old key is not forced to stay for 30 days.** That would have made the documented rotation fail for fleets that count no conversions. `config keygen` says it.
+
+## Wrong guesses
+
+- Raising the newest format of a campaign's fields made format 8 decode every offer to look for them, which it had never done. An offer that could not be decoded would then have failed an entry that the last release applied. An existing test with a padded offer found it.
+- The page of a bid with an absurd time overflowed, and the snapshot could not be read back. `AbsurdEntryTest` found it as soon as the new kinds existed.
+- A day that had only a conversion counted as one that had bid, so a trickle of them would have put off a deletion for 30 days.
+
+## What stands in the way
+
+`/v1/events` without a cursor, and spend by creative or hour, read the whole win log, as `time_zone` does. At 0.9 TB a day that is of no use. They need the scan to start at a time, and then totals kept outside the books.

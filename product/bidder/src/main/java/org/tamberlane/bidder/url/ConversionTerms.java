@@ -1,0 +1,69 @@
+package org.tamberlane.bidder.url;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.tamberlane.campaign.Crid;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.ShownBid;
+
+/** What an advertiser says of a conversion. */
+public record ConversionTerms(String ref, long valueNanoUsd) {
+    /** Longer than any pixel's. */
+    public static final int MOST_BODY_BYTES = 8_192;
+
+    private static final BigDecimal MOST_DOLLARS = BigDecimal.valueOf(1_000_000_000);
+    private static final Pattern DOLLARS = Pattern.compile("\\d{1,30}(?:\\.\\d{0,30})?|\\.\\d{1,30}");
+
+    /** As JSON or a multipart form would name them. */
+    private static final Pattern QUOTED_NAME = Pattern.compile("\"(?:ref|value)\"");
+
+    /**
+     * From a request's target and its body, which may be a form. Each character stands for one byte.
+     *
+     * @throws IllegalArgumentException with the cause, for the sender
+     */
+    public static ConversionTerms read(String target, String body) {
+        if (QUOTED_NAME.matcher(body).find()) {
+            throw new IllegalArgumentException("ref and value go in the query, or in a URL-encoded form");
+        }
+        int query = target.indexOf('?');
+        if (query < 0 && target.contains("&")) {
+            throw new IllegalArgumentException("the query must start with a question mark");
+        }
+        String all = (query < 0 ? "" : target.substring(query + 1)) + "&" + body.strip();
+        return new ConversionTerms(only("ref", all), nanoUsd(only("value", all).strip()));
+    }
+
+    /** Hashed with the bid's id, so that the ledger holds no order's number, and can't link two bids by one. */
+    public Notice of(ShownBid bid) {
+        byte[] hash = Crid.sha256().digest((bid.id() + " " + ref).getBytes(ISO_8859_1));
+        return bid.conversion(ByteBuffer.wrap(hash).getLong(), valueNanoUsd);
+    }
+
+    private static String only(String name, String query) {
+        List<String> values = Parameters.named(name, query).distinct().toList();
+        if (values.size() > 1) {
+            throw new IllegalArgumentException(name + " is given twice");
+        }
+        return values.isEmpty() ? "" : values.getFirst();
+    }
+
+    /** A script's sum can have any number of decimals, so it is rounded. */
+    private static long nanoUsd(String dollars) {
+        if (dollars.isEmpty()) {
+            return 0;
+        }
+        if (!DOLLARS.matcher(dollars).matches() || new BigDecimal(dollars).compareTo(MOST_DOLLARS) > 0) {
+            throw new IllegalArgumentException("value must be dollars from 0 to " + MOST_DOLLARS + ", such as 19.99");
+        }
+        return new BigDecimal(dollars)
+                .movePointRight(9)
+                .setScale(0, RoundingMode.HALF_EVEN)
+                .longValueExact();
+    }
+}

@@ -1,0 +1,81 @@
+package org.tamberlane.bidder.url;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.campaign.ClickDomains;
+import org.tamberlane.campaign.json.CampaignJson;
+import org.tamberlane.escrow.wire.TextRange;
+
+class BrowserInputTest {
+    private static final byte[] DOMAINS =
+            ClickDomains.digests(CampaignJson.parse("""
+        {"id": "c", "advertiser": "a", "daily_budget": "1", "bid_cpm": "1", "creatives": [{"id": "b", "type": "banner",
+         "sizes": ["1x1"], "markup": "m", "domain": "Acme.example", "click_domains": ["ads.server.example", "bücher.example"]}]}""").offer().creatives().getFirst());
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        https://acme.example                             | https://acme.example
+        HTTP://Shop.ACME.example.:8080/a?b=%26&c=d+e;f   | HTTP://Shop.ACME.example.:8080/a?b=%26&c=d+e;f
+        https%3A%2F%2Facme.example%2F%3Fa%3D%2526%23top  | https://acme.example/?a=%26#top
+        https%253a%252f%252fads.server.example%252f      | https://ads.server.example/
+        https:%2F%2Facme.example                         | https://acme.example
+        https://xn--bcher-kva.example?to=x               | https://xn--bcher-kva.example?to=x
+        https%3A//acme.example/%0D%0ASet-Cookie:%20%C3%A9 | https://acme.example/%0D%0ASet-Cookie:%20%C3%A9
+        https://server.example/                          |
+        https://notacme.example/                         |
+        https://acme.example.evil.example/               |
+        https://acme.example@evil.example/               |
+        https://acme.example:1@evil.example/             |
+        https://evil.example\\.acme.example/             |
+        https://evil.example%2F.acme.example/            |
+        https://evil.example#.acme.example/              |
+        https://evil.example/?https://acme.example       |
+        https:///acme.example                            |
+        //acme.example                                   |
+        javascript://acme.example/%0Aalert(1)            |
+        ""                                               |
+        """)
+    void aClickLeadsOnlyWithinTheCreativesDomains(String appended, @Nullable String destination) {
+        assertThat(Destinations.within(new TextRange().set(DOMAINS, 0, DOMAINS.length), "/click/T?to=" + appended))
+                .isEqualTo(destination);
+        assertThat(Destinations.within(new TextRange(), "/click/T?to=" + appended))
+                .isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        ``                                  | ``                  | ``    | 0
+        ?ref=&value=                        | ``                  | ``    | 0
+        ?ref=a%20b&value=19.99              | ``                  | a b   | 19990000000
+        ?value=.5&amp;ref=a+b&href=x        | ``                  | a b   | 500000000
+        ?value=19.990000000000002           | {}                  | ``    | 19990000000
+        ?ref=a%26value%3D5                  | ``                  | a&value=5 | 0
+        ?cb=1                               | ref=7&value=1000000000 | 7  | 1000000000000000000
+        """)
+    void aConversionIsReadFromTheQueryOrAForm(String query, String body, String ref, long nanoUsd) {
+        assertThat(ConversionTerms.read("/conversion/ID" + query, body)).isEqualTo(new ConversionTerms(ref, nanoUsd));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        ?value=-1                  | ``           | value must be
+        ?value=1,50                | ``           | value must be
+        ?value=NaN                 | ``           | value must be
+        ?value=1e999999999         | ``           | value must be
+        ?value=1000000000.01       | ``           | value must be
+        ?value=5;ref=a             | ``           | value must be
+        ?value=1                   | value=2      | value is given twice
+        ?ref=a&ref=b               | ``           | ref is given twice
+        &value=5                   | ``           | question mark
+        ``                         | {"value": 5} | go in the query
+        """)
+    void anUnclearConversionIsRefusedWithItsCause(String query, String body, String cause) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ConversionTerms.read("/conversion/ID" + query, body))
+                .withMessageContaining(cause);
+    }
+}
