@@ -7,8 +7,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.request.User;
 import org.tamberlane.auction.text.Text;
@@ -22,7 +20,7 @@ import org.tamberlane.profiles.store.StoreReader;
 
 /**
  * One request thread's questions to the store. A request that needs a profile is postponed, the turn's users are asked for
- * together, and each request is handled again when its answer comes or its wait ends. This thread makes no garbage for that.
+ * together, and each request is handled again when its answer comes or its wait ends.
  */
 public final class LookUps implements User.Profiles {
     static final long WAIT_NANOS = 3_000_000;
@@ -30,7 +28,8 @@ public final class LookUps implements User.Profiles {
     /** What a request needs after its wait, for other campaigns to bid in time. */
     private static final long MARGIN_NANOS = 1_000_000;
 
-    private static final int USERS_PER_QUESTION = 256;
+    /** Nothing wakes the thread for an answer on its own line, so it looks this often. */
+    private static final long LOOK_NANOS = 250_000;
 
     /** The spellings of all its ids. A request with more gets no profile. */
     private static final int USERS_PER_REQUEST = 96;
@@ -39,6 +38,7 @@ public final class LookUps implements User.Profiles {
     static final int MOST_QUESTIONS = 256;
 
     private final StoreConnection store;
+    private final OwnLine line = new OwnLine();
     private final ArrayDeque<Question> awaited = new ArrayDeque<>();
 
     /** One can be used again once the store's thread has finished with it. One that it has lost is dropped. */
@@ -62,64 +62,6 @@ public final class LookUps implements User.Profiles {
 
     /** For each of its ids, the hash that wins are filed under. */
     private final LongArrayList filed = new LongArrayList();
-
-    private final class Question implements Runnable, StoreReader.Finds {
-        final long[] users = new long[USERS_PER_QUESTION];
-
-        /** The place of each one's id in its request. */
-        final int[] ids = new int[USERS_PER_QUESTION];
-
-        /** Of the key that each request's ids were hashed under. */
-        final long[] fingerprints = new long[USERS_PER_QUESTION];
-
-        final int[] tickets = new int[USERS_PER_QUESTION];
-
-        /** Where each request's users start, and so where those of the one before end. */
-        final int[] starts = new int[USERS_PER_QUESTION + 1];
-
-        final byte[][] profiles = new byte[USERS_PER_QUESTION][];
-
-        /** Each publishes its profile, so the servers of a cluster that answer in time are of use without the rest. */
-        final AtomicReferenceArray<@Nullable Seal> seals = new AtomicReferenceArray<>(USERS_PER_QUESTION);
-
-        @Nullable
-        StoreReader reader;
-
-        @Nullable
-        Seal lastSeal;
-
-        boolean isLastSealLive;
-        int requests;
-        long dueNanos;
-        volatile boolean finished = true;
-
-        @Override
-        public void run() {
-            try {
-                var _ = Objects.requireNonNull(reader)
-                        .lookUp(users, starts[requests], this)
-                        .whenComplete((_, _) -> finish());
-            } catch (RuntimeException _) {
-                finish(); // The reader is being closed.
-            }
-        }
-
-        private void finish() {
-            finished = true;
-            Optional.ofNullable(worker).ifPresent(Postponed::wake);
-        }
-
-        @Override
-        @SuppressWarnings("ReferenceEquality")
-        public void found(int place, byte[] profile, @Nullable Seal seal) {
-            profiles[place] = profile;
-            if (seal != lastSeal) {
-                lastSeal = seal;
-                isLastSealLive = store.heard(seal, Objects.requireNonNull(reader));
-            }
-            seals.setRelease(place, isLastSealLive ? seal : null);
-        }
-    }
 
     public LookUps(StoreConnection store) {
         this.store = store;
@@ -231,7 +173,7 @@ public final class LookUps implements User.Profiles {
                 Objects.requireNonNull(hasher).fingerprint();
         question.tickets[question.requests++] = ticket;
         question.starts[question.requests] = place;
-        if (place + USERS_PER_REQUEST > USERS_PER_QUESTION) {
+        if (place + USERS_PER_REQUEST > Question.MOST_USERS) {
             ask();
         }
         return ticket;
@@ -243,10 +185,12 @@ public final class LookUps implements User.Profiles {
         if (worker != postponed) {
             worker = postponed;
         }
+        long lookedNanos = System.nanoTime();
+        line.takeAnswers();
         ask();
         for (int left = awaited.size(); left > 0; left--) {
             Question first = awaited.element();
-            if (!first.finished && first.dueNanos - System.nanoTime() > 0) {
+            if (!first.finished && first.dueNanos - lookedNanos > 0) {
                 break;
             }
             resumed = awaited.remove();
@@ -257,7 +201,10 @@ public final class LookUps implements User.Profiles {
             used.add(first);
         }
         ask(); // For the requests that were behind those on their connections.
-        return awaited.isEmpty() ? Long.MAX_VALUE : awaited.element().dueNanos - System.nanoTime();
+        if (awaited.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        return Math.min(awaited.element().dueNanos - System.nanoTime(), line.awaitsAnswer() ? LOOK_NANOS : WAIT_NANOS);
     }
 
     private boolean mayAsk() {
@@ -274,7 +221,7 @@ public final class LookUps implements User.Profiles {
             }
         }
         if (open == null && awaited.size() + used.size() < MOST_QUESTIONS) {
-            open = new Question();
+            open = new Question(store, () -> Optional.ofNullable(worker).ifPresent(Postponed::wake));
         }
         return open != null;
     }
@@ -285,16 +232,15 @@ public final class LookUps implements User.Profiles {
             return;
         }
         open = null;
-        question.dueNanos = System.nanoTime() + WAIT_NANOS;
+        long nowNanos = System.nanoTime();
+        question.dueNanos = nowNanos + WAIT_NANOS;
         awaited.add(question);
         StoreReader reader = store.reader();
         if (reader != null) {
             question.reader = reader;
             question.finished = false;
-            try {
-                reader.thread().execute(question);
-            } catch (RejectedExecutionException _) {
-                question.finished = true; // The reader has just been closed.
+            if (!line.ask(question, reader, nowNanos)) {
+                question.handOver();
             }
         }
     }

@@ -168,7 +168,7 @@ public final class StoreConnection {
         return known != null && known.digest == seal.catalogDigest() ? known : null;
     }
 
-    /** On the reader's thread. Returns whether the seal may be believed. */
+    /** Returns whether the seal may be believed. */
     boolean heard(@Nullable Seal seal, StoreReader from) {
         if (seal == null || !renewals.vouchFor(seal.madeNanos(), System.nanoTime())) {
             return false;
@@ -177,7 +177,8 @@ public final class StoreConnection {
         correction.hear(seal.wallMillis(), System.currentTimeMillis(), System.nanoTime());
         if (audiencesUnder(seal) == null && System.nanoTime() - catalogDueNanos >= 0) {
             catalogDueNanos = System.nanoTime() + LOST_NANOS;
-            var _ = from.catalog()
+            var _ = CompletableFuture.completedFuture(from)
+                    .thenComposeAsync(StoreReader::catalog, from.thread())
                     .thenAccept(bytes -> {
                         Lists fetched = Lists.of(Catalog.decode(bytes));
                         if (!fetched.equals(lists)) {

@@ -3,9 +3,11 @@ package org.tamberlane.bidder.user;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -29,6 +32,7 @@ import org.tamberlane.escrow.token.UserHasher;
 import org.tamberlane.http.Postponed;
 import org.tamberlane.http.Responder;
 import org.tamberlane.profiles.feed.Catalog;
+import org.tamberlane.profiles.store.Line;
 import org.tamberlane.profiles.store.Seal;
 import org.tamberlane.profiles.store.StoreReader;
 
@@ -64,6 +68,8 @@ class LookUpsTest implements StoreReader, Postponed {
     private Supplier<Seal> seals = LookUpsTest::sound;
     private boolean frozen;
     private boolean closed;
+    private boolean hasLines;
+    private volatile FakeLine line;
     private CompletableFuture<byte[]> catalog = CompletableFuture.completedFuture(Catalog.EMPTY.encode());
 
     @BeforeEach
@@ -218,6 +224,100 @@ class LookUpsTest implements StoreReader, Postponed {
     void aRequestNearItsDeadlineDoesNotWait() {
         hearRenewal();
         assertThat(status(LookUps.WAIT_NANOS)).isEqualTo(User.Status.UNAVAILABLE);
+    }
+
+    @Test
+    void aBusyThreadAsksOnItsOwnLineUntilThatHasNoSeal() {
+        FakeLine own = getALine();
+        seals = () -> null;
+        askAndWait();
+        assertThat(resumed).containsExactly(User.Status.UNAVAILABLE);
+        assertThat(own.isClosed).isTrue();
+
+        seals = LookUpsTest::sound;
+        questions.clear();
+        askAndWait();
+        assertThat(questions).hasSize(1);
+        assertThat(resumed.getLast()).isEqualTo(User.Status.KNOWN);
+    }
+
+    @Test
+    void theReaderAnswersTheQuestionsOfALineThatFails() {
+        do { // A slow machine may let the wait run out first.
+            getALine().fails = true;
+            askAndWait();
+        } while (questions.isEmpty());
+        assertThat(resumed).containsExactly(User.Status.KNOWN);
+        assertThat(line.isClosed).isTrue();
+    }
+
+    @Test
+    void anAnswerThatLayLongOnALineIsNotRead() throws InterruptedException {
+        FakeLine own = getALine();
+        own.isSilent = true;
+        askAndWait();
+        assertThat(resumed).containsExactly(User.Status.UNAVAILABLE);
+
+        TimeUnit.NANOSECONDS.sleep(2 * OwnLine.PATIENCE_NANOS);
+        own.isSilent = false;
+        int answers = own.answers;
+        lookUps.tend(this);
+        assertThat(own.answers).isEqualTo(answers);
+        assertThat(own.isClosed).isTrue();
+    }
+
+    /** Returns once one has given a profile. */
+    private FakeLine getALine() {
+        hasLines = true;
+        do {
+            resumed.clear();
+            questions.clear();
+            askAndWait();
+        } while (!questions.isEmpty() || resumed.getLast() != User.Status.KNOWN);
+        resumed.clear();
+        return line;
+    }
+
+    private final class FakeLine implements Line {
+        private final ArrayDeque<Integer> counts = new ArrayDeque<>();
+        boolean isSilent;
+        boolean fails;
+        boolean isClosed;
+        int answers;
+
+        @Override
+        public void ask(long[] users, int count) {
+            counts.add(count);
+        }
+
+        @Override
+        public boolean takeAnswer(Finds finds) throws IOException {
+            if (fails) {
+                throw new IOException("planned");
+            }
+            if (!isSilent) {
+                Seal seal = seals.get();
+                IntStream.range(0, counts.remove()).forEach(place -> finds.found(place, new byte[0], seal));
+                answers++;
+            }
+            return !isSilent;
+        }
+
+        @Override
+        public void close() {
+            isClosed = true;
+        }
+    }
+
+    @Override
+    public boolean hasLines() {
+        return hasLines;
+    }
+
+    @Override
+    public Line openLine() {
+        line = new FakeLine();
+        return line;
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.tamberlane.node.link;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
@@ -133,6 +135,13 @@ public final class Links implements AutoCloseable {
     public List<Dialer> dialPair(Address address, String peer, LinkListener listener) {
         var pair = new LinkPair(listener);
         return List.of(dial(address, peer, pair.forControl()), dial(address, peer, pair.forBulk()));
+    }
+
+    /** The TLS of a link to that node, for a caller that works its socket and frames itself. */
+    public SSLEngine engineFor(String peer) {
+        SSLEngine engine = clientTls.newEngine(ByteBufAllocator.DEFAULT);
+        new Addressee(peer).askFor(engine);
+        return engine;
     }
 
     private static @Nullable Addressee addressee(@Nullable String node) {

@@ -95,7 +95,8 @@ public final class OwnStore implements Store, LinkListener {
         while (question.hasRemaining()) {
             answer.bytes(profileOf(question.getLong()));
         }
-        link.send(answer.toBytes(), Lane.CONTROL.orIfLarge(Lane.LARGE_CONTROL, answer.size()), null);
+        // Bulk waits for acknowledgements, which no request has time for.
+        link.send(answer.toBytes(), answer.size() <= Line.MOST_ANSWER_BYTES ? Lane.CONTROL : Lane.LARGE_CONTROL, null);
     }
 
     private byte[] profileOf(long user) {

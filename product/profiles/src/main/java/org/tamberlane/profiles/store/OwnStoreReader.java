@@ -21,12 +21,16 @@ import org.tamberlane.node.tls.NodeCertificate;
 /** Reads an {@link OwnStore}, over a link of its own. */
 public final class OwnStoreReader implements StoreReader, LinkListener {
     private final Links links;
+    private final Address address;
+    private final String node;
     private final Map<Long, CompletableFuture<WireReader>> awaited = new HashMap<>();
     private @Nullable Link link;
     private long questions;
     private long overdueQuestions;
 
     public OwnStoreReader(NodeCertificate certificate, Address address, String node) {
+        this.address = address;
+        this.node = node;
         links = new Links(certificate, Set.of(Role.PROFILES));
         links.dial(address, node, this);
         new Job("store-questions", thread(), PATIENCE.dividedBy(2), () -> {
@@ -43,12 +47,24 @@ public final class OwnStoreReader implements StoreReader, LinkListener {
 
     @Override
     public CompletableFuture<?> lookUp(long[] users, int count, Finds finds) {
-        return ask(users, count).thenAccept(answer -> {
-            Seal seal = Seal.decode(answer.bytes());
-            for (int place = 0; place < count; place++) {
-                finds.found(place, answer.bytes(), seal);
-            }
-        });
+        return ask(users, count).thenAccept(answer -> readProfiles(answer, finds));
+    }
+
+    static void readProfiles(WireReader answer, Finds finds) {
+        Seal seal = Seal.decode(answer.bytes());
+        for (int place = 0; !answer.atEnd(); place++) {
+            finds.found(place, answer.bytes(), seal);
+        }
+    }
+
+    @Override
+    public boolean hasLines() {
+        return true;
+    }
+
+    @Override
+    public Line openLine() throws IOException {
+        return new OwnStoreLine(address, links.engineFor(node));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.tamberlane.profiles.store;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -26,6 +27,16 @@ public interface StoreReader extends AutoCloseable {
     /** A profiles node that is the store shows its certificate instead. */
     default CompletableFuture<Owner> owner() {
         return CompletableFuture.completedFuture(Owner.NOBODY);
+    }
+
+    /** On any thread. */
+    default boolean hasLines() {
+        return false;
+    }
+
+    /** This one blocks, and is for any thread but the reader's own. */
+    default Line openLine() throws IOException {
+        throw new IOException("this store has no lines");
     }
 
     @Override

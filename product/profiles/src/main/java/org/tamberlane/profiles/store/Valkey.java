@@ -20,6 +20,7 @@ import io.lettuce.core.resource.DefaultEventLoopGroupProvider;
 import io.lettuce.core.resource.Delay;
 import io.lettuce.core.resource.Transports;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,10 +74,12 @@ public final class Valkey implements StoreReader {
     private final List<AbstractRedisClient> clients = new ArrayList<>();
     private final List<byte[]> prefixes;
     private final RedisURI firstUri;
+    private final StoreConfig config;
     final RedisClusterAsyncCommands<byte[], byte[]> commands;
 
     /** Blocks until it has connected, and throws if it can't. */
     public Valkey(StoreConfig config) {
+        this.config = config;
         try {
             List<RedisURI> uris = config.addresses().stream()
                     .map(address -> uri(address, config))
@@ -126,6 +129,21 @@ public final class Valkey implements StoreReader {
     @Override
     public CompletableFuture<Owner> owner() {
         return get(0, OWNER).thenApply(Owner::decode);
+    }
+
+    /** A cluster's slots move, which only Lettuce follows. */
+    @Override
+    public boolean hasLines() {
+        return buckets() == 1;
+    }
+
+    @Override
+    public Line openLine() throws IOException {
+        byte[] owner = CompletableFuture.completedFuture(OWNER)
+                .thenComposeAsync(name -> get(0, name), thread)
+                .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        return new ValkeyLine(config, this, owner);
     }
 
     @Override
