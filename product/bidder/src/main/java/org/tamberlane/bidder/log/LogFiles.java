@@ -17,11 +17,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
-import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.http.framing.GzipStream;
 
 /** A folder of gzipped lines within a limit of bytes, for one thread. A file gets its final name once it is whole. */
 final class LogFiles {
@@ -58,7 +57,6 @@ final class LogFiles {
         OutputStream file = out == null ? start() : out;
         try {
             file.write(lines, from, end - from);
-            file.flush();
             if (Files.size(open) >= fileBytes) {
                 finish();
             }
@@ -152,11 +150,6 @@ final class LogFiles {
     }
 
     private static OutputStream compressing(Path file) throws IOException {
-        // Buffered, so that a full disk fails no constructor, which would leave the file open.
-        return new GZIPOutputStream(new BufferedOutputStream(Files.newOutputStream(file)), 1 << 16, true) {
-            {
-                def.setLevel(Deflater.BEST_SPEED);
-            }
-        };
+        return new GzipStream(Files.newOutputStream(file));
     }
 }

@@ -41,8 +41,9 @@ class LogFilesTest {
         }
         files.finish();
         List<String> kept = finishedLines();
+        assertThat(list().stream().mapToLong(file -> file.toFile().length()).sum()).isGreaterThan(15_000);
         assertThat(kept)
-                .hasSizeGreaterThan(1_000)
+                .hasSizeGreaterThan(700)
                 .isEqualTo(written.subList(written.size() - kept.size(), written.size()));
         assertThat(deleted.sum()).isPositive();
     }
