@@ -3,6 +3,7 @@ package org.tamberlane.escrow.token;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Reads a user's id, whether from a request, a list or an erasure, and writes its spellings. Reused by one thread. */
 final class UserId {
@@ -40,18 +41,32 @@ final class UserId {
                     + "(?:%(?:25)?(?:5d|7d|3e|24|25)|[\\]})>$#@%]|__){1,4}+",
             Pattern.CASE_INSENSITIVE);
 
-    private final StringBuilder text = new StringBuilder(UserHasher.MOST_ID_BYTES);
-    private final Matcher placeholder = PLACEHOLDER.matcher(text);
+    // Each sort of byte is counted in some bits of one number, so that reading an id takes no branch on its random
+    // digits.
+    private static final int COUNT_BITS = 12;
+    private static final int HEX_DIGIT = 0;
+    private static final int HYPHEN = COUNT_BITS;
+    private static final int COLON = 2 * COUNT_BITS;
+    private static final int ZERO = 3 * COUNT_BITS;
+    private static final int CAPITAL = 4 * COUNT_BITS;
+    private static final long[] SORTS =
+            IntStream.range(0, 256).mapToLong(UserId::sortsOf).toArray();
+
+    private final byte[] text = new byte[UserHasher.MOST_ID_BYTES];
+    private final StringBuilder chars = new StringBuilder(UserHasher.MOST_ID_BYTES);
+    private final Matcher placeholder = PLACEHOLDER.matcher(chars);
+    private int length;
+    private long sorts;
     private Kind kind = Kind.NOBODY;
 
     /** Spaces and quotes around an id are no part of it. */
-    Kind read(byte[] bytes, int from, int length) {
-        if (length > UserHasher.MOST_ID_BYTES) {
+    Kind read(byte[] bytes, int from, int sentLength) {
+        if (sentLength > UserHasher.MOST_ID_BYTES) {
             kind = Kind.NOBODY;
             return kind;
         }
         int first = from;
-        int last = from + length - 1;
+        int last = from + sentLength - 1;
         while (first <= last) {
             if (isSpace(bytes[first])) {
                 first++;
@@ -64,10 +79,9 @@ final class UserId {
                 break;
             }
         }
-        text.setLength(0);
-        for (int at = first; at <= last; at++) {
-            text.append((char) Byte.toUnsignedInt(bytes[at]));
-        }
+        length = last + 1 - first;
+        System.arraycopy(bytes, first, text, 0, length);
+        sorts = sortsIn(text, 0, length);
         kind = kindOfText();
         return kind;
     }
@@ -79,42 +93,39 @@ final class UserId {
 
     /** Of the id last read. */
     boolean hasCapitals() {
-        for (int i = 0; i < text.length(); i++) {
-            if (lower((byte) text.charAt(i)) != (byte) text.charAt(i)) {
-                return true;
-            }
-        }
-        return false;
+        return count(sorts, CAPITAL) > 0;
     }
 
     /** Of the id last read. Returns the length. */
     int write(Spelling spelling, byte[] into) {
-        int length = 0;
-        for (int i = 0; i < text.length(); i++) {
-            char each = text.charAt(i);
-            if ((spelling == Spelling.BARE || spelling == Spelling.HYPHENATED) && !HexFormat.isHexDigit(each)) {
-                continue;
-            }
-            if (spelling == Spelling.HYPHENATED && (length == 8 || length == 13 || length == 18 || length == 23)) {
-                into[length++] = '-';
-            }
-            into[length++] = switch (spelling) {
-                case AS_SENT -> (byte) each;
-                case UPPER -> (byte) (each >= 'a' && each <= 'z' ? each - 'a' + 'A' : each);
-                case LOWER, BARE, HYPHENATED -> lower((byte) each);
-            };
+        if (spelling == Spelling.BARE || spelling == Spelling.HYPHENATED) {
+            return writeDigits(spelling == Spelling.HYPHENATED, into);
+        }
+        for (int i = 0; i < length; i++) {
+            byte each = text[i];
+            boolean isRaised = spelling == Spelling.UPPER && each >= 'a' && each <= 'z';
+            into[i] = spelling == Spelling.LOWER ? lower(each) : isRaised ? (byte) (each - 'a' + 'A') : each;
         }
         return length;
     }
 
+    private int writeDigits(boolean hyphenated, byte[] into) {
+        int end = 0;
+        for (int i = 0; i < length; i++) {
+            if (hyphenated && (end == 8 || end == 13 || end == 18 || end == 23)) {
+                into[end++] = '-';
+            }
+            into[end] = lower(text[i]);
+            end += (int) (SORTS[text[i] & 0xff] >>> HEX_DIGIT) & 1;
+        }
+        return end;
+    }
+
     /** The spelling that 0.3.0-beta.2 hashed: nothing is trimmed, and only a device's id or a plain UUID is put in lower case. */
     static void writeAsReleased(byte[] bytes, int from, int length, boolean ofDevice, byte[] into) {
-        int hexDigits = 0;
-        int hyphens = 0;
-        for (int at = from; at < from + length; at++) {
-            hexDigits += HexFormat.isHexDigit(bytes[at]) ? 1 : 0;
-            hyphens += bytes[at] == '-' ? 1 : 0;
-        }
+        long sorts = sortsIn(bytes, from, length);
+        int hexDigits = count(sorts, HEX_DIGIT);
+        int hyphens = count(sorts, HYPHEN);
         boolean folds = ofDevice || (hexDigits == UUID_DIGITS && hexDigits + hyphens == length);
         for (int i = 0; i < length; i++) {
             into[i] = folds ? lower(bytes[from + i]) : bytes[from + i];
@@ -122,19 +133,11 @@ final class UserId {
     }
 
     private Kind kindOfText() {
-        int length = text.length();
-        int braces = length >= 2 && text.charAt(0) == '{' && text.charAt(length - 1) == '}' ? 2 : 0;
-        int hexDigits = 0;
-        int hyphens = 0;
-        int colons = 0;
-        int zeros = 0;
-        for (int i = 0; i < length; i++) {
-            char each = text.charAt(i);
-            hexDigits += HexFormat.isHexDigit(each) ? 1 : 0;
-            hyphens += each == '-' ? 1 : 0;
-            colons += each == ':' ? 1 : 0;
-            zeros += each == '0' || each == ' ' ? 1 : 0;
-        }
+        int braces = length >= 2 && text[0] == '{' && text[length - 1] == '}' ? 2 : 0;
+        int hexDigits = count(sorts, HEX_DIGIT);
+        int hyphens = count(sorts, HYPHEN);
+        int colons = count(sorts, COLON);
+        int zeros = count(sorts, ZERO);
         if (zeros + hyphens + colons + braces == length) {
             return Kind.NOBODY;
         }
@@ -144,7 +147,31 @@ final class UserId {
         if (hexDigits >= LEAST_HEX_DIGITS && hexDigits + hyphens + colons == length) {
             return Kind.HEX;
         }
+        chars.setLength(0);
+        for (int i = 0; i < length; i++) {
+            chars.append((char) Byte.toUnsignedInt(text[i]));
+        }
         return placeholder.reset().matches() ? Kind.NOBODY : Kind.TEXT;
+    }
+
+    private static long sortsIn(byte[] bytes, int from, int count) {
+        long sum = 0;
+        for (int at = from; at < from + count; at++) {
+            sum += SORTS[bytes[at] & 0xff];
+        }
+        return sum;
+    }
+
+    private static int count(long sum, int sort) {
+        return (int) (sum >>> sort) & ((1 << COUNT_BITS) - 1);
+    }
+
+    private static long sortsOf(int each) {
+        return (HexFormat.isHexDigit(each) ? 1L << HEX_DIGIT : 0)
+                | (each == '-' ? 1L << HYPHEN : 0)
+                | (each == ':' ? 1L << COLON : 0)
+                | (each == '0' || each == ' ' ? 1L << ZERO : 0)
+                | (each >= 'A' && each <= 'Z' ? 1L << CAPITAL : 0);
     }
 
     private static boolean isSpace(byte each) {
@@ -152,6 +179,6 @@ final class UserId {
     }
 
     private static byte lower(byte each) {
-        return each >= 'A' && each <= 'Z' ? (byte) (each - 'A' + 'a') : each;
+        return (byte) (each + ('a' - 'A') * (SORTS[each & 0xff] >>> CAPITAL));
     }
 }
