@@ -113,8 +113,12 @@ public enum Kind {
         int from = start(entry);
         int to = plainEnd(entry, from);
         boolean plain = isPlain(entry, from, to) && to - from <= MAX_DOMAIN_LENGTH && !entry.hasAt(from, "www.");
-        for (int at = from; plain && at < to; at++) {
-            out.raw(Character.toLowerCase((char) entry.at(at)));
+        if (plain) {
+            byte[] copy =
+                    out.raw(entry.bytes(), entry.offset() + from, to - from).bytes();
+            for (int at = out.length() - (to - from); at < out.length(); at++) {
+                copy[at] = (byte) (copy[at] >= 'A' && copy[at] <= 'Z' ? copy[at] - 'A' + 'a' : copy[at]);
+            }
         }
         return plain;
     }

@@ -3,6 +3,8 @@ package org.tamberlane.bidder.log;
 import static org.tamberlane.escrow.message.Bid.idPrefix;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -12,6 +14,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.tamberlane.auction.Bid;
 import org.tamberlane.auction.json.JsonOutput;
@@ -37,7 +41,12 @@ import org.tamberlane.escrow.message.ShownBid;
 /** Writes one thread's lines of the {@link AuctionLog}. What is not known is left out, and so are test requests. */
 public final class AuctionLines {
     private static final List<String> FORMATS = List.of("banner", "video", "audio", "native");
-    private static final Targeting.DeviceType[] DEVICE_TYPES = Targeting.DeviceType.values();
+    /** Members, by their codes. */
+    private static final Int2ObjectMap<String> DEVICE_TYPES =
+            new Int2ObjectOpenHashMap<>(Stream.of(Targeting.DeviceType.values())
+                    .collect(Collectors.toMap(
+                            Targeting.DeviceType::code, type -> ",\"device_type\":\"" + Json.name(type) + "\"")));
+
     private static final DateTimeFormatter SECOND =
             DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.", Locale.ROOT).withZone(ZoneOffset.UTC);
 
@@ -46,6 +55,7 @@ public final class AuctionLines {
     private final Supplier<Rates> rates;
     private final double bidShare;
     private final double noBidShare;
+    private final String regionMember;
     private final String bidEnd;
     private final String noBidEnd;
 
@@ -57,6 +67,10 @@ public final class AuctionLines {
     private final Map<Enum<?>, String> names = new HashMap<>();
     private long second = -1;
     private String secondText = "";
+    private long stampMillis = -1;
+
+    /** From the end of the event's name to the end of the time. */
+    private final Output.Plain stamp = new Output.Plain();
 
     AuctionLines(AuctionLog log, LineBuffer buffer, Supplier<Rates> rates) {
         this.log = log;
@@ -64,6 +78,7 @@ public final class AuctionLines {
         this.rates = rates;
         bidShare = log.config.bidSample().doubleValue();
         noBidShare = log.config.noBidSample().doubleValue();
+        regionMember = ",\"region\":\"" + log.region + "\"";
         bidEnd = ",\"sample\":" + log.config.bidSample().toPlainString() + "}\n";
         noBidEnd = ",\"sample\":" + log.config.noBidSample().toPlainString() + "}\n";
     }
@@ -200,6 +215,9 @@ public final class AuctionLines {
 
     /** By the bid's id, so that a bid and its loss are both in or both out, at any two bidders. */
     private boolean isSampled() {
+        if (bidShare == 1) {
+            return true;
+        }
         hash.reset();
         hash.update(bidId.bytes(), 0, bidId.length());
         return (HashCommon.murmurHash3(hash.getValue()) >>> 11) * 0x1p-53 < bidShare;
@@ -211,18 +229,27 @@ public final class AuctionLines {
     }
 
     private JsonOutput start(String event, String exchange, long wallMillis, JsonOutput out) {
+        if (wallMillis != stampMillis) {
+            stamp(wallMillis);
+        }
+        out.raw("{\"event\":\"").raw(event).raw(stamp.bytes(), 0, stamp.length());
+        word("exchange", exchange, out);
+        return out.raw(regionMember);
+    }
+
+    private void stamp(long wallMillis) {
+        stampMillis = wallMillis;
         if (wallMillis / 1000 != second) {
             second = wallMillis / 1000;
             secondText = SECOND.format(Instant.ofEpochSecond(second));
         }
-        out.raw("{\"event\":\"").raw(event).raw("\",\"time\":\"").raw(secondText);
-        out.number(wallMillis / 100 % 10)
+        stamp.clear();
+        stamp.raw("\",\"time\":\"")
+                .raw(secondText)
+                .number(wallMillis / 100 % 10)
                 .number(wallMillis / 10 % 10)
                 .number(wallMillis % 10)
                 .raw("Z\"");
-        word("exchange", exchange, out);
-        word("region", log.region, out);
-        return out;
     }
 
     private void writeBidId(JsonOutput out) {
@@ -233,11 +260,7 @@ public final class AuctionLines {
         field("imp_id", out).quoted(imp.id);
         writeProperty(context, out);
         word("country", Countries.threeLetterCode(context.place().country), out);
-        for (Targeting.DeviceType type : DEVICE_TYPES) {
-            if (type.code() == context.deviceType) {
-                word("device_type", names.computeIfAbsent(type, Json::name), out);
-            }
-        }
+        out.raw(DEVICE_TYPES.getOrDefault(context.deviceType, ""));
     }
 
     private void writeProperty(Context context, JsonOutput out) {

@@ -41,7 +41,8 @@ class LogFilesTest {
         }
         files.finish();
         List<String> kept = finishedLines();
-        assertThat(list().stream().mapToLong(file -> file.toFile().length()).sum()).isGreaterThan(15_000);
+        assertThat(list().stream().mapToLong(file -> file.toFile().length()).sum())
+                .isGreaterThan(15_000);
         assertThat(kept)
                 .hasSizeGreaterThan(700)
                 .isEqualTo(written.subList(written.size() - kept.size(), written.size()));
