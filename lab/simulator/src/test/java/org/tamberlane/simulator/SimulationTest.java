@@ -77,6 +77,7 @@ class SimulationTest {
         "PRICES, 10, WINS",
         "MODELS, 10, FAULTS",
         "MANY_DAYS, 3, WINS",
+        "FINAL_DAYS, 30, WINS_CHARGED_ON_A_LATER_LINE",
         "SILENT_EXCHANGE, 4, FAULTS",
         "LATE_BILLS, 30, DEFERRED_WINS_CHARGED",
         "GROUPS, 300, BIDS_NEAR_A_GROUPS_BUDGET"

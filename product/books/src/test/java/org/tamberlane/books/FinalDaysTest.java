@@ -5,7 +5,6 @@ import static org.tamberlane.books.Spool.spooled;
 import static org.tamberlane.books.Story.DOLLAR;
 import static org.tamberlane.escrow.message.Notice.Kind.UNPRICED_WIN;
 import static org.tamberlane.escrow.message.Notice.Kind.WIN;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -99,18 +98,131 @@ class FinalDaysTest {
         assertThat(story.spend().limitNanoUsd()).isEqualTo(3 * DOLLAR);
     }
 
-    /** Expected to fail. No line that exists can show the charge within its budget. */
     @Test
     void theyAreChargedThoughTodayIsSpent() {
         passDays(1, 1);
-        Story.Holder today = story.holder().want(3);
-        IntStream.range(0, 3).forEach(_ -> story.win(today.bid(), 1));
-
+        spendToday(3);
         story.notify(spooled(WIN, bids.get(0), DOLLAR));
+        story.restart();
         passDays(2, 2);
 
-        expectToFail(
-                () -> assertThat(story.book().budget().lifetimeChargedNanoUsd()).isEqualTo(4 * DOLLAR));
+        assertThat(story.book().budget().lifetimeChargedNanoUsd()).isEqualTo(4 * DOLLAR);
+        assertThat(story.spend("2027-01-05").totals()).isEqualTo(new Totals(3 * DOLLAR, 0, 0, DOLLAR, 4, 1));
+        assertThat(story.spend().totals()).isEqualTo(new Totals(DOLLAR, 0, 0, -DOLLAR, 0, 0));
+        assertThat(story.spend().chargedEarlierNanoUsd()).isEqualTo(DOLLAR);
+        assertThat(story.wins.getLast().flags()).containsExactly("correction", "after_final_day");
+
+        int rows = story.wins.size();
+        story.notify(spooled(WIN, bids.get(0), DOLLAR));
+        passDays(3, 3);
+        assertThat(story.wins).hasSize(rows);
+    }
+
+    @Test
+    void thoseThatWaitGoAheadOfTheNewDaysBidsAndNoLinePassesItsBudget() {
+        passDays(1, 1);
+        story.put(Story.campaign(2));
+        spendToday(2);
+        bids.forEach(bid -> story.notify(spooled(WIN, bid, DOLLAR)));
+
+        for (long charged : new long[] {2, 1, 0}) {
+            story.wall(story.spend().day().plusDays(1) + "T00:00:01Z");
+            assertThat(story.holder().want(2).granted == 0).isEqualTo(charged > 0);
+            story.restart();
+            story.pass(1_000);
+            assertThat(story.charged()).isEqualTo(charged);
+        }
+    }
+
+    @Test
+    void theyTakeNoMoreThanTheirOwnDayLeftHoweverLongTheyWait() {
+        story.pass(2 * Story.UNTIL_CLOSED);
+        spendToday(1);
+        passDays(1, 1);
+        spendToday(3);
+        bids.forEach(bid -> story.notify(spooled(WIN, bid, DOLLAR)));
+        passDays(2, 3);
+
+        assertThat(story.book().budget().lifetimeChargedNanoUsd()).isEqualTo(6 * DOLLAR);
+    }
+
+    @Test
+    void oneThatTodaysMoneyComesBackForIsChargedTodayAndCountsOnce() {
+        passDays(1, 1);
+        story.holder().want(3);
+        story.notify(spooled(WIN, bids.get(0), DOLLAR));
+        assertThat(story.charged()).isZero();
+        story.pass(Story.UNTIL_RETURNED + 60_000);
+
+        assertThat(story.spend().totals()).isEqualTo(new Totals(DOLLAR, 0, 0, 0, 1, 1));
+        assertThat(story.book().budget().grantableNanoUsd()).isEqualTo(2 * DOLLAR);
+    }
+
+    @Test
+    void oneThatHasWaitedCountsOnceAgainstTheTotalBudget() {
+        passDays(1, 1);
+        story.put(Story.campaign(Story.ID, 3, 5L, "UTC", null, null));
+        spendToday(3);
+        story.notify(spooled(WIN, bids.get(0), DOLLAR));
+        passDays(2, 3);
+        story.restart();
+
+        assertThat(story.book().budget().grantableNanoUsd()).isEqualTo(DOLLAR);
+    }
+
+    @Test
+    void aLatePriceWaitsTooAndTheLastOneCounts() {
+        story.notify(new Notice(UNPRICED_WIN, bids.get(0), 0, 0));
+        passDays(1, 1);
+        spendToday(3);
+        story.win(bids.get(0), 0.5);
+        story.notify(spooled(UNPRICED_WIN, bids.get(1), DOLLAR));
+        story.win(bids.get(1), 0.25);
+        passDays(2, 2);
+
+        assertThat(story.charged()).isEqualTo(0.75);
+    }
+
+    @Test
+    void aWinThatNeverFitsHoldsUpNoOtherAndIsForgottenWithItsDay() {
+        passDays(1, 1);
+        story.put(Story.campaign(0));
+        story.notify(spooled(WIN, bids.get(0), DOLLAR));
+        story.notify(spooled(WIN, bids.get(1), DOLLAR / 4));
+        story.put(Story.campaign(0).withDailyBudget(new Money(DOLLAR / 2)));
+        passDays(2, 2);
+        assertThat(story.book().budget().lifetimeChargedNanoUsd()).isEqualTo(DOLLAR / 4);
+
+        passDays(100, 100);
+        story.put(Story.campaign(3));
+        story.wall(DAY.plusDays(101) + "T00:00:01Z");
+        assertThat(story.holder().want(3).granted).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9, 3", "2, 2", "0, 0"})
+    void aGroupThatIsSpentTodayPaysOnTheNextDayWithRoom(long then, long charged) {
+        setGroupBudget(then);
+        passDays(1, 3);
+        setGroupBudget(0);
+        bids.forEach(this::forward);
+        assertThat(story.charged()).isZero();
+        passDays(4, 4);
+        setGroupBudget(9);
+
+        for (int minute = 0; minute < 2; minute++) {
+            shards.forEach(Story::restart);
+            holdRound();
+            story.pass(60_000);
+        }
+
+        assertThat(story.charged()).isEqualTo(charged);
+        assertThat(story.books.state().groups().deferred().groups()).isEmpty();
+    }
+
+    private void spendToday(int dollars) {
+        Story.Holder today = story.holder().want(dollars);
+        IntStream.range(0, dollars).forEach(_ -> story.win(today.bid(), 1));
     }
 
     @Test

@@ -32,6 +32,20 @@ class CorrectionsTest {
         assertThat(wins).extracting(WinLine::cost).containsExactly(foldedCost);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 5", "4, 2"})
+    void aLaterLineChargesNoMoreOfALatePriceThanWasWrittenOff(long charged, long foldedCharge) {
+        List<WinLine> wins = new ArrayList<>();
+        var corrections = new Corrections(wins::add, _ -> true, new Tally());
+
+        corrections.read(line("2027-01-04", 2, 2, "unpriced"));
+        corrections.read(line("2027-01-05", 3, 0, "correction", "after_final_day"));
+        corrections.read(line("2027-01-06", 0, charged, "correction", "after_final_day"));
+        corrections.finish();
+
+        assertThat(wins).extracting(WinLine::charged).containsExactly(foldedCharge);
+    }
+
     @Test
     void aWinThatARestoreWroteOffIsFoldedWithItsSettlement() {
         List<WinLine> wins = new ArrayList<>();

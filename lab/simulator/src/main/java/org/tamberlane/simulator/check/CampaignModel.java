@@ -84,6 +84,9 @@ final class CampaignModel {
     /** The bids whose win was refused, and is not on record. */
     long refusedWins;
 
+    /** The late write-offs that a later line has charged, which count against the total budget no more. */
+    long repaidNanoUsd;
+
     private long today;
     private boolean hasWaitingBudget;
 

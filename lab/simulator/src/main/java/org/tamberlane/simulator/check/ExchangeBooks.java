@@ -98,6 +98,7 @@ public final class ExchangeBooks implements Observer {
             Result result = results.get(i);
             switch (entry.get(i)) {
                 case EditCommand.Edit edit -> edit(shard, edits.get(shard).committed(edit), now);
+                case TimeCommand.Step _ -> winChecks.stepped(rows, books, now);
                 case TimeCommand.WallTime report -> returns.reported(shard, report);
                 case EditCommand.Switch flip ->
                     bidding.get(shard).set(edits.get(shard).committed(flip) ? 0 : 1, now);
@@ -123,6 +124,7 @@ public final class ExchangeBooks implements Observer {
                 LedgerChecks.compare(campaign, books, now, tally);
             }
         }
+        winChecks.checkUnpaid(shard, books);
     }
 
     @Override

@@ -70,6 +70,7 @@ final class LedgerChecks {
             writeOffs -= book.recentDays().stream()
                     .mapToLong(LedgerChecks::heldInDoubt)
                     .sum();
+            writeOffs -= campaign.repaidNanoUsd;
             checkGrant(campaign, book.budget().lifetimeCommittedNanoUsd() + writeOffs, campaign.total);
         }
         campaign.ledgerHeldNanoUsd = held;

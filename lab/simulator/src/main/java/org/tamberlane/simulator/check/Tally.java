@@ -34,6 +34,7 @@ public final class Tally {
 
         SHARES_DIVIDED,
         DEFERRED_WINS_CHARGED,
+        WINS_CHARGED_ON_A_LATER_LINE,
         BIDS_NEAR_A_GROUPS_BUDGET,
         WORST_CUT_MILLIS,
         WORST_GAP_MILLIS,

@@ -3,12 +3,15 @@ package org.tamberlane.simulator.check;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.Books;
+import org.tamberlane.books.state.Timeline;
 import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.escrow.message.Bid;
@@ -20,6 +23,9 @@ import org.tamberlane.simulator.check.Tally.Figure;
 final class WinChecks {
     /** What a stamp is ahead of its bid, and what the steps of ledger time may be off. */
     static final long HORIZON_MARGIN_MILLIS = 4_000;
+
+    /** The books look once a minute. */
+    private static final long PAYMENT_MILLIS = 65_000;
 
     /** Each shard judges a source's losses by itself. */
     private record Source(int shard, int id) {
@@ -38,6 +44,9 @@ final class WinChecks {
     private final Map<Source, Integer> winsInEvidenceBySource = new HashMap<>();
 
     private final Set<Source> everDoubted = new HashSet<>();
+
+    /** For each written-off win that its final day could pay, the ledger time since which today has had room for it. */
+    private final Map<SentBid, Long> roomSinceMillis = new LinkedHashMap<>();
 
     WinChecks(SentBids bids, TakenWins taken, Tally tally, long horizonMillis) {
         this.bids = bids;
@@ -66,6 +75,64 @@ final class WinChecks {
             }
             sent.updateRisk();
         }
+    }
+
+    /** Takes the rows of a step of ledger time, which charge final days' wins that were written off. */
+    void stepped(Deque<WinRow> rows, Books books, long nowMillis) {
+        while (!rows.isEmpty() && paysWriteOff(rows.getFirst())) {
+            WinRow row = rows.remove();
+            SentBid sent = bids.get(row.bid());
+            RecordedWin before = Objects.requireNonNull(row.corrected());
+            int today = sent.campaign.book(books).today().epochDay();
+            if (sent.recorded == null
+                    || !sent.recorded.totals().equals(before.totals())
+                    || row.recorded().day() < before.day()
+                    || row.recorded().day() > today) {
+                throw new Violation("the win of %s was corrected from %s to %s", sent.bid.id(), sent.recorded, row);
+            }
+            sent.campaign.open(row.recorded().day(), nowMillis);
+            book(sent, row);
+            if (row.recorded().day() == before.day()) {
+                sent.campaign.day(before.day()).lateWriteOffsNanoUsd -= row.chargedNanoUsd();
+            } else {
+                sent.campaign.repaidNanoUsd += row.chargedNanoUsd();
+            }
+        }
+    }
+
+    private static boolean paysWriteOff(WinRow row) {
+        RecordedWin before = row.corrected();
+        return before != null
+                && before.day() != row.bid().day()
+                && row.chargedNanoUsd() > 0
+                && row.recorded()
+                        .equals(before.chargedInFull().on(row.recorded().day()));
+    }
+
+    /** Call once the campaigns' figures are up to date. No win may stay written off while its final day and today have the money. */
+    void checkUnpaid(int shard, Books books) {
+        Timeline timeline = books.state().timeline();
+        roomSinceMillis.keySet().removeIf(sent -> unpaidNanoUsd(sent) == 0);
+        roomSinceMillis.replaceAll((sent, sinceMillis) -> {
+            if (sent.bid.shard() != shard) {
+                return sinceMillis;
+            }
+            CampaignModel.DayModel today =
+                    sent.campaign.day(sent.campaign.book(books).today().epochDay());
+            if (timeline.doubtsDate() || sent.campaign.surelyFreeNanoUsd(today) < unpaidNanoUsd(sent)) {
+                return Long.MAX_VALUE;
+            }
+            if (timeline.ledgerMillis() - sinceMillis > PAYMENT_MILLIS) {
+                throw new Violation(
+                        "the win of %s stays written off, though its final day and today have room", sent.bid.id());
+            }
+            return Math.min(sinceMillis, timeline.ledgerMillis());
+        });
+    }
+
+    private static long unpaidNanoUsd(SentBid sent) {
+        long nanoUsd = uncoveredNanoUsd(sent.recorded);
+        return nanoUsd <= sent.day.leftAtEndNanoUsd() ? nanoUsd : 0;
     }
 
     /** Takes a batch that got no receipts, and so will be sent again. Some of its wins may have been recorded. */
@@ -251,7 +318,7 @@ final class WinChecks {
                 .indexOf(kind);
     }
 
-    private static void book(SentBid sent, WinRow row) {
+    private void book(SentBid sent, WinRow row) {
         CampaignModel.DayModel day = sent.campaign.day(row.day().toEpochDay());
         if (day.wasFinal || !row.campaign().equals(sent.campaign.id)) {
             throw new Violation("the win of %s went to a final day, or to another campaign: %s", sent.bid.id(), row);
@@ -266,6 +333,9 @@ final class WinChecks {
             day.lateWriteOffsNanoUsd += lateNanoUsd + doubtedNanoUsd;
         } else {
             sent.campaign.chargeFinal(sent.day, day, row.chargedNanoUsd());
+            if (row.recorded().isWrittenOffAsLate() && unpaidNanoUsd(sent) > 0) {
+                roomSinceMillis.put(sent, Long.MAX_VALUE);
+            }
             day.lateWriteOffsNanoUsd += Math.max(0, lateNanoUsd) + Math.max(0, doubtedNanoUsd);
         }
         day.writtenOffNanoUsd += row.costNanoUsd() - row.chargedNanoUsd();

@@ -4,7 +4,8 @@ import java.util.function.Function;
 
 /** The kinds of run, each with its share of the seeds. */
 public enum Scenario {
-    FAULTS(604, FaultScript::new),
+    FAULTS(600, FaultScript::new),
+    FINAL_DAYS(4, FinalDaysScript::new),
     SPOOLS(8, SpoolScript::new),
     CHANGED_LONG_WINDOWS(4, FaultScript::withChangesUnderLongBids),
     GROUPS(75, setup -> new GroupScript(setup, false)),

@@ -158,6 +158,21 @@ final class NoticeMutants {
                                         "false && finalDays.charge("))
                         .under(Fault.CUT_PAST_HORIZON),
                 new Mutant(
+                                "a final day pays no more than it left",
+                                new Edit("books/state/FinalDays", "- book.budget.later.nanoUsd(epochDay)", ""))
+                        .in(Scenario.FINAL_DAYS),
+                new Mutant(
+                                "a final day's win that found no room is charged on a later line",
+                                new Edit("books/state/ShardState", "outcomes.payments.payDue(winLog);", ""))
+                        .in(Scenario.FINAL_DAYS),
+                new Mutant(
+                                "a round's decision charges such a win",
+                                new Edit(
+                                        "books/state/GroupHandler",
+                                        "outcomes.payments.afterRound(notice, winLog);",
+                                        ""))
+                        .in(Scenario.FINAL_DAYS),
+                new Mutant(
                                 "a final day's win takes from the budget of the line that shows it",
                                 new Edit(
                                         "books/state/Budget",

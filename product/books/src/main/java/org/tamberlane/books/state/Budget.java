@@ -21,6 +21,9 @@ public final class Budget {
     /** Of the days that have moved to the history since write-offs began to count. */
     long finalLateWriteOffsNanoUsd;
 
+    /** The late write-offs that still count against their own line's day, though a later line has charged them. */
+    long repaidWriteOffsNanoUsd;
+
     final UnspentBudgets unspent = new UnspentBudgets();
 
     LaterCharges later = LaterCharges.NONE;
@@ -139,7 +142,7 @@ public final class Budget {
         for (Day day : book.days.all()) {
             writeOffs = plusLateWriteOffs(writeOffs, day);
         }
-        sums.rows.set(row, Sums.LIFETIME_LATE_WRITE_OFFS, writeOffs);
+        sums.rows.set(row, Sums.LIFETIME_LATE_WRITE_OFFS, Math.max(0, writeOffs - repaidWriteOffsNanoUsd));
         sums.rows.set(row, Sums.TOTAL_BUDGET, book.terms.totalNanoUsd());
         sums.rows.setInt(row, Sums.OPEN, book.listing.open() ? 1 : 0);
         book.membership.recount();
@@ -188,6 +191,12 @@ public final class Budget {
         }
         sums.rows.add(row, Sums.LIFETIME_CHARGED, nanoUsd - ofLine);
         book.membership.recount();
+    }
+
+    void repayWriteOff(long nanoUsd) {
+        book.beforeChange();
+        repaidWriteOffsNanoUsd = Math.min(repaidWriteOffsNanoUsd + nanoUsd, Day.MOST_WRITE_OFFS_NANO_USD);
+        copyToSums();
     }
 
     private void billFinal(int epochDay, long nanoUsd) {

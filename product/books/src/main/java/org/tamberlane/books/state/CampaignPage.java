@@ -15,6 +15,7 @@ final class CampaignPage {
     private static final Tag<Boolean> HAS_NAMED_WINS = Tag.ofFlag(2);
     private static final Tag<List<CapGrowths.Growth>> CAP_GROWTHS =
             Tag.ofList(3, CapGrowths.Growth::write, CapGrowths.Growth::read);
+    private static final Tag<Long> REPAID_WRITE_OFFS = Tag.ofLong(10);
 
     private CampaignPage() {}
 
@@ -43,6 +44,7 @@ final class CampaignPage {
         out.number(skip.afterEpochDay()).number(skip.budgetNanoUsd());
         out.tagged(LATER_CHARGES, budget.later);
         out.tagged(HAS_NAMED_WINS, book.hasNamedWins).tagged(CAP_GROWTHS, book.capGrowths);
+        out.tagged(REPAID_WRITE_OFFS, budget.repaidWriteOffsNanoUsd);
     }
 
     static CampaignBook read(WireReader in, Timeline timeline, Zones zones, Accounts table, Leases leases) {
@@ -82,6 +84,7 @@ final class CampaignPage {
         book.budget.later = in.tagged(LATER_CHARGES);
         book.hasNamedWins = in.tagged(HAS_NAMED_WINS);
         book.capGrowths = in.tagged(CAP_GROWTHS);
+        book.budget.repaidWriteOffsNanoUsd = in.tagged(REPAID_WRITE_OFFS);
         return book;
     }
 }

@@ -55,6 +55,7 @@ final class CampaignTable {
     final Zones zones = new Zones();
     final CapGrowths capGrowths = new CapGrowths();
     final GroupTable groups;
+    final UnpaidWins unpaid;
     final Feed<Listing> listings = new Feed<>();
 
     /** It shares the books' own arrays. What their groups add goes into copies that last only while a page is sent. */
@@ -73,6 +74,7 @@ final class CampaignTable {
     CampaignTable(Timeline timeline, History history, Claimants claimants) {
         this.accounts = new Accounts(new Sums(timeline, byNumber));
         this.history = history;
+        this.unpaid = new UnpaidWins(timeline);
         this.groups = new GroupTable(timeline, zones, byNumber, byId);
         this.timeline = timeline;
         this.silentLeases = claimants.silent;

@@ -14,11 +14,19 @@ final class Corrections {
     private final BidSet lost;
     private final Charges charges;
     private final FinalDays finalDays;
+    private final FinalDayPayments payments;
     private final WinTotals totals;
 
     Corrections(
-            Timeline timeline, KnownWins known, BidSet lost, Charges charges, FinalDays finalDays, WinTotals totals) {
+            Timeline timeline,
+            KnownWins known,
+            BidSet lost,
+            Charges charges,
+            FinalDays finalDays,
+            FinalDayPayments payments,
+            WinTotals totals) {
         this.finalDays = finalDays;
+        this.payments = payments;
         this.timeline = timeline;
         this.known = known;
         this.lost = lost;
@@ -62,6 +70,9 @@ final class Corrections {
             boolean surelyOnce = !state.doubtful() && known.isCompleteFor(notice);
             LongPredicate chargeFinal = more -> surelyOnce && finalDays.charge(book, notice.day(), day, more);
             after = charges.correctUnpaid(before, notice, book, day, chargeFinal);
+            if (surelyOnce && !after.equals(before)) {
+                payments.note(notice, after, book);
+            }
         } else if (totals.shows(day, before, notice)) {
             Charges.Corrected corrected = charges.correct(
                     before, state.keeps(), known.isCompleteFor(notice), notice, lost.contains(notice), book, day);

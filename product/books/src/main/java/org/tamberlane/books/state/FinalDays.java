@@ -31,10 +31,19 @@ final class FinalDays {
     }
 
     boolean ownBudgetsCover(CampaignBook book, int epochDay, Day line, long nanoUsd) {
+        return hasRoom(book, line, nanoUsd) && hasLeft(book, epochDay, nanoUsd);
+    }
+
+    /** Whether the campaign's own budgets let this line show so much more. */
+    boolean hasRoom(CampaignBook book, Day line, long nanoUsd) {
+        return nanoUsd <= book.terms.totalNanoUsd() - book.budget.lifetimeCommittedNanoUsd()
+                && nanoUsd <= line.budgetNanoUsd() - line.committedNanoUsd();
+    }
+
+    /** Whether the day is final, and has so much left of the campaign's own budget. */
+    boolean hasLeft(CampaignBook book, int epochDay, long nanoUsd) {
         return timeline.format() >= Format.FINAL_DAYS_PAY
                 && nanoUsd > 0
-                && nanoUsd <= book.terms.totalNanoUsd() - book.budget.lifetimeCommittedNanoUsd()
-                && nanoUsd <= line.budgetNanoUsd() - line.committedNanoUsd()
                 && book.budget.later.knows(epochDay)
                 && nanoUsd <= leftAtEndNanoUsd(book, epochDay) - book.budget.later.nanoUsd(epochDay);
     }

@@ -16,6 +16,7 @@ final class FirstWins {
     private final Charges charges;
     private final RefusedBills refusedBills;
     private final FinalDays finalDays;
+    private final FinalDayPayments payments;
     private final WinTotals totals;
 
     FirstWins(
@@ -26,8 +27,10 @@ final class FirstWins {
             Charges charges,
             RefusedBills refusedBills,
             FinalDays finalDays,
+            FinalDayPayments payments,
             WinTotals totals) {
         this.finalDays = finalDays;
+        this.payments = payments;
         this.timeline = timeline;
         this.known = known;
         this.lost = lost;
@@ -56,6 +59,9 @@ final class FirstWins {
             long price = RecordedWin.priceNanoUsd(notice);
             boolean isPaid = surelyNew && finalDays.charge(book, notice.day(), day, price);
             win = RecordedWin.of(notice, day.epochDay(), isPaid ? price : 0, Timing.AFTER_WINDOW);
+            if (surelyNew) {
+                payments.note(notice, win, book);
+            }
         }
         if (notice.stampMillis() < timeline.oldestStampMillis() || wasRefused || win.isCorrectable()) {
             known.put(notice, WinState.of(win, win.timing() == Timing.IN_WINDOW, !surelyNew));

@@ -237,6 +237,11 @@ public final class GroupBook extends Page {
                 || (knowsBillOf(epochDay) && nanoUsd <= leftNanoUsd(epochDay, countsWriteOffs));
     }
 
+    /** The same, unless the round that is being concluded has offered that money to another shard. */
+    boolean mayHaveLeft(int epochDay, long nanoUsd) {
+        return hasUnspent(epochDay, nanoUsd, false) || (knowsBillOf(epochDay) && mayCover(epochDay, nanoUsd));
+    }
+
     private boolean knowsBillOf(int span) {
         int today = today();
         return span >= today - KEPT_DAYS

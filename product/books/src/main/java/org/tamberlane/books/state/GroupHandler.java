@@ -188,7 +188,10 @@ final class GroupHandler {
             }
         }
         try {
-            groups.deferred().conclude(end.round(), notice -> outcomes.record(notice, null, winLog));
+            groups.deferred().conclude(end.round(), notice -> {
+                outcomes.record(notice, null, winLog);
+                outcomes.payments.afterRound(notice, winLog);
+            });
         } finally {
             concluded.forEach(book -> book.setCeilings(null));
         }

@@ -248,6 +248,9 @@ final class Leases {
         if (timeline.restoreWait.holdsBack(allotment.campaign())) {
             return;
         }
+        if (!campaigns.unpaid.isEmpty() && campaigns.unpaid.holdsBack(accounts.book(account))) {
+            return;
+        }
         long unmet = Math.max(
                 accounts.unmetNanoUsd(account), accounts.unmetLargeWant(account).mostNanoUsd());
         long asked = Math.min(allotment.grantedNanoUsd() - granted, unmet);

@@ -30,6 +30,7 @@ final class Outcomes {
     final CountedEvents events;
     final RefusedNotices refused;
     final RestoreWriteOffs restoreWriteOffs;
+    final FinalDayPayments payments;
     private final Corrections corrections;
     private final FirstWins firstWins;
     private final UnarchivedWins unarchived;
@@ -52,9 +53,10 @@ final class Outcomes {
         totals = new WinTotals(timeline);
         events = new CountedEvents(timeline, campaigns, totals);
         refused = new RefusedNotices(timeline, known, totals);
-        corrections = new Corrections(timeline, known, lost, charges, finalDays, totals);
+        payments = new FinalDayPayments(timeline, campaigns, known, finalDays, totals);
+        corrections = new Corrections(timeline, known, lost, charges, finalDays, payments, totals);
         restoreWriteOffs = new RestoreWriteOffs(timeline, history, campaigns, known, totals);
-        firstWins = new FirstWins(timeline, known, lost, trust, charges, refusedBills, finalDays, totals);
+        firstWins = new FirstWins(timeline, known, lost, trust, charges, refusedBills, finalDays, payments, totals);
         unarchived = new UnarchivedWins(timeline, won, lost, correctable, recent, charges, totals);
     }
 

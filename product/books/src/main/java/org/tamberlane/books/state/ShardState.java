@@ -96,7 +96,7 @@ public final class ShardState {
 
     public Result apply(Command any, WinSink winLog) {
         return switch (any) {
-            case TimeCommand command -> time.apply(command);
+            case TimeCommand command -> apply(command, winLog);
             case UserCommand command -> userEdits.apply(command);
             case LeaseCommand command -> apply(command);
             case PacerCommand command -> apply(command);
@@ -105,6 +105,14 @@ public final class ShardState {
             case GroupCommand command -> groupChanges.apply(command, winLog);
             case EpochCommand command -> epochChanges.apply(command, winLog);
         };
+    }
+
+    private Result apply(TimeCommand command, WinSink winLog) {
+        Result result = time.apply(command);
+        if (command instanceof TimeCommand.Step) {
+            outcomes.payments.payDue(winLog);
+        }
+        return result;
     }
 
     private Result apply(LeaseCommand command) {

@@ -24,7 +24,9 @@ public final class SnapshotLayout {
     /** The parts that snapshots have gained since format 8, by their tags. A new one takes the next number. */
     private static final SortedMap<Integer, Function<ShardState, SnapshotPart>> TAGGED_PARTS =
             new TreeMap<>(Map.<Integer, Function<ShardState, SnapshotPart>>ofEntries(
-                    Map.entry(1, state -> state.recentFiles), Map.entry(2, state -> state.outcomes.events)));
+                    Map.entry(1, state -> state.recentFiles),
+                    Map.entry(2, state -> state.outcomes.events),
+                    Map.entry(3, state -> state.campaigns.unpaid)));
 
     private SnapshotLayout() {}
 

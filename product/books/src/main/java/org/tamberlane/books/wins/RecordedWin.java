@@ -174,6 +174,10 @@ public record RecordedWin(
         return new RecordedWin(day, costNanoUsd, priceNanoUsd(), aboveBidNanoUsd, timing, basis, stated);
     }
 
+    public RecordedWin on(int otherDay) {
+        return new RecordedWin(otherDay, costNanoUsd, chargedNanoUsd, aboveBidNanoUsd, timing, basis, stated);
+    }
+
     public Totals totals() {
         long uncovered = uncoveredNanoUsd();
         return new Totals(

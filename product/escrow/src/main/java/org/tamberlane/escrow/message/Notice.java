@@ -56,6 +56,11 @@ public record Notice(
         return new Notice(kind, bid, costNanoUsd, timeMillis, newTakenBy, billedNanos, statedMillionths, price);
     }
 
+    public Notice withoutUsers() {
+        return new Notice(
+                kind, bid.withoutUsers(), costNanoUsd, timeMillis, takenBy, billedNanos, statedMillionths, price);
+    }
+
     public enum Kind {
         WIN,
         /** A win whose price was missing or unreadable, which costs its bid, or one whose price is doubted, which costs that. */
