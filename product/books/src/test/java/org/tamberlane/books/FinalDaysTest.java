@@ -125,7 +125,7 @@ class FinalDaysTest {
         spendToday(2);
         bids.forEach(bid -> story.notify(spooled(WIN, bid, DOLLAR)));
 
-        for (long charged : new long[] {2, 1, 0}) {
+        for (int charged : new int[] {2, 1, 0}) {
             story.wall(story.spend().day().plusDays(1) + "T00:00:01Z");
             assertThat(story.holder().want(2).granted == 0).isEqualTo(charged > 0);
             story.restart();
@@ -201,7 +201,7 @@ class FinalDaysTest {
 
     @ParameterizedTest
     @CsvSource({"9, 3", "2, 2", "0, 0"})
-    void aGroupThatIsSpentTodayPaysOnTheNextDayWithRoom(long then, long charged) {
+    void aGroupThatIsSpentTodayPaysOnTheNextDayWithRoom(long then, int charged) {
         setGroupBudget(then);
         passDays(1, 3);
         setGroupBudget(0);

@@ -168,6 +168,7 @@ public final class ShardLog {
 
     /** A doubt of the date can end and return within an entry, so while it lasts the observers see each command by itself. */
     private List<Result> commit(List<Command> entry) {
+        store.log(entry);
         List<Result> results = new ArrayList<>();
         while (results.size() < entry.size() - 1 && books().state().timeline().doubtsDate()) {
             results.addAll(applyAndShow(List.of(entry.get(results.size()))));

@@ -82,11 +82,15 @@ public final class ShardStore {
         return books.applyLogged(entry, winLog::add);
     }
 
-    List<Result> apply(List<Command> entry, List<WinRow> newWins) {
+    /** Comes before its commands are applied. The rebuilt books take it whole, even if the live ones take it in pieces. */
+    void log(List<Command> entry) {
         if (captured != null) {
             entriesSinceCapture.add(CommandCodec.encode(entry));
         }
-        List<Result> results = books.apply(entry, newWins::add);
+    }
+
+    List<Result> apply(List<Command> commands, List<WinRow> newWins) {
+        List<Result> results = books.apply(commands, newWins::add);
         winLog.addAll(newWins);
         return results;
     }

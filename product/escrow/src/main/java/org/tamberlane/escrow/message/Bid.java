@@ -177,30 +177,6 @@ public record Bid(
                 source);
     }
 
-    Bid withoutUsers() {
-        return new Bid(
-                shard,
-                campaign,
-                generation,
-                day,
-                lease,
-                thread,
-                number,
-                stampMillis,
-                reservedNanoUsd,
-                quantityMillionths,
-                timeMillis,
-                exchange,
-                creative,
-                requestId,
-                impId,
-                epoch,
-                source,
-                0,
-                foreign,
-                List.of());
-    }
-
     public static void write(WireWriter out, Bid bid) {
         out.number(bid.shard()).number(bid.campaign()).number(bid.generation()).number(bid.day());
         out.number(bid.lease()).number(bid.thread()).number(bid.number()).number(bid.stampMillis());

@@ -57,8 +57,10 @@ public record Notice(
     }
 
     public Notice withoutUsers() {
-        return new Notice(
-                kind, bid.withoutUsers(), costNanoUsd, timeMillis, takenBy, billedNanos, statedMillionths, price);
+        var fields = new NoticeFields().set(this);
+        fields.set(BidField.USER, 0);
+        BidField.OTHER_USERS.forEach(field -> fields.set(field, 0));
+        return fields.notice();
     }
 
     public enum Kind {

@@ -6,7 +6,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.message.BooksTime;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Notice;
@@ -305,10 +304,7 @@ public final class NoticeCommitter {
         if (!booksTime.isKnown() || booksTime.millis() - win.bid().timeMillis() <= USERS_KEPT_MILLIS) {
             return win;
         }
-        var fields = new NoticeFields().set(win);
-        fields.set(BidField.USER, 0);
-        BidField.OTHER_USERS.forEach(field -> fields.set(field, 0));
-        return fields.notice();
+        return win.withoutUsers();
     }
 
     private void finish(PendingWins.Batch batch, List<Receipt> receipts, long nowNanos) {
