@@ -49,7 +49,8 @@ class FailedSeedsTest {
         "222086104903547, leased money entered the next day past a group's waiting first budget",
         "222086104904870, the model missed a doubt that ended and returned within an entry",
         "222086104896693, a loss of power brought back a deleted file whose sector had not been mended",
-        "222086104902146, a bidder took a page that skipped a listing"
+        "222086104902146, a bidder took a page that skipped a listing",
+        "222086104894223, the model missed that an unreadable page's wins took the money of others"
     })
     void keepsThePromises(long seed, String fault) {
         assertThat(Simulation.run(Simulation.Plan.ANY, seed, _ -> {}).failure())

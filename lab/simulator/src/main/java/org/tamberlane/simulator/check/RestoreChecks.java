@@ -17,6 +17,7 @@ import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.simulator.world.BidderNode;
 import org.tamberlane.simulator.world.Observer;
 import org.tamberlane.simulator.world.ShardLog;
+import org.tamberlane.simulator.world.VirtualDisk;
 import org.tamberlane.simulator.world.World;
 
 /** What must hold whichever backups are restored in whatever order. It throws a {@link Violation}. */
@@ -43,11 +44,14 @@ public final class RestoreChecks implements Observer {
         campaigns.forEach(id -> waitUntilByCampaign.put(id, openUntilByCampaign.getOrDefault(id, 0L)));
     }
 
-    /** It will be back too late for the wins on its disk, such as those that other books refused, to count as timely. */
-    public void staysAway(BidderNode bidder) {
-        bidder.disks()
-                .forEach(disk ->
-                        disk.wins().forEach(win -> timely.remove(win.bid().id())));
+    /** The bidder will be back later than the promise assumes, so the wins on its disk are timely only if their windows are still open then. */
+    public void staysAway(BidderNode bidder, long millis) {
+        long backMillis = world.scheduler().millis() + millis;
+        bidder.disks().stream()
+                .flatMap(VirtualDisk::wins)
+                .map(win -> win.bid().id())
+                .filter(id -> windowEndByBid.getOrDefault(id, 0L) < backMillis)
+                .forEach(timely::remove);
     }
 
     @Override

@@ -1,7 +1,9 @@
 package org.tamberlane.simulator.check;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -78,6 +80,10 @@ final class TakenWins {
     private final Set<Copy> timely = new LinkedHashSet<>();
     private final Set<Copy> unanswered = new LinkedHashSet<>();
     private final Set<Copy> refused = new LinkedHashSet<>();
+
+    /** The wins that their bidder could not claim for a while, and those whose money such a win has taken. */
+    private final Set<SentBid> withoutKeptMoney = new HashSet<>();
+
     private final Map<BidderNode, long[]> newestStamps = new HashMap<>();
     private final Map<Node, Long> frozenAtMillis = new HashMap<>();
 
@@ -248,7 +254,7 @@ final class TakenWins {
             if (!bidder.disks().get(shard).isEmpty()) {
                 VirtualDisk disk = bidder.disks().get(shard);
                 disk.wins().forEach(win -> stillHeld(bidder, win));
-                disk.unclaimableWins().forEach(win -> copies(bidder, win).forEach(this::excuseAccount));
+                disk.unclaimableWins().forEach(win -> copies(bidder, win).forEach(this::loseClaim));
             }
         }
     }
@@ -269,15 +275,32 @@ final class TakenWins {
         return world.layout().settings().horizonMillis() - WinChecks.HORIZON_MARGIN_MILLIS;
     }
 
-    /** An account's money is pooled, so a win that could not be claimed for a while may later take what was kept for another. */
-    private void excuseAccount(Copy unclaimable) {
-        if (unclaimable.timely) {
-            Bid bid = unclaimable.sent.bid;
-            timely.stream()
-                    .filter(copy -> copy.sent.bid.shard() == bid.shard()
-                            && AccountId.of(copy.sent.bid).equals(AccountId.of(bid)))
-                    .toList()
-                    .forEach(this::excuse);
+    private void loseClaim(Copy copy) {
+        withoutKeptMoney.add(copy.sent);
+        excuse(copy);
+    }
+
+    /**
+     * An account's kept money is pooled, so a win for which none was kept takes that of others. Only as many of those as it
+     * takes are excused. Each that is paid from the pool all the same passes the loss on, so it ends with the last to come.
+     */
+    void paidFromHeldMoney(SentBid paid) {
+        if (paid.isInWindow() || !withoutKeptMoney.remove(paid)) {
+            return;
+        }
+        List<SentBid> others = timely.stream()
+                .map(copy -> copy.sent)
+                .filter(sent -> !sent.equals(paid) && sent.bid.shard() == paid.bid.shard())
+                .filter(sent -> AccountId.of(sent.bid).equals(AccountId.of(paid.bid)))
+                .filter(sent -> !sent.isInWindow() && !sent.isChargedInFull() && !sent.lost)
+                .distinct()
+                .sorted(Comparator.comparing(sent -> sent.bid.day() != paid.bid.day()))
+                .toList();
+        long takenNanoUsd = paid.bid.reservedNanoUsd();
+        for (var each = others.iterator(); takenNanoUsd > 0 && each.hasNext(); ) {
+            SentBid sent = each.next();
+            takenNanoUsd -= sent.bid.reservedNanoUsd();
+            copiesByBid.getOrDefault(sent, List.of()).forEach(this::loseClaim);
         }
     }
 

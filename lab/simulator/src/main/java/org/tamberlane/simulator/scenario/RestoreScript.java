@@ -212,8 +212,9 @@ final class RestoreScript extends Script implements Observer {
                 .filter(node -> !returnsLate || !node.equals(longBidder))
                 .forEach(Node::start);
         if (returnsLate) {
-            checks.staysAway(longBidder);
-            scheduler.runFor(world.layout().settings().winWindowMillis() + 35_000);
+            long awayMillis = world.layout().settings().winWindowMillis() + 35_000;
+            checks.staysAway(longBidder, awayMillis);
+            scheduler.runFor(awayMillis);
             longBidder.start();
             scheduler.runFor(5_000);
         }
