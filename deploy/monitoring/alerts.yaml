@@ -62,12 +62,50 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is over a minute behind on shard {{ $labels.shard }}."
-      - alert: SlowAnswers
-        expr: histogram_quantile(0.99, sum by (instance, le) (rate(tamberlane_bidder_request_seconds_bucket[2m]))) > 0.015
+      - alert: ReplicaLacksWins
+        expr: tamberlane_ledger_lacking_bytes > 0 and tamberlane_ledger_lacking_bytes >= tamberlane_ledger_lacking_bytes offset 10m
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} takes over 15 ms for more than 1% of its answers."
+          summary: "{{ $labels.instance }} lacks older wins or history of shard {{ $labels.shard }}, and is getting none from its peers."
+      - alert: ExchangeRefused
+        expr: >
+          sum by (exchange) (rate(tamberlane_bidder_requests_total{outcome=~"unauthorized|malformed"}[5m])) > 1
+          and sum by (exchange) (rate(tamberlane_bidder_requests_total{outcome=~"unauthorized|malformed"}[5m]))
+          / sum by (exchange) (rate(tamberlane_bidder_requests_total[5m])) > 0.1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Over a tenth of the requests for {{ $labels.exchange }} get 400 or 401."
+      - alert: RequestsMisdirected
+        expr: sum by (reason) (rate(tamberlane_bidder_refused_requests_total[5m])) > 10
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Over ten requests a second are refused as {{ $labels.reason }}, and count for no exchange."
+      - alert: BidderLacksProfiles
+        expr: >
+          sum by (instance) (rate(tamberlane_bidder_no_bids_total{reason="no_profile"}[5m])) > 0
+          and on (instance) avg_over_time(tamberlane_bidder_profile_store[5m]) < 0.5
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has no store of users, so campaigns with caps or audiences do not bid there."
+      - alert: HeapNearlyFull
+        expr: >
+          min_over_time(jvm_memory_used_bytes{area="heap"}[10m]) / jvm_memory_max_bytes{area="heap"} > 0.85
+          and on (instance) tamberlane_node_info
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Over 85% of the heap of {{ $labels.instance }} stays in use, and a node whose heap is full exits."
+      - alert: SlowAnswers
+        # A request is dated from the earliest that it can have come, which is up to a nap of 10 ms too early.
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(tamberlane_bidder_request_seconds_bucket[2m]))) > 0.025
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} takes over 25 ms for more than 1% of its answers."
       - alert: SheddingRequests
         expr: >
           sum by (instance) (rate(tamberlane_bidder_no_bids_total{reason=~"overload|deadline|unsent"}[2m]))

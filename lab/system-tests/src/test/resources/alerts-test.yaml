@@ -62,6 +62,39 @@ tests:
           - {labels: '{alertname="ExchangeGetsFewBids", exchange="silent"}', value: 1}
           - {labels: '{alertname="ExchangeBillsLate", exchange="slow"}', value: 1}
           - {labels: '{alertname="ExchangeSendsNoPrices", exchange="vague"}', value: 1}
+  # The fleet is well, and buys nothing. Beside each trouble is a like series that is none.
+  - interval: 1m
+    input_series:
+      - {series: 'tamberlane_bidder_requests_total{instance="b", exchange="wrong-key", outcome="unauthorized"}', values: 0+900x30}
+      - {series: 'tamberlane_bidder_requests_total{instance="b", exchange="garbled", outcome="malformed"}', values: 0+900x30}
+      - {series: 'tamberlane_bidder_requests_total{instance="b", exchange="sound", outcome="malformed"}', values: 0+900x30}
+      - {series: 'tamberlane_bidder_requests_total{instance="b", exchange="sound", outcome="no_bid"}', values: 0+90000x30}
+      - {series: 'tamberlane_bidder_requests_total{instance="b", exchange="unused", outcome="unauthorized"}', values: 0+5x30}
+      - {series: 'tamberlane_bidder_refused_requests_total{instance="b", reason="unknown_exchange"}', values: 0+900x30}
+      - {series: 'tamberlane_bidder_refused_requests_total{instance="b", reason="unknown_path"}', values: 0+30x30}
+      - {series: 'tamberlane_bidder_no_bids_total{instance="b", reason="no_profile"}', values: 0+900x30}
+      - {series: 'tamberlane_bidder_profile_store{instance="b"}', values: 0x30}
+      - {series: 'tamberlane_bidder_no_bids_total{instance="c", reason="no_profile"}', values: 0+9x30}
+      - {series: 'tamberlane_bidder_profile_store{instance="c"}', values: 1x30}
+      - {series: 'tamberlane_bidder_no_bids_total{instance="storeless", reason="no_profile"}', values: 0x30}
+      - {series: 'tamberlane_bidder_profile_store{instance="storeless"}', values: 0x30}
+      - {series: 'tamberlane_ledger_lacking_bytes{instance="stuck", shard="0"}', values: 9000x30}
+      - {series: 'tamberlane_ledger_lacking_bytes{instance="filling", shard="0"}', values: 9000-100x30}
+      - {series: 'tamberlane_node_info{instance="full", role="broker"}', values: 1x30}
+      - {series: 'jvm_memory_used_bytes{instance="full", area="heap"}', values: 90x30}
+      - {series: 'jvm_memory_max_bytes{instance="full", area="heap"}', values: 100x30}
+      - {series: 'jvm_memory_used_bytes{instance="not-ours", area="heap"}', values: 90x30}
+      - {series: 'jvm_memory_max_bytes{instance="not-ours", area="heap"}', values: 100x30}
+    promql_expr_test:
+      - expr: count by (alertname, exchange, reason, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="ExchangeRefused", exchange="wrong-key"}', value: 1}
+          - {labels: '{alertname="ExchangeRefused", exchange="garbled"}', value: 1}
+          - {labels: '{alertname="RequestsMisdirected", reason="unknown_exchange"}', value: 1}
+          - {labels: '{alertname="BidderLacksProfiles", instance="b"}', value: 1}
+          - {labels: '{alertname="ReplicaLacksWins", instance="stuck"}', value: 1}
+          - {labels: '{alertname="HeapNearlyFull", instance="full"}', value: 1}
   # A region, and then the ledger, that go silent. Their series end, and are not zero.
   - interval: 1m
     input_series:

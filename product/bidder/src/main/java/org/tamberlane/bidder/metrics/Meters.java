@@ -32,6 +32,7 @@ public final class Meters {
     private final List<CounterDataPoint> winOutcomes;
     private final List<CounterDataPoint> lossOutcomes;
     private final List<CounterDataPoint> feedbackOutcomes;
+    private final List<CounterDataPoint> refusals;
     private final PrometheusRegistry registry;
 
     public Meters(PrometheusRegistry registry) {
@@ -55,6 +56,11 @@ public final class Meters {
         for (String event : List.of(EventUrls.CLICK, EventUrls.CONVERSION)) {
             events.initLabelValues(event, label(NoticeOutcome.UNSAVED));
         }
+        Counter refused = counter(
+                "refused_requests_total", "Requests that were refused before any exchange was known.", "reason");
+        refusals = Stream.of(Misdirection.values())
+                .map(reason -> refused.labelValues(label(reason)))
+                .toList();
         winOutcomes = outcomesOf(NoticeUrls.WIN);
         lossOutcomes = outcomesOf(NoticeUrls.LOSS);
         Counter feedback = counter(
@@ -87,6 +93,10 @@ public final class Meters {
 
     public void countMalformedConversion() {
         events.labelValues(EventUrls.CONVERSION, MALFORMED).inc();
+    }
+
+    public void countRefusal(Misdirection reason) {
+        refusals.get(reason.ordinal()).inc();
     }
 
     public void countFeedback(NoticeOutcome outcome) {

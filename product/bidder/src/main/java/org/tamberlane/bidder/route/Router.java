@@ -6,12 +6,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.tamberlane.auction.request.Feedback;
 import org.tamberlane.bidder.bid.BidEndpoint;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
 import org.tamberlane.bidder.metrics.Meters;
+import org.tamberlane.bidder.metrics.Misdirection;
 import org.tamberlane.bidder.notice.EventEndpoint;
 import org.tamberlane.bidder.notice.FeedbackLosses;
 import org.tamberlane.bidder.notice.NoticeEndpoint;
@@ -37,6 +38,12 @@ public final class Router implements RequestHandler {
     private static final Answer WRONG_KEY = Answer.error(401, "the key is missing or wrong");
     private static final Answer ONLY_POST = Answer.methodNotAllowed("POST");
     private static final Answer ONLY_GET_OR_POST = Answer.methodNotAllowed("GET, POST");
+    private static final Answer PROXY_LINE =
+            Answer.error(400, "the PROXY protocol is not taken; turn it off in the load balancer");
+
+    /** A PROXY line has one of these where a request has its target. */
+    private static final Set<String> PROXY_FAMILIES = Set.of("TCP4", "TCP6");
+
     private static final int MOST_KNOWN_ROUTES = 32;
 
     /** What a bid request's target says. An exchange sends the same one each time, so it is worked out once. */
@@ -116,7 +123,10 @@ public final class Router implements RequestHandler {
                 Answer page = pages.readiness(request, settings);
                 yield page != null ? refuse(page, responder) : events.handle(target, urls.events(), request, responder);
             }
-            default -> refuse(Objects.requireNonNullElse(pages.readiness(request, settings), NOT_FOUND), responder);
+            default -> {
+                Answer page = pages.readiness(request, settings);
+                yield page == null ? refuse(NOT_FOUND, Misdirection.UNKNOWN_PATH, responder) : refuse(page, responder);
+            }
         };
     }
 
@@ -127,7 +137,8 @@ public final class Router implements RequestHandler {
         byte[] text = line.target().getBytes(ISO_8859_1);
         return switch (target.read(text, 0, text.length).kind()) {
             case NoticeUrls.WIN, NoticeUrls.LOSS -> notice(line.whole(), refusal, responder);
-            default -> refuse(refusal, responder);
+            default ->
+                refuse(PROXY_FAMILIES.contains(line.target()) ? PROXY_LINE : refusal, Misdirection.BAD_HTTP, responder);
         };
     }
 
@@ -161,6 +172,11 @@ public final class Router implements RequestHandler {
         bids.settle(tag, maybeSent);
     }
 
+    private Kind refuse(Answer answer, Misdirection reason, Responder responder) {
+        meters.countRefusal(reason);
+        return refuse(answer, responder);
+    }
+
     private static Kind refuse(Answer answer, Responder responder) {
         responder.send(answer);
         return Kind.KEYLESS;
@@ -169,7 +185,7 @@ public final class Router implements RequestHandler {
     private Kind bidOnNewRoute(Request request, Responder responder) throws RefusedException {
         Exchange exchange = settings.exchangesByName().get(target.name());
         if (exchange == null) {
-            return refuse(NO_SUCH_EXCHANGE, responder);
+            return refuse(NO_SUCH_EXCHANGE, Misdirection.UNKNOWN_EXCHANGE, responder);
         }
         var route = new BidRoute(
                 request.target().getBytes(ISO_8859_1),
@@ -188,6 +204,7 @@ public final class Router implements RequestHandler {
             return refuse(WRONG_KEY, responder);
         }
         if (request.method() != Request.Method.POST) {
+            meters.countRefusal(Misdirection.WRONG_METHOD);
             responder.send(ONLY_POST);
         } else if (!responder.postponeIfBehind()) {
             Feedback feedback = bids.handle(request, responder, route.exchange, urls, route.meters);

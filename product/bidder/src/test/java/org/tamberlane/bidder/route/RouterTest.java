@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -40,6 +41,7 @@ import org.tamberlane.http.Responder;
 import org.tamberlane.http.framing.Answer;
 import org.tamberlane.http.framing.Gunzip;
 import org.tamberlane.http.framing.KnownHeads;
+import org.tamberlane.http.framing.RefusedLine;
 import org.tamberlane.http.framing.Request;
 import org.tamberlane.http.framing.RequestReader;
 import org.tamberlane.node.config.BillingConfig;
@@ -110,6 +112,22 @@ class RouterTest {
         settings = settings("new-key");
         assertThat(post(URL, "", BODY, new Client()).status).isEqualTo(401);
         assertThat(post("/bid/y?key=new-key", "", BODY, new Client()).status).isEqualTo(404);
+    }
+
+    @Test
+    void aRequestThatReachesNoExchangeIsCounted() throws Exception {
+        post("/bid/y?key=new-key", "", BODY, new Client());
+        post("/bid/z", "", BODY, new Client());
+        post("/openrtb", "", BODY, new Client());
+        post(URL, "", BODY, new Client());
+        router.handleRefused(new RefusedLine("TCP4", false), Answer.error(400, "malformed HTTP"), new Client());
+
+        assertThat(metrics.scrape(name -> name.contains("refused_requests"))
+                        .get(0)
+                        .getDataPoints())
+                .map(point -> point.getLabels().get("reason") + " " + ((CounterDataPointSnapshot) point).getValue())
+                .containsExactlyInAnyOrder(
+                        "unknown_exchange 2.0", "unknown_path 1.0", "wrong_method 0.0", "bad_http 1.0");
     }
 
     @Test
