@@ -46,7 +46,7 @@ public final class CampaignIndexer {
     /** Paced prices change all the time, and each new index costs the bidding threads their caches. So changes gather this long. */
     private static final long GATHER_MILLIS = 250;
 
-    /** Edits that never end are tidied this often. */
+    /** Edits that never end are tidied this often, once requests may come. */
     private static final long MOST_UNTIDY_NANOS = 10_000_000_000L;
 
     /** So long a run of definitions keeps new prices waiting. */
@@ -297,7 +297,8 @@ public final class CampaignIndexer {
     }
 
     private void tidyIfLatest(long run) {
-        if (!indexing && (finishedRuns.get() == run || System.nanoTime() - tidiedNanos > MOST_UNTIDY_NANOS)) {
+        boolean isOverdue = rationed && System.nanoTime() - tidiedNanos > MOST_UNTIDY_NANOS;
+        if (!indexing && (finishedRuns.get() == run || isOverdue)) {
             tidy();
         }
     }
