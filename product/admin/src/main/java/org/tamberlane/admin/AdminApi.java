@@ -11,6 +11,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jdk.management.VirtualThreadSchedulerMXBean;
+import org.tamberlane.admin.campaigns.BidderRoom;
 import org.tamberlane.admin.campaigns.BulkGate;
 import org.tamberlane.admin.campaigns.BulkRoutes;
 import org.tamberlane.admin.campaigns.CampaignRoutes;
@@ -100,7 +101,7 @@ public final class AdminApi implements WebServer.Handler {
         var gates = BulkGate.forEach(shards);
         routes = Stream.of(
                         new CampaignRoutes(shards, gates).routes(),
-                        new BulkRoutes(shards, gates).routes(),
+                        new BulkRoutes(shards, gates, new BidderRoom(shards, board::liveBidders)).routes(),
                         new CreativeRoutes(shards).routes(),
                         new GroupRoutes(GroupId.Kind.ADVERTISER, shards, shares).routes(),
                         new GroupRoutes(GroupId.Kind.ORDER, shards, shares).routes(),

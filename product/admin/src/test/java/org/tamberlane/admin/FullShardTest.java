@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.CampaignWrite;
@@ -16,6 +17,10 @@ import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.Json;
+import org.tamberlane.node.config.Role;
+import org.tamberlane.status.NodeReport;
+import org.tamberlane.status.StatusFrame;
+import org.tamberlane.status.Traffic;
 
 /** A shard refuses to grow past its limits, and nothing else. */
 class FullShardTest extends ApiTest {
@@ -71,6 +76,29 @@ class FullShardTest extends ApiTest {
                     .contains("1073741824 bytes");
             api.call("PATCH", path, "{\"status\": \"paused\", \"name\": null}").expect(200);
         }
+    }
+
+    @Test
+    void anImportThatTheSmallestBidderCannotHoldIsRefused() {
+        api.put(TestApi.campaign("sale")).expect(201);
+        api.shards.forEach(shard -> fill(shard, 200 / api.shards.size(), new byte[1 << 20]));
+        String file = TestApi.lines(neighbours(2).stream().map(TestApi::campaign));
+        hearBidders(0, 614, 256);
+
+        assertThat(api.bulk("POST", "", file).expect(507).text("detail")).contains("bidder-256 has 256 MiB");
+        api.bulk("PATCH", "", "{\"id\": \"sale\", \"status\": \"paused\"}\n").expect(200);
+
+        var restarted = new NodeReport("bidder-256", Role.BIDDER, "east", List.of(), Traffic.NONE).withHeap(614 << 20);
+        api.api.hear(new StatusFrame(List.of(restarted), List.of()));
+        api.bulk("POST", "", file).expect(200);
+    }
+
+    private void hearBidders(long... heapsMib) {
+        List<NodeReport> bidders = LongStream.of(heapsMib)
+                .mapToObj(mib -> new NodeReport("bidder-" + mib, Role.BIDDER, "east", List.of(), Traffic.NONE)
+                        .withHeap(mib << 20))
+                .toList();
+        api.api.hear(StatusFrame.decode(new StatusFrame(bidders, List.of()).encode()));
     }
 
     private void fill(int count, byte[] offer) {

@@ -97,7 +97,8 @@ final class Bidder implements Service {
                 "1 while the region's store of users answers, and is up to date.",
                 () -> store.isSound() ? 1 : 0);
         meters.watchFingerprints(() -> node.fleet().signing().keys());
-        Reporter.startForBidder(node, matches, uplink::sendStatus);
+        Reporter.startForBidder(
+                node, matches, () -> uplink.wallets().getFirst().newestTerms().format(), uplink::sendStatus);
         warmUp.goOnUntil(this::isLoaded, campaigns::tidy);
         LOG.info(
                 "Taking bid requests on {}; deadlines are enforced by {}",

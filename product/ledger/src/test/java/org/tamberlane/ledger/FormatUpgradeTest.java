@@ -14,7 +14,7 @@ import org.tamberlane.status.Traffic;
 class FormatUpgradeTest {
     @Test
     void anOldBidderCountsThoughItsFirstReportIsStillOnItsWay() {
-        var old = new NodeReport("old", Role.BIDDER, "east", List.of(), Traffic.NONE, Format.NEWEST - 1, "0.1.0");
+        var old = new NodeReport("old", Role.BIDDER, "east", List.of(), Traffic.NONE, Format.NEWEST - 1, "0.1.0", 0);
         Instant heardFrom = Instant.now().plus(Duration.ofSeconds(2));
         var upgrade = new FormatUpgrade(
                 "ledger",

@@ -15,6 +15,7 @@ import org.tamberlane.node.config.Role;
  * @param problems why it is not ready; empty if it is
  * @param newestFormat the newest {@link Format} that its build knows
  * @param version empty if its build is too old to say
+ * @param heapBytes the most that a bidder's heap may take, or zero if it does not say
  */
 public record NodeReport(
         String name,
@@ -23,7 +24,8 @@ public record NodeReport(
         List<String> problems,
         Traffic traffic,
         int newestFormat,
-        String version) {
+        String version,
+        long heapBytes) {
     /** Of a node of this build. */
     public NodeReport(String name, Role role, String region, List<String> problems, Traffic traffic) {
         this(
@@ -33,7 +35,8 @@ public record NodeReport(
                 problems.stream().map(StatusLimits::shortened).toList(),
                 traffic,
                 Format.NEWEST,
-                Build.VERSION);
+                Build.VERSION,
+                0);
     }
 
     public static NodeReport of(Node<?> node, Traffic traffic) {
@@ -42,11 +45,18 @@ public record NodeReport(
                 self.name(), self.role(), self.region(), node.readiness().problems(), traffic);
     }
 
+    public NodeReport withHeap(long bytes) {
+        return new NodeReport(name, role, region, problems, traffic, newestFormat, version, bytes);
+    }
+
     void write(WireWriter out) {
         out.text(name).choice(role).text(region).list(problems, WireWriter::text);
         out.record(traffic, (item, each) -> each.write(item))
                 .number(newestFormat)
                 .text(version);
+        if (heapBytes > 0) {
+            out.number(heapBytes);
+        }
     }
 
     static NodeReport read(WireReader in) {
@@ -57,6 +67,7 @@ public record NodeReport(
                 in.list(WireReader::text),
                 in.record(Traffic::read),
                 in.index(),
-                in.more() ? in.text() : "");
+                in.more() ? in.text() : "",
+                in.more() ? in.amount() : 0);
     }
 }

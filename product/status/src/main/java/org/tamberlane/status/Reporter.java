@@ -5,7 +5,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.job.Job;
 
@@ -29,9 +31,16 @@ public final class Reporter implements Consumer<StatusFrame> {
         this.up = up;
     }
 
-    public static void startForBidder(Node<?> node, MatchCounts matches, Consumer<byte[]> toBroker) {
+    /** @param format the one that the ledger is at */
+    public static void startForBidder(
+            Node<?> node, MatchCounts matches, IntSupplier format, Consumer<byte[]> toBroker) {
         var meter = new TrafficMeter(node.metrics());
-        new Reporter(() -> NodeReport.of(node, meter.get()), matches, toBroker).start(node);
+        Supplier<NodeReport> self = () -> NodeReport.of(node, meter.get())
+                .withHeap(
+                        format.getAsInt() >= Format.REPORTED_HEAPS
+                                ? Runtime.getRuntime().maxMemory()
+                                : 0);
+        new Reporter(self, matches, toBroker).start(node);
     }
 
     public static Reporter startForBroker(Node<?> node, Consumer<byte[]> toEveryLedgerNode) {

@@ -37,7 +37,13 @@ import org.tamberlane.campaign.json.Json;
  * @param refusesOvertaken whether the fence keeps a row from changing anything that was set since, and not only from loosening it
  * @param takeHeap is told of the plan's size as it grows, and may wait or refuse
  */
-record BulkPlan(Shards shards, Writer writer, Edit.Mode mode, boolean refusesOvertaken, LongConsumer takeHeap) {
+record BulkPlan(
+        Shards shards,
+        BidderRoom bidders,
+        Writer writer,
+        Edit.Mode mode,
+        boolean refusesOvertaken,
+        LongConsumer takeHeap) {
 
     private static final int MAX_LISTED_FAULTS = 1_000;
 
@@ -106,6 +112,7 @@ record BulkPlan(Shards shards, Writer writer, Edit.Mode mode, boolean refusesOve
         Map<Shard, Usage> growth = new HashMap<>();
         planned.forEach(row -> growth.merge(shards.of(row.after().id()), row.growth(), Usage::plus));
         growth.forEach(Editor::requireRoom);
+        bidders.require(growth.values().stream().reduce(Usage.NONE, Usage::plus));
         return planned;
     }
 

@@ -44,9 +44,10 @@ public final class BulkRoutes {
     private final Shards shards;
 
     private final Map<Shard, BulkGate> gates;
+    private final BidderRoom bidders;
 
-    public BulkRoutes(Shards shards, Map<Shard, BulkGate> gates) {
-
+    public BulkRoutes(Shards shards, Map<Shard, BulkGate> gates, BidderRoom bidders) {
+        this.bidders = bidders;
         this.shards = shards;
         this.gates = gates;
     }
@@ -100,7 +101,11 @@ public final class BulkRoutes {
             // Before a larger file is read, so that a refusal is quick.
             shards.catchUpOrRefuse(call.seen());
             call.ticket().moveTo(Lane.BULK, 2 * fileBytes + Math.min(fileBytes / 2, CampaignFile.MAX_ROWS) * ROW_BYTES);
-            write(call, body, new BulkPlan(shards, writer, mode, refusesOvertaken, call.ticket()::take), fileBytes);
+            write(
+                    call,
+                    body,
+                    new BulkPlan(shards, bidders, writer, mode, refusesOvertaken, call.ticket()::take),
+                    fileBytes);
         }
     }
 

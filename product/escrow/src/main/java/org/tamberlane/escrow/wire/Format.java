@@ -323,6 +323,9 @@ public final class Format {
     /** A region has a second switch, which drains it. */
     public static final int DRAINED_REGIONS = 9;
 
+    /** A bidder's status names the limit of its heap. */
+    public static final int REPORTED_HEAPS = 9;
+
     // The range of formats, and their revisions
 
     /**
