@@ -9,13 +9,12 @@ Readers and testers, which were models, listed these. Nearly all cost only bids 
 - A refused win of a group's final day counts against today, unless its own shard's share of that day covers it.
 - A leader that has read a snapshot since a bidder's death keeps small paced campaigns from bidding for minutes (`PacingTest`). One that has read it just after midnight can let a rush take 1.7% of a budget, and not 1.5%, which has no test.
 - A win on a page, or in a spool file, whose every copy and sums can't be read claims nothing meanwhile, so it may be charged late or written off.
-- A signing key's wait uses `max_billing_window` as it is when `config keygen` runs, so lowering that just before a rotation makes the wait too short.
+- A signing key's wait is too short if `max_billing_window` was raised and lowered again with no run of `config keygen` between.
 
 ## Cuts and writes
 
 - An import of over 64 KiB goes to one node, and waits 5 s if that freezes.
 - `/v1/changes` lists an edit that was made while the ledger awaited its time under the time at which the ledger stood.
-- VAST with a comment before its root is taken as a banner's markup with no warning.
 - An endless stream of cuts keeps a group's money from being divided again.
 
 ## Users

@@ -58,11 +58,11 @@ A round trip is more than the node needs. A replica that is prompt answers at on
 |---|---|
 | A round trip, as it was | Late for any pause that ends after 0.33 s |
 | Count only the time awake, for every edit | One rule, but it shortens the wait of a starved ledger that is whole, which is [bug 80](bug-80-slow-ledger-refuses-edits.md). Not built |
-| **A round trip, or 50 ms in the last 75 ms before the limit** | In [a patch](time-limits-late-pause.patch), with its tests. It is in time for a pause that ends by 0.42 s, and changes nothing after 0.5 s |
+| **A round trip, or 50 ms in the last 75 ms before the limit** | Chosen. It is in time for a pause that ends by 0.42 s, and changes nothing after 0.5 s |
 
 An edit that cuts nothing would still wait anew after a pause, since a late majority is enough for it.
 
-**The patch is not applied,** because the simulator has not run with it, and a changed refusal can move the seeds that its mutants need. The tests of escrow and the ledger pass with it.
+Six cases of `QuorumTest` failed without it.
 On real processes we had only eight shared processors. At a load average of about 140, `ledger_cuts_in_election` had 56 of 60 cuts refused, most of them before the 0.425 s at which the new rule starts. At a load of 30 to 60 it had none.
 At the higher load `admin_slow_503` and `record_slow_refusal` missed their limits too, and a script with a late pause took 0.38 to 1.23 s. We ran no control beside them, so they show nothing either way.
 
@@ -84,7 +84,7 @@ Timed from the loss, 28 of 1,558 took over 0.55 s, and the slowest 0.62 s. Those
 
 ## A majority that is lost 0.23 s in
 
-[A second patch](time-limits-last-look.patch), which applies on top of [the first](time-limits-late-pause.patch), takes 0.25 s of a majority's silence for a loss, in the last 75 ms in which a cut can be refused in time. It meets the case that `QuorumTest` expects to fail. We measured it on virtual time, with three survivors in an election of 1 s, and one hiccup of one of them at each of 100 moments.
+[A patch](time-limits-last-look.patch) takes 0.25 s of a majority's silence for a loss, in the last 75 ms in which a cut can be refused in time. It meets the case that `QuorumTest` expects to fail. We measured it on virtual time, with three survivors in an election of 1 s, and one hiccup of one of them at each of 100 moments.
 
 | | Today | With the patch |
 |---|---|---|

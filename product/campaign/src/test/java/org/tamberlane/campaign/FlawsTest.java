@@ -312,6 +312,7 @@ class FlawsTest {
         {'click_url':'https://b.example'}                           => click_url => is not used
         {'markup':'https://a.example/ad.png'}                       => markup    => not HTML
         {'markup':'<?xml?> <VAST version=3></VAST>'}                => markup    => not HTML
+        {'markup':'<?xml?><!-- a > b --> <!DOCTYPE VAST><VAST>'}    => markup    => not HTML
         """)
     void anAdThatCannotWorkAsWrittenHasAWarning(String fields, String field, String reason) {
         String video = "'type':'video','markup':null,'mimes':['video/mp4'],'duration':5,'protocol':3,";

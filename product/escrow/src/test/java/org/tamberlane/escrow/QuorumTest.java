@@ -387,6 +387,42 @@ class QuorumTest {
         assertThat(stepsIn(edit, 470 - pauseMillis)).endsWith(Step.NO_MAJORITY);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 330", "0, 420", "100, 350", "190, 400", "290, 400", "290, 420"})
+    void soItDoesIfThePauseEndsShortlyBeforeThat(int fromMillis, int untilMillis) {
+        carries = within("a");
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        edit.propose(100, true, nowNanos);
+        stepsIn(edit, fromMillis);
+        nowNanos += (untilMillis - fromMillis) * MILLI;
+        replicas.get("a").tick(nowNanos);
+
+        assertThat(stepsIn(edit, 480 - untilMillis)).endsWith(Step.NO_MAJORITY);
+    }
+
+    @Test
+    void noPauseRefusesACutWhoseNotesLayUnreadThroughIt() {
+        for (int pauseMillis = 200; pauseMillis <= 600; pauseMillis += 10) {
+            PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+            edit.propose(100, true, nowNanos);
+            // The node takes 40 ms to read its links after it wakes.
+            noteDelayMillis = pauseMillis + 40L;
+            ticksWithQueries = false;
+            run(10);
+            nowNanos += pauseMillis * MILLI;
+            noteDelayMillis = 40;
+            replicas.get("a").tick(nowNanos);
+
+            assertThat(stepsIn(edit, 1_000))
+                    .as("after a pause of %d ms", pauseMillis)
+                    .contains(Step.SEND)
+                    .doesNotContain(Step.NO_MAJORITY);
+            edit.committed(applied);
+            edit.close(nowNanos);
+            run(1_000);
+        }
+    }
+
     @Test
     void anEditThatCutsNothingWaitsForAMajorityThatAnswersLate() {
         PendingEdit edit = arriveWhileAnswersTake(1_500);

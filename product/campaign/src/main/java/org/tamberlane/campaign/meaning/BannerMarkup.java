@@ -23,7 +23,7 @@ public final class BannerMarkup {
             Pattern.compile("(?i)\\bsrc\\s*+=\\s*+\\\\?[\"']?(?:[^\\s\"'<>=]{0,200}/)?mraid\\.js\\b");
 
     private static final Pattern NO_HTML = Pattern.compile(
-            "(?i)[\\s\\uFEFF]*+(?:(?:<\\?xml[^>]*+>\\s*+)?<VAST[\\s>]|\\{\\s*+\"\\w++\"\\s*+:|https?://[^\\s<]++\\s*+\\z)");
+            "(?i)[\\s\\uFEFF]*+(?:(?:(?><!--(?s:.*?)-->|<[?!][^>]*+>)\\s*+)*+<VAST[\\s>]|\\{\\s*+\"\\w++\"\\s*+:|https?://[^\\s<]++\\s*+\\z)");
 
     static final Set<String> AROUND_IMAGES = Set.of("img", "a", "div", "span", "p", "center", "br");
 

@@ -26,6 +26,9 @@ public final class PendingEmbargo {
     private static final long REFUSAL_NANOS = Terms.REFUSAL_MILLIS * Terms.NANOS_PER_MILLI;
     private static final long LAST_LOOK_NANOS = 75 * Terms.NANOS_PER_MILLI;
 
+    /** For a node that wakes to read what came meanwhile. */
+    private static final long READING_NANOS = 50 * Terms.NANOS_PER_MILLI;
+
     /** Each replica answers once a tick. */
     private static final long ALONE_NANOS = 2 * ReplicaEndpoint.TICK_NANOS;
 
@@ -103,22 +106,24 @@ public final class PendingEmbargo {
      * then likely the one that is cut off, and the caller should try another.
      */
     boolean isAloneAtDeadline(String self, long nowNanos) {
-        long leftNanos = startNanos + REFUSAL_NANOS - nowNanos;
         boolean hasPaused = wokeNanos != startNanos || isWaking(nowNanos);
         return !mayBeLate
-                && leftNanos >= 0
-                && leftNanos < LAST_LOOK_NANOS
+                && isLastLook(nowNanos)
                 && !hasPaused
                 && !Majorities.agree(memberLists, self::equals)
                 && attendance.isAlone(self, ALONE_NANOS, nowNanos);
     }
 
-    /** A pause is no reason for a cut to wait past its time, once a round trip since has brought no word from anyone. */
+    /**
+     * A pause is no reason for a cut to wait past its time if no word has come from anyone. A prompt replica's note has
+     * arrived by now, and needs only to be read. While there is time it gets a round trip, in case it stood still too.
+     */
     boolean isUnheard(String self, long nowNanos) {
+        long graceNanos = isLastLook(nowNanos) ? READING_NANOS : Terms.ROUND_TRIP_MILLIS * Terms.NANOS_PER_MILLI;
         return !mayBeLate
                 && !noted
                 && nowNanos - startNanos > PROMPT_NANOS
-                && nowNanos - wokeNanos > Terms.ROUND_TRIP_MILLIS * Terms.NANOS_PER_MILLI
+                && nowNanos - wokeNanos > graceNanos
                 && !isWaking(nowNanos)
                 && nowNanos - startNanos <= REFUSAL_NANOS
                 && attendance.isAlone(self, Attendance.SILENCE_NANOS, nowNanos);
@@ -222,6 +227,11 @@ public final class PendingEmbargo {
     /** Notes that lay unread through a pause prove nothing, but the next ones may, by their ages. */
     private boolean awaitsFirstNotes(long nowNanos) {
         return ticks < MOST_WAITED_TICKS && (nowNanos - wokeNanos <= PROMPT_NANOS || isWaking(nowNanos));
+    }
+
+    private boolean isLastLook(long nowNanos) {
+        long leftNanos = startNanos + REFUSAL_NANOS - nowNanos;
+        return leftNanos >= 0 && leftNanos < LAST_LOOK_NANOS;
     }
 
     /** A tick that is left out shows a pause. */

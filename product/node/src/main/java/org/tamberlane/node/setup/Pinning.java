@@ -8,7 +8,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -71,6 +73,7 @@ final class Pinning {
     void write() throws IOException {
         SortedMap<Integer, String> byId = new TreeMap<>();
         SortedMap<Integer, Instant> neededUntilById = new TreeMap<>(before.neededUntilById());
+        Duration wait = Collections.max(List.of(before.signerWait(), longestWaitForANotice()));
         for (SigningKey key : signing.keys()) {
             byId.put(
                     key.id(),
@@ -78,7 +81,7 @@ final class Pinning {
                             ? before.byId().get(key.id())
                             : key.secret().reread().fingerprint());
             if (key.id() != signing.signWith() && signing.isPinned(key) && signing.wasSigner(key.id())) {
-                Instant due = Instant.now().plus(longestWaitForANotice()).truncatedTo(ChronoUnit.SECONDS);
+                Instant due = Instant.now().plus(wait).truncatedTo(ChronoUnit.SECONDS);
                 neededUntilById.merge(key.id(), due, (earlier, _) -> earlier.isAfter(due) ? earlier : due);
                 say.accept(
                         "Key %d stops signing. If the nodes get these files now, it may be removed after %s. Keep it for 30 days if ads count conversions."
@@ -89,8 +92,9 @@ final class Pinning {
         Secret userKey = fleet.userKey();
         String userPin =
                 pinnedUserKey() == null && userKey != null ? userKey.reread().fingerprint() : pinnedUserKey();
-        var next =
-                new Fingerprints(before.file(), byId, signing.signWith(), neededUntilById, userPin, revokedUserKeys());
+        Duration nextWait = Objects.equals(before.signer(), signing.signWith()) ? wait : longestWaitForANotice();
+        var next = new Fingerprints(
+                before.file(), byId, signing.signWith(), nextWait, neededUntilById, userPin, revokedUserKeys());
         if (!next.equals(before)) {
             Path draft =
                     Files.writeString(before.file().resolveSibling(before.file().getFileName() + ".new"), next.text());
@@ -136,6 +140,7 @@ final class Pinning {
                             before.file(),
                             before.byId(),
                             null,
+                            before.signerWait(),
                             before.neededUntilById(),
                             pinnedUserKey(),
                             revokedUserKeys())

@@ -185,6 +185,24 @@ class ConfigCommandTest {
     }
 
     @Test
+    void aKeyWaitsForTheLongestWindowUnderWhichItSigned() throws IOException {
+        Files.writeString(file, Files.readString(file) + "\nmax_billing_window: 1h\n");
+        TestFleet.edit(
+                file,
+                "    - {id: 1,",
+                "    - {id: 3, file: secrets/signing-3}\n    - {id: 2, file: secrets/signing-2}\n    - {id: 1,");
+        run("keygen");
+        TestFleet.edit(file, "sign_with: 1", "sign_with: 2");
+        run("keygen");
+        TestFleet.edit(file, "sign_with: 2", "sign_with: 3");
+        run("keygen");
+
+        var due = FleetConfig.read(file).signing().fingerprints().neededUntilById();
+        assertThat(Duration.between(Instant.now(), due.get(1))).isBetween(Duration.ofMinutes(410), Duration.ofHours(7));
+        assertThat(Duration.between(Instant.now(), due.get(2))).isBetween(Duration.ofMinutes(110), Duration.ofHours(2));
+    }
+
+    @Test
     void keygenNeverMakesTheUserKeyAnew() throws IOException {
         addProfiles();
         Files.delete(secret("user-key"));
