@@ -101,8 +101,9 @@ class Variants:
         lists = {name: self.texts(*source) for name, source in LISTS.items()}
         lists["device_types"] = ["mobile", "computer", "tv", "phone", "tablet"]
         domains, categories = self.texts("badv", DOMAIN), self.texts("bcat", CATEGORY)
+        usable = [name for name, values in lists.items() if values]
         for index in range(CAMPAIGNS):
-            names = dice.sample([name for name, values in lists.items() if values], dice.choice([0, 1, 1, 1, 1, 2, 2]))
+            names = dice.sample(usable, min(len(usable), dice.choice([0, 1, 1, 1, 1, 2, 2])))
             targeting = {name: [dice.choice(lists[name])] for name in names}
             narrowness = sum(0.3 if name.startswith("blocked") else 1 for name in names)
             creative = {

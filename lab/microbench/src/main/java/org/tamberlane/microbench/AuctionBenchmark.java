@@ -46,6 +46,7 @@ import org.tamberlane.exchange.campaigns.CampaignLines;
 import org.tamberlane.exchange.net.Text;
 import org.tamberlane.exchange.openrtb.RequestBody;
 import org.tamberlane.exchange.workload.Campaign;
+import org.tamberlane.exchange.workload.Request;
 import org.tamberlane.exchange.workload.Workload;
 import org.tamberlane.exchange.workload.WorkloadSpec;
 
@@ -131,13 +132,13 @@ public class AuctionBenchmark implements Buyer, Reservation {
         index = build();
         for (int i = 0; i < REQUESTS; i++) {
             Text body = new Text();
-            RequestBody.write(
-                    SEED,
-                    "request-" + i,
-                    drawn.request(i % 4, spec.field() == null ? i : (long) i << SESSION_SHIFT),
-                    body);
+            RequestBody.write(SEED, "request-" + i, request(drawn, i), body);
             bodies[i] = withPrivacyString(body.toString()).getBytes(UTF_8);
         }
+    }
+
+    private static Request request(Workload drawn, int number) {
+        return drawn.request(number % 4, drawn.spec().field() == null ? number : (long) number << SESSION_SHIFT);
     }
 
     private String priced(String line) {
@@ -190,7 +191,7 @@ public class AuctionBenchmark implements Buyer, Reservation {
     /** The requests' sites and countries have factors from 0.6 to 1. Sites that no request has fill the table. */
     private Model drawModel(Workload drawn, String columns) {
         Stream<String> usual = IntStream.range(0, REQUESTS)
-                .mapToObj(i -> drawn.request(i % 4, i))
+                .mapToObj(i -> request(drawn, i))
                 .map(request -> columns.replace("country", request.country())
                         .replace("size", request.imps().getFirst().sizes().getFirst())
                         .replace("property", request.property()));
