@@ -24,8 +24,8 @@ public final class Factors {
     public static final int NO_SKETCH = 0;
 
     public static final int NO_GROUP = 0;
-    public static final int SKETCH_BITS = 27;
-    public static final int GROUP_BITS = 4;
+    public static final int SKETCH_BITS = 25;
+    public static final int GROUP_BITS = 6;
 
     /** Set in a sketch's last word. Each has its term's place above its factor, in millionths. */
     static final long LAST = Long.MIN_VALUE;
@@ -76,8 +76,11 @@ public final class Factors {
         private static final int MOST_TERM_WORDS = 128;
         private static final int LAST_START = (1 << SKETCH_BITS) - (MOST_MODIFIERS + 1) * (MOST_TERM_WORDS + 1);
 
-        /** Every imp judges the large groups, so each must have this many campaigns, and one in this many of all with a sketch. */
+        /** Every imp judges the large groups, so each must have this many campaigns. */
         private static final int LARGE = 32;
+
+        /** And one in this many of all that have a sketch. */
+        private static final int LARGE_SHARE = 256;
 
         private final Clauses out = new Clauses();
         private final LongArrayList sketch = new LongArrayList();
@@ -120,7 +123,7 @@ public final class Factors {
             return new Factors(
                     Arrays.copyOf(out.words(), out.size()),
                     groupsByModel.values().stream()
-                            .filter(group -> group.campaigns >= Math.max(LARGE, campaigns / LARGE))
+                            .filter(group -> group.campaigns >= Math.max(LARGE, campaigns / LARGE_SHARE))
                             .sorted(Comparator.comparingInt(group -> -group.campaigns))
                             .limit((1 << GROUP_BITS) - 1)
                             .toList());
