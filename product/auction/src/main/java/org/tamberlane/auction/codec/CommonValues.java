@@ -14,11 +14,11 @@ final class CommonValues {
     static void readKeys(Values in, Kind kind, KeySet keys) {
         boolean loneValue = in.atScalar();
         for (boolean more = in.firstItem(); more; more = in.nextItem()) {
-            Text value = readName(in, kind);
+            Text value = in.text();
             if (loneValue && (value.hasAnyOf(",") || value.hasAt(0, "["))) {
                 in.raiseDoubt(); // perhaps several values, of which a block list would then block none
             }
-            keys.add(kind.key(value));
+            keys.add(kind.key(value, in.effort));
         }
     }
 
@@ -30,7 +30,7 @@ final class CommonValues {
     }
 
     static long readKey(Values in, Kind kind) {
-        return kind.key(readName(in, kind));
+        return kind.key(in.text(), in.effort);
     }
 
     /** As {@link #readName}, for an app. Its address is parsed to the end. */

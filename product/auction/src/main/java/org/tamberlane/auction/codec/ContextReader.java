@@ -31,15 +31,15 @@ final class ContextReader {
                 in.effort.spend(Limits.PAGE_EFFORT);
             }
             if (field == Field.DOMAIN && !isApp) {
-                Text domain = CommonValues.readName(in, Kind.PROPERTY);
+                Text domain = in.text();
                 context.nameProperty(domain);
-                context.siteDomain = Kind.PROPERTY.key(domain);
+                context.siteDomain = Kind.PROPERTY.key(domain, in.effort);
             } else if (field == Field.BUNDLE && isApp) {
-                Text bundle = CommonValues.readApp(in);
+                Text bundle = in.text();
                 if (context.siteDomain == Kind.NO_KEY) {
                     context.nameProperty(bundle);
                 }
-                context.appBundle = Apps.key(bundle);
+                context.appBundle = Apps.key(bundle, in.effort);
             } else {
                 QuantityReader.read(field, in, context.quantity);
             }

@@ -1,5 +1,6 @@
 package org.tamberlane.auction.key;
 
+import org.tamberlane.auction.text.Effort;
 import org.tamberlane.auction.text.Text;
 import org.tamberlane.campaign.meaning.PropertyNames;
 import org.tamberlane.campaign.meaning.Reading;
@@ -12,10 +13,13 @@ public final class Apps {
     private Apps() {}
 
     /** The key by which it is targeted. */
-    public static long key(Text bundle) {
-        if (Kind.PROPERTY.isPlain(bundle)) {
-            return Kind.PROPERTY.key(bundle);
-        }
+    public static long key(Text bundle, Effort effort) {
+        long key = Kind.PROPERTY.keyIfPlain(bundle);
+        return key != Kind.NO_KEY || bundle.isEmpty() ? key : parsedKey(bundle, effort);
+    }
+
+    private static long parsedKey(Text bundle, Effort effort) {
+        effort.spendOnParsing(bundle, Kind.MAX_UNTIDY_BYTES);
         Reading reading = PropertyNames.ofApp(Kind.untidyStart(bundle));
         return reading.fault() == null && reading.values().size() == 1
                 ? Kind.PROPERTY.key(reading.values().getFirst())

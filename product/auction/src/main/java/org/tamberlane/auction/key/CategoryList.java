@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import org.tamberlane.auction.text.Effort;
 import org.tamberlane.auction.text.Text;
+import org.tamberlane.auction.text.Words;
 import org.tamberlane.campaign.meaning.Categories;
 import org.tamberlane.campaign.meaning.Category;
 
@@ -22,6 +23,8 @@ public final class CategoryList {
 
     private static final int UNSTATED = 0;
     private static final int MAX_CODE_BYTES = 12;
+    private static final int IAB_BYTES = 3;
+    private static final long IAB = Text.of("iab").word(0);
     private static final int READING_EFFORT = 50;
     private static final Long2ObjectOpenHashMap<Categories.Meanings> PUBLIC = new Long2ObjectOpenHashMap<>();
 
@@ -72,6 +75,27 @@ public final class CategoryList {
     /** The number of entries, for {@link #setTaxonomy}. */
     public int size() {
         return size;
+    }
+
+    /** Adds a short code in the usual spelling, such as IAB7 or IAB7-39, and returns its key. For any other entry it returns {@link Kind#NO_KEY}. */
+    public long addUsual(Text entry) {
+        int length = entry.length();
+        if (length <= IAB_BYTES || length > Long.BYTES) {
+            return Kind.NO_KEY;
+        }
+        long word = entry.word(0);
+        long rest = word >>> (Byte.SIZE * IAB_BYTES);
+        long dash = Words.between(rest, '-', '-');
+        long all = Words.HIGH_BITS >>> (Byte.SIZE * (Long.BYTES + IAB_BYTES - length));
+        long numberStarts = 0x80 | dash << Byte.SIZE;
+        if (((word | 0x202020) & 0xffffff) != IAB
+                || (Words.between(rest, '0', '9') | Long.lowestOneBit(dash)) != all
+                || (numberStarts & ~Words.between(rest, '1', '9')) != 0) {
+            return Kind.NO_KEY;
+        }
+        long key = Kind.CATEGORY.hash(entry, 0, length);
+        add(key);
+        return key;
     }
 
     /** Adds a code or a name in any spelling, or several. */

@@ -87,11 +87,27 @@ public enum Kind {
             Text name = Text.of(host.isEmpty() ? value.toString().strip() : host);
             return hash(name, start(name), name.length());
         }
-        long key = hash(value, from, to);
+        return usualOf(hash(value, from, to), to - from);
+    }
+
+    /** The same, and it allows for any parsing or composing that takes. */
+    public long key(Text value, Effort effort) {
+        int from = start(value);
+        int to = end(value, from);
+        long key = to > from ? hashIfAscii(value, from, to) : NO_KEY;
+        if (key != NO_KEY) {
+            return usualOf(key, to - from);
+        }
+        spendOnKey(value, effort);
+        return key(value);
+    }
+
+    /** The key of the usual name, where there are several. */
+    private long usualOf(long key, int length) {
         if (this == MIME) {
             return TYPE_BY_ALIAS.getOrDefault(key, key);
         }
-        return this == COUNTRY && to - from == 2 ? Countries.threeLetterKey(key) : key;
+        return this == COUNTRY && length == 2 ? Countries.threeLetterKey(key) : key;
     }
 
     /**
@@ -99,13 +115,16 @@ public enum Kind {
      * nothing added, unless it is one name in the usual spelling.
      */
     public boolean addPlain(Text entry, KeySet keys) {
+        long key = keyIfPlain(entry);
+        keys.add(key);
+        return key != NO_KEY || isPlain(entry);
+    }
+
+    /** The key that {@link #addPlain} would add, or {@link #NO_KEY}. */
+    long keyIfPlain(Text entry) {
         int from = start(entry);
         int to = plainEnd(entry, from);
-        boolean plain = isPlain(entry, from, to);
-        if (plain) {
-            keys.add(hash(entry, from, to));
-        }
-        return plain;
+        return isPlain(entry, from, to) ? hash(entry, from, to) : NO_KEY;
     }
 
     /** Appends the spelling that a plain entry's key is made of, if that reads as itself. False, with nothing appended, for any other. */
@@ -224,13 +243,17 @@ public enum Kind {
         while (from < value.length() && value.at(from) == ' ') {
             from++;
         }
-        if (this == PROPERTY && from < value.length()) {
-            long head = Words.lowerCase(value.word(from));
-            from += head == HTTPS ? 8 : head << Byte.SIZE == HTTP << Byte.SIZE ? 7 : 0;
-            from += from < value.length() && (int) Words.lowerCase(value.word(from)) == WWW ? 4 : 0;
-            from += isApplesId(value, from) ? 2 : 0;
+        return this == PROPERTY && from < value.length() ? hostStart(value, from) : from;
+    }
+
+    private static int hostStart(Text value, int start) {
+        long head = Words.lowerCase(value.word(start));
+        int from = start + (head == HTTPS ? 8 : head << Byte.SIZE == HTTP << Byte.SIZE ? 7 : 0);
+        if (from == start && (int) head != WWW && (char) head != ID) {
+            return from;
         }
-        return from;
+        from += from < value.length() && (int) Words.lowerCase(value.word(from)) == WWW ? 4 : 0;
+        return from + (isApplesId(value, from) ? 2 : 0);
     }
 
     private static boolean isApplesId(Text value, int from) {
@@ -298,21 +321,39 @@ public enum Kind {
 
     /** The key of part of a text, taken as it stands except for letter case and {@link Composition}. */
     long hash(Text value, int from, int to) {
-        boolean foldCase = foldsCase();
-        byte[] bytes = value.bytes();
-        long hash = secret;
-        for (int at = value.offset() + from, end = value.offset() + to; at < end; at += Long.BYTES) {
-            long word = Words.part(bytes, at, Math.min(end - at, Long.BYTES));
-            if ((word & HIGH_BITS) != 0) {
-                if (!Composition.mayChange(value, from, to)) {
-                    return hashByLetter(bytes, value.offset() + from, end);
-                }
-                Text composed = Composition.composed(value, from, to);
-                return hashByLetter(composed.bytes(), composed.offset(), composed.offset() + composed.length());
-            }
-            hash = HashCommon.murmurHash3(hash ^ (foldCase ? Words.lowerCase(word) : word));
+        if (from >= to) {
+            return NO_KEY;
         }
-        return withLength(hash, to - from);
+        long key = hashIfAscii(value, from, to);
+        return key != NO_KEY ? key : hashComposed(value, from, to);
+    }
+
+    /** For a part that is not empty. {@link #NO_KEY} unless it is ASCII. */
+    private long hashIfAscii(Text value, int from, int to) {
+        byte[] bytes = value.bytes();
+        int at = value.offset() + from;
+        int left = to - from;
+        long hash = secret;
+        long all = 0;
+        for (; left > Long.BYTES; at += Long.BYTES, left -= Long.BYTES) {
+            long word = Words.whole(bytes, at);
+            all |= word;
+            hash = mixed(hash, word);
+        }
+        long last = Words.part(bytes, at, left);
+        return ((all | last) & HIGH_BITS) == 0 ? withLength(mixed(hash, last), to - from) : NO_KEY;
+    }
+
+    private long mixed(long hash, long word) {
+        return HashCommon.murmurHash3(hash ^ (foldsCase() ? Words.lowerCase(word) : word));
+    }
+
+    private long hashComposed(Text value, int from, int to) {
+        if (!Composition.mayChange(value, from, to)) {
+            return hashByLetter(value.bytes(), value.offset() + from, value.offset() + to);
+        }
+        Text composed = Composition.composed(value, from, to);
+        return hashByLetter(composed.bytes(), composed.offset(), composed.offset() + composed.length());
     }
 
     private boolean foldsCase() {

@@ -45,7 +45,13 @@ public final class CreativeLimits {
             return (list == Listing.BADV ? sites : apps).add(entry, blockedAdvertisers, effort);
         }
         KeySet codes = list == Listing.BCAT ? blockedCodes : allowedCodes;
-        (list == Listing.BCAT ? blockedCategories : allowedCategories).add(entry, effort);
+        CategoryList categories = list == Listing.BCAT ? blockedCategories : allowedCategories;
+        long usual = categories.addUsual(entry);
+        if (usual != Kind.NO_KEY) {
+            codes.add(usual);
+            return true;
+        }
+        categories.add(entry, effort);
         if (Kind.CATEGORY.addPlain(entry, codes)) {
             return true;
         }
