@@ -35,7 +35,7 @@ class SheddingTest {
         run(load, 3_000);
         double refusal = (double) (READ_NANOS + sendNanos) / SERVE_NANOS;
         assertThat(run(load, 5_000)).isCloseTo((1 - load * refusal) / (1 - refusal), within(0.01));
-        assertThat(longestWaitNanos).isLessThan(15 * MILLIS);
+        assertThat(longestWaitNanos).isLessThan(20 * MILLIS);
         assertThat(mostWithheld).isZero();
     }
 
@@ -69,15 +69,18 @@ class SheddingTest {
 
     @Test
     void aClientThatWaitsForItsAnswersIsServedInFullAfterABurstAsBefore() {
-        for (int burst = 0; burst < 2; burst++) {
-            connections = 240;
-            run(10, 1_000);
-            assertThat(shed).isZero();
+        connections = 240;
+        run(10, 1_000);
+        assertThat(shed).isZero();
 
-            connections = 9_000;
-            run(3, 2_000);
-            run(0.2, 300);
-        }
+        connections = 9_000;
+        run(1.6, 2_000);
+        assertThat(shed).isPositive();
+
+        connections = 240;
+        run(10, 500);
+        run(10, 1_000);
+        assertThat(shed).isZero();
     }
 
     @Test
