@@ -6,6 +6,7 @@ import static org.tamberlane.admin.TestApi.campaign;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
@@ -14,8 +15,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.admin.http.Admission;
 import org.tamberlane.books.command.BooksSettings;
+import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.escrow.wire.Format;
 
 /** Clicks and conversions in the reports, and spend by creative and by hour. */
 class EventsTest extends ApiTest {
@@ -136,6 +140,20 @@ class EventsTest extends ApiTest {
                         .expect(410)
                         .text("detail"))
                 .contains("win_retention");
+    }
+
+    @Test
+    void aNewerMacroWaitsForTheUpgrade() throws IOException {
+        api.close();
+        api = new TestApi(dir, new Admission(), TestApi.FLEET, 8);
+        ObjectNode tagged = campaign("a");
+        ((ObjectNode) tagged.at("/creatives/0")).put("markup", "${TAMBERLANE_BID_ID}");
+        for (TestApi.Answer answer : List.of(api.put(tagged), api.bulk("POST", "", tagged + "\n"))) {
+            assertThat(answer.expect(400).body()).contains("creatives", "ledger upgrade");
+        }
+        api.commit(new EpochCommand.Upgrade(Format.EVENTS));
+        api.shards.forEach(MemoryShard::catchUp);
+        api.put(tagged).expect(201);
     }
 
     private static ObjectNode withCreative(ObjectNode campaign, String id) {

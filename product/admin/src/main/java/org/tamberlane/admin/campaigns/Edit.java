@@ -70,6 +70,10 @@ record Edit(Mode mode, ObjectNode json, VersionCondition condition, Advertisers 
         }
         if (stored == null || !CampaignCodec.sameDetails(stored.offer(), wanted.offer())) {
             CapLengths.requireRetained(rulesOf(stored).caps(), rulesOf(wanted).caps(), shards);
+            if (!CampaignCodec.fits(wanted, format)) {
+                throw new InvalidFieldException(
+                        "creatives", "have click_domains or a macro that needs `ledger upgrade` first");
+            }
         }
         if (wanted.offer().length > MAX_CAMPAIGN_MIB << 20) {
             throw new Problem(Status.TOO_LARGE, "the campaign is larger than " + MAX_CAMPAIGN_MIB + " MiB");
