@@ -106,8 +106,9 @@ final class MacroValues implements Gaps.Values {
             text.clear();
             ad.write(ad.clickUrl(), text);
             domains.clear();
-            if (ad.clickDomains() != AdView.NONE) {
-                ad.write(ad.clickDomains(), domains);
+            int digests = ad.clickDomains();
+            if (digests != AdView.NONE) {
+                ad.write(digests, domains);
             }
             bid.reservation().writeClickUrl(bid, text, domains, clickUrl);
         }

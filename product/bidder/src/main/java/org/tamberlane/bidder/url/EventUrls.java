@@ -37,9 +37,10 @@ public final class EventUrls {
     private final String clickStart;
     private final String escapedClickStart;
 
-    EventUrls(Settings settings) {
+    /** It shares the notices' tokens, whose keys and buffers a bid's billing URL has just brought into the cache. */
+    EventUrls(Settings settings, Tokens tokens) {
         this.settings = settings;
-        tokens = settings.newTokens();
+        this.tokens = tokens;
         clickIds = new ClickIds(
                 settings.signingSecretsById(),
                 settings.signingKeyId(),

@@ -54,7 +54,7 @@ public final class NoticeUrls {
         maySign = settings.maySign();
         tokens = settings.newTokens();
         feedback = new FeedbackTokens(settings.signingSecretsById(), settings.signingKeyId());
-        events = new EventUrls(settings);
+        events = new EventUrls(settings, tokens);
         priceKeys = new SealedPriceKeys(settings);
         winStart = (settings.noticeUrl() + "/" + WIN + "/").getBytes(ISO_8859_1);
         lossStart = (settings.noticeUrl() + "/" + LOSS + "/").getBytes(ISO_8859_1);
