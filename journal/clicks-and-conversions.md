@@ -55,6 +55,29 @@ With a `win_retention` of over 62 days, an old event of a long-replaced creative
 - Raising the newest format of a campaign's fields made format 8 decode every offer to look for them, which it had never done. An offer that could not be decoded would then have failed an entry that the last release applied. An existing test with a padded offer found it.
 - The page of a bid with an absurd time overflowed, and the snapshot could not be read back. `AbsurdEntryTest` found it as soon as the new kinds existed.
 - A day that had only a conversion counted as one that had bid, so a trickle of them would have put off a deletion for 30 days.
+- Two of the simulator's scripts drew from all kinds of notice, so the new kinds changed old seeds. They now draw from a list of their own.
+- Only the books refused a newer macro before `ledger upgrade`, and a bulk import did not expect a refusal there. The edit is now checked when it is planned.
+
+## Processor time
+
+`lab/measure/duel --warm-up 40 --seconds 90`, with 8,000 campaigns and 37% of requests bid on. One run, on three shared and busy processors. Microseconds a request on the request thread, as medians:
+
+| Build and ads | Time | Against the first row |
+|---|---|---|
+| With the feature, plain ads | 56.0 | 1 |
+| The commit before it, plain ads | 56.4 | 1.006 (0.998 to 1.013) |
+| `+clicks`: every ad has a click address | 58.4 | 1.040 (1.033 to 1.047) |
+| `+tags`: every ad has the new macros | 60.7 | 1.085 (1.079 to 1.093) |
+
+Plain ads cost no more. The other threads took about 32 microseconds in every row, so of the whole bidder the last two rows are 2.6% and 5.9%. **The target of 2% is missed.** The likely causes, not profiled, are the signatures, the page in base64 and the longer answer. Since this run the event addresses share the notices' signer, which has not been measured. The next thing to try is to sign and encode the page once for each creative.
+
+## What was run
+
+- The simulator's `CLICKS`: 40 seeds, none failed. `SimulationTest` runs 8.
+- `lab/promise-check/run 42 2 conversions`, once: every promise held under 7 faults. 88 events got 503 and 396 no answer. It runs by name only.
+- `demo`, once: 38 of 38 clicks and 38 of 38 conversions were counted.
+- `ConversionsTest`, in Chromium.
+- Nobody but the author has tried to break it.
 
 ## What stands in the way
 

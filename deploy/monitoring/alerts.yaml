@@ -206,6 +206,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} drops lines of its auction log."
+      - alert: EventsFillTheirRoom
+        expr: max by (shard) (tamberlane_ledger_click_room_used) > 0.8 or max by (shard) (tamberlane_ledger_conversion_room_used) > 0.8
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shard {{ $labels.shard }} will soon count no more clicks or conversions."
       - alert: DiskFilling
         expr: predict_linear(tamberlane_data_dir_free_bytes[1h], 6 * 3600) < 0 or tamberlane_data_dir_free_bytes < 2e9
         for: 10m

@@ -17,6 +17,15 @@ from urllib.parse import urlsplit
 HOME = Path(__file__).resolve().parents[2]
 BUILD_HELP = "a checkout or an unpacked release, which features and JVM options may follow: '. +all -XX:UseAVX=2'"
 FEATURES = ("+pricing", "+caps", "+log")
+# These are no part of +all. Each gives the workload's link a new target, and its image a query.
+AD_FEATURES = {
+    "+clicks": ("${TAMBERLANE_CLICK_URL}", ""),
+    "+tags": (
+        "${TAMBERLANE_CLICK_PREFIX}https://acme.example/",
+        "?id=${TAMBERLANE_CLICK_ID}&cb=${TAMBERLANE_CACHEBUSTER}&site=${TAMBERLANE_PROPERTY}"
+        "&gdpr=${GDPR}&consent=${GDPR_CONSENT_1}&us=${US_PRIVACY}",
+    ),
+}
 INDEXING_SECONDS = 120
 
 # A local cluster would do without the optimising compiler on four processors, and cut the warm-up short.
@@ -25,9 +34,18 @@ AS_IF_ALONE = "-XX:ActiveProcessorCount=5 -Dtamberlane.brief-warm-up=false"
 
 def features_of(name: str) -> set[str]:
     words = {word for word in name.split()[1:] if word.startswith("+")}
-    if unknown := words - {"+all", *FEATURES}:
-        raise SystemExit(f"{name}: {min(unknown)} is none of +all, {', '.join(FEATURES)}")
-    return set(FEATURES) if "+all" in words else words
+    if unknown := words - {"+all", *FEATURES, *AD_FEATURES}:
+        raise SystemExit(f"{name}: {min(unknown)} is none of +all, {', '.join([*FEATURES, *AD_FEATURES])}")
+    return words - {"+all"} | set(FEATURES if "+all" in words else ())
+
+
+def with_macros(line: str, link: str, query: str) -> str:
+    campaign = json.loads(line)
+    for creative in campaign["creatives"]:
+        page = creative["markup"].split('"')[1]
+        creative["markup"] = creative["markup"].replace(page, link).replace(".png", ".png" + query)
+        creative["click_url"] = page + "&click_id=${TAMBERLANE_CLICK_ID}"
+    return json.dumps(campaign)
 
 
 class Build:
@@ -62,7 +80,9 @@ class Build:
     def with_features(self, campaigns: Path) -> Path:
         """A copy with the fields that `tamberlane workload --features` wrote beside the file."""
         lines = campaigns.read_text().splitlines()
-        for feature in self.features - {"+log"}:
+        for feature in self.features & AD_FEATURES.keys():
+            lines = [with_macros(line, *AD_FEATURES[feature]) for line in lines]
+        for feature in self.features & {"+pricing", "+caps"}:
             for index, fields in enumerate(campaigns.with_name(f"{feature[1:]}.jsonl").read_text().splitlines()):
                 lines[index] = json.dumps(json.loads(lines[index]) | json.loads(fields))
         (self.folder / campaigns.name).write_text("\n".join(lines))

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.tamberlane.audit.admin.AdminApi;
 import org.tamberlane.audit.admin.Ledger;
+import org.tamberlane.audit.check.EventCheck;
 import org.tamberlane.audit.check.Judge;
 import org.tamberlane.audit.check.Report;
 import org.tamberlane.audit.record.RecordFolder;
@@ -21,6 +22,7 @@ import org.tamberlane.audit.summary.Summary;
 import org.tamberlane.audit.witness.Event;
 import org.tamberlane.command.ClusterFile;
 import org.tamberlane.exchange.campaigns.AdminClient;
+import org.tamberlane.exchange.record.Visit;
 
 /**
  * Checks what exchanges saw, and the ledger's books, against each promise.
@@ -56,12 +58,17 @@ public record Audit(Duration winWindow, Duration lease, List<Event> told) {
         RecordFolder record = RecordFolder.open(records.getFirst()).with(told);
         CompletableFuture<Delivery> delivery =
                 CompletableFuture.supplyAsync(() -> measure(record), Thread::startVirtualThread);
-        return Judge.judge(record.summarise(winWindow.toNanos(), lease.toNanos(), Detail.FINE), ledger, delivery::join);
+        return withEvents(
+                Judge.judge(
+                        record.summarise(winWindow.toNanos(), lease.toNanos(), Detail.FINE), ledger, delivery::join),
+                records,
+                ledger);
     }
 
     /** Leaves out delivery, which takes one thread through every request and so most of a large audit's time. */
     public Report judgePromises(List<Path> records, Ledger ledger) throws IOException {
-        return Judge.judge(summarise(records, Detail.FINE), ledger, () -> Delivery.UNMEASURED);
+        return withEvents(
+                Judge.judge(summarise(records, Detail.FINE), ledger, () -> Delivery.UNMEASURED), records, ledger);
     }
 
     public Summary summarise(List<Path> records, Detail detail) throws IOException {
@@ -80,6 +87,15 @@ public record Audit(Duration winWindow, Duration lease, List<Event> told) {
             throw new IOException("the same run is in two of " + records);
         }
         return merged;
+    }
+
+    /** A summary has no visits. */
+    private static Report withEvents(Report report, List<Path> records, Ledger ledger) throws IOException {
+        List<Visit> visits = new ArrayList<>();
+        for (Path record : records) {
+            visits.addAll(Files.isDirectory(record) ? Visit.allIn(record) : List.of());
+        }
+        return EventCheck.addTo(report, visits, ledger);
     }
 
     private Delivery measure(RecordFolder record) {

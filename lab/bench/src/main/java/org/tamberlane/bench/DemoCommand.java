@@ -72,7 +72,9 @@ public final class DemoCommand extends ConsoleCommand {
     @Override
     boolean run(Console console) throws IOException, InterruptedException {
         var load = Phase.of(Math.min(150 * Runtime.getRuntime().availableProcessors(), 4_000), duration);
-        WorkloadSpec spec = WorkloadSpec.standard(1).with("max_notice_delay_seconds", WIN_WINDOW.toSeconds() - 1);
+        WorkloadSpec spec = WorkloadSpec.standard(1)
+                .with("max_notice_delay_seconds", WIN_WINDOW.toSeconds() - 1)
+                .with("click_share", 0.2);
         Rig rig = Rig.up(
                 "demo", ClusterSpec.builder().statesGdpr().winWindow(WIN_WINDOW).build(), console);
         var campaigns = new ArrayList<>(new Workload(spec).campaigns());

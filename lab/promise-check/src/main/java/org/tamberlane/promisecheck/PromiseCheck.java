@@ -29,7 +29,7 @@ public final class PromiseCheck {
     private static final int PROCESSORS_PER_SCENARIO = 6;
 
     private static final List<Scenario> BY_DEFAULT = Stream.of(Scenario.values())
-            .filter(scenario -> scenario != Scenario.SILENCE)
+            .filter(scenario -> scenario != Scenario.SILENCE && scenario != Scenario.CONVERSIONS)
             .toList();
 
     private PromiseCheck() {}
@@ -39,7 +39,7 @@ public final class PromiseCheck {
         boolean held = false;
         if (arguments.length == 1 && line.endsWith(".json")) {
             held = judge(JSON.readValue(Path.of(line).toFile(), History.class));
-        } else if (line.matches("(\\d{1,18}( [1-9]( (crashes|links|spools|days|clients|silence))*)?)?")) {
+        } else if (line.matches("(\\d{1,18}( [1-9]( (crashes|links|spools|days|clients|conversions|silence))*)?)?")) {
             long seed = arguments.length > 0
                     ? Long.parseLong(arguments[0])
                     : ThreadLocalRandom.current().nextInt(1_000_000_000);
@@ -53,7 +53,7 @@ public final class PromiseCheck {
                     : runSideBySide(named.isEmpty() ? BY_DEFAULT : named, seed, shards);
         } else {
             System.err.println(
-                    "Usage: lab/promise-check/run [SEED [SHARDS [crashes|links|spools|days|clients|silence ...]]] | HISTORY.json");
+                    "Usage: lab/promise-check/run [SEED [SHARDS [crashes|links|spools|days|clients|conversions|silence ...]]] | HISTORY.json");
             System.exit(2);
         }
         System.exit(held ? 0 : 1);

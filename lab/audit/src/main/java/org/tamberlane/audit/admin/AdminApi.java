@@ -78,6 +78,11 @@ public record AdminApi(AdminClient client) implements Ledger {
     }
 
     @Override
+    public void forEachEvent(Consumer<EventLine> reader) throws IOException {
+        forEachLine("/v1/events", line -> reader.accept(EventLine.from(line)));
+    }
+
+    @Override
     public List<FleetNode> nodes() throws IOException {
         try (InputStream body = client.get("/v1/nodes")) {
             return Json.MAPPER

@@ -12,4 +12,7 @@ public interface Ledger {
     List<FleetNode> nodes() throws IOException;
 
     void forEachWin(Consumer<WinLine> reader) throws IOException;
+
+    /** It is asked only if the record has clicks. */
+    default void forEachEvent(Consumer<EventLine> reader) throws IOException {}
 }

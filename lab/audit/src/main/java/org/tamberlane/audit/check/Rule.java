@@ -9,6 +9,7 @@ public enum Rule {
     CUTS_TAKE_HOLD("5. Cuts take hold in 2 s"),
     BIDS_MATCH("Bids fit their campaigns"),
     CAPS_HOLD("Frequency caps hold"),
+    EVENTS_COUNT_ONCE("Conversions count once"),
     WRITE_OFFS_JUSTIFIED("Write-offs have a reason"),
     LATE_NOTICES_SAVED("Late notices are saved"),
     DEFERRED_NOTICES_SAVED("503'd notices are saved"),

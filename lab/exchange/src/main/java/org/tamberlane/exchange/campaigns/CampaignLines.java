@@ -17,15 +17,18 @@ public final class CampaignLines {
 
     /** For a campaign that is made now. */
     public static String line(Campaign campaign) {
-        return inOrder(campaign, null, 0);
+        return inOrder(campaign, null, 0, false);
     }
 
     public static String line(Campaign campaign, Instant made) {
         return json(campaign, made) + "\n";
     }
 
-    static String inOrder(Campaign campaign, @Nullable String order, int frequencyCap) {
+    static String inOrder(Campaign campaign, @Nullable String order, int frequencyCap, boolean countsClicks) {
         ObjectNode json = json(campaign, Instant.now().truncatedTo(ChronoUnit.SECONDS));
+        if (countsClicks) {
+            json.withArrayProperty("creatives").forEach(creative -> countClicks((ObjectNode) creative));
+        }
         if (frequencyCap > 0) {
             json.putArray("frequency_caps")
                     .addObject()
@@ -33,6 +36,14 @@ public final class CampaignLines {
                     .put("per", "24h");
         }
         return (order == null ? json : json.put("order", order)) + "\n";
+    }
+
+    /** The ad's link becomes its {@code click_url}, which hands on the click id. */
+    private static void countClicks(ObjectNode creative) {
+        String markup = creative.required("markup").asText();
+        String page = markup.split("\"", 3)[1];
+        creative.put("markup", markup.replace(page, "${TAMBERLANE_CLICK_URL}"))
+                .put("click_url", page + "&click_id=${TAMBERLANE_CLICK_ID}");
     }
 
     private static ObjectNode json(Campaign campaign, Instant made) {

@@ -45,7 +45,10 @@ public record Campaigns(AdminClient admin) {
                 .toList()) {
             String lines = batch.parallelStream()
                     .map(campaign -> CampaignLines.inOrder(
-                            campaign, groups.orderByCampaign().get(campaign.id()), workload.frequencyCap()))
+                            campaign,
+                            groups.orderByCampaign().get(campaign.id()),
+                            workload.frequencyCap(),
+                            workload.clickShare() > 0))
                     .collect(Collectors.joining());
             long startNanos = System.nanoTime();
             admin.write("POST", "/v1/campaigns", lines);

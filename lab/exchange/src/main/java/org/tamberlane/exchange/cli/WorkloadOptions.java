@@ -24,6 +24,12 @@ public final class WorkloadOptions {
     @Option(names = "--win-share", paramLabel = "SHARE", description = "The share of bids that win. Default: 0.055")
     private @Nullable Double winShare;
 
+    @Option(
+            names = "--click-share",
+            paramLabel = "SHARE",
+            description = "The share of wins that are clicked, half of which convert. Default: 0")
+    private @Nullable Double clickShare;
+
     @Option(names = "--bid-on-everything", description = "Adds campaigns that match every request.")
     private boolean bidOnEverything;
 
@@ -37,6 +43,7 @@ public final class WorkloadOptions {
             spec = seed == null ? spec : spec.with("seed", seed);
             spec = campaigns == null ? spec : spec.with("campaigns", campaigns);
             spec = winShare == null ? spec : spec.with("win_share", winShare);
+            spec = clickShare == null ? spec : spec.with("click_share", clickShare);
             return bidOnEverything ? spec.with("bid_on_everything", true) : spec;
         } catch (IOException e) {
             throw new UserError("--workload must be default, field or a readable JSON file: " + e.getMessage(), e);

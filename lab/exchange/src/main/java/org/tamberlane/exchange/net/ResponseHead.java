@@ -42,6 +42,12 @@ public record ResponseHead(int status, int bodyStart, int bodyEnd, boolean gzipp
         }
     }
 
+    /** Of a redirect, whose head is the last in these bytes before its body. Empty if there is none. */
+    public String location(byte[] bytes) {
+        String head = new String(bytes, 0, bodyStart, StandardCharsets.ISO_8859_1);
+        return field(head.substring(Math.max(0, head.lastIndexOf("HTTP/1.1 "))), "\r\nlocation:");
+    }
+
     /** Empty if there is none. */
     private static String field(String head, String name) {
         for (int at = head.indexOf('\r'); at >= 0; at = head.indexOf('\r', at + 1)) {

@@ -19,7 +19,7 @@ public final class NoticeUrl {
         return path(lurl).replace("${AUCTION_LOSS}", LOST_TO_HIGHER_BID).replace(PRICE_MACRO, "");
     }
 
-    private static String path(String url) {
+    public static String path(String url) {
         return url.substring(Math.max(0, url.indexOf('/', url.indexOf("//") + 2)));
     }
 }

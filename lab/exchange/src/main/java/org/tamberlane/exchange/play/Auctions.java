@@ -44,6 +44,7 @@ final class Auctions {
 
     private final EventWriter record;
     private final Notices notices;
+    private final Visitors visitors;
     private final @Nullable Gzip gzip;
     private final boolean protobuf;
     private final int requestBytes;
@@ -67,12 +68,13 @@ final class Auctions {
         }
     }
 
-    Auctions(Plan plan, Part part, Sockets sockets, EventWriter record, Notices notices) {
+    Auctions(Plan plan, Part part, Sockets sockets, EventWriter record, Notices notices, Visitors visitors) {
         this.workload = new Workload(plan.workload);
         this.idPrefix = part.requestIdPrefix();
         this.targets = plan.targets;
         this.record = record;
         this.notices = notices;
+        this.visitors = visitors;
         this.gzip = plan.gzip ? new Gzip() : null;
         this.protobuf = plan.protobuf;
         this.requestBytes = plan.requestBytes;
@@ -215,6 +217,7 @@ final class Auctions {
                         delayMillis,
                         targetIndex,
                         kernelMicros);
+                visitors.see(bid, requireNonNullElse(sent.adm(), ""), kernelMicros);
             } else if (flaw.isEmpty() && sent.lurl() != null) {
                 notices.lost(bid, sent.lurl(), outcome, targetIndex, kernelMicros);
             }

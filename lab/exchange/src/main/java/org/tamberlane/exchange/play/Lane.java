@@ -10,6 +10,7 @@ import org.tamberlane.exchange.net.Sockets;
 import org.tamberlane.exchange.net.WallClock;
 import org.tamberlane.exchange.record.EventWriter;
 import org.tamberlane.exchange.record.Part;
+import org.tamberlane.exchange.record.Visit;
 import org.tamberlane.exchange.workload.Arrivals;
 import org.tamberlane.exchange.workload.Dice;
 import org.tamberlane.exchange.workload.Market;
@@ -30,6 +31,7 @@ final class Lane {
     private final Sockets sockets;
     private final Arrivals arrivals;
     private final Notices notices;
+    private final Visitors visitors;
     private final Auctions auctions;
     private final List<Pool> pools;
 
@@ -41,8 +43,14 @@ final class Lane {
         this.arrivals = new Arrivals(plan.workload, firstStream, plan.origin);
         this.notices = new Notices(
                 plan, sockets, record, new Dice(plan.workload.seed(), Dice.Subject.ARRIVALS, firstStream, 1));
-        this.auctions = new Auctions(plan, part, sockets, record, notices);
-        this.pools = Stream.concat(auctions.pools().stream(), notices.pools().stream())
+        this.visitors = new Visitors(
+                plan,
+                sockets,
+                Visit.fileOf(plan.record, part, index),
+                new Dice(plan.workload.seed(), Dice.Subject.ARRIVALS, firstStream, -1));
+        this.auctions = new Auctions(plan, part, sockets, record, notices, visitors);
+        this.pools = Stream.of(auctions.pools(), notices.pools(), visitors.pools())
+                .flatMap(List::stream)
                 .toList();
     }
 
@@ -87,7 +95,7 @@ final class Lane {
     private void drain() {
         long endMicros = WallClock.micros();
         long patienceMicros = TimeUnit.MICROSECONDS.convert(plan.drain);
-        while (!(auctions.isIdle() && notices.isIdle())
+        while (!(auctions.isIdle() && notices.isIdle() && visitors.isIdle())
                 && WallClock.micros() < Math.max(endMicros, notices.lastFirstDueMicros()) + patienceMicros) {
             turn(Long.MAX_VALUE);
         }
@@ -98,6 +106,7 @@ final class Lane {
         boolean more = sockets.poll();
         long nowMicros = WallClock.micros();
         notices.sendDue(nowMicros);
+        visitors.sendDue(nowMicros);
         for (Pool pool : pools) {
             pool.tend(nowMicros);
         }

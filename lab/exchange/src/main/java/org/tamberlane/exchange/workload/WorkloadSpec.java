@@ -28,6 +28,7 @@ import org.tamberlane.exchange.Json;
  * @param users how many people the requests are for, or 0 for a new one each time
  * @param uuidUsers those people's ids are UUIDs
  * @param frequencyCap the impressions a day that each campaign allows a user, or 0 for any number
+ * @param clickShare of wins, which are clicked and may convert. Above 0, each ad is loaded with a click address
  * @param field present in the {@code field} workload
  */
 public record WorkloadSpec(
@@ -50,6 +51,7 @@ public record WorkloadSpec(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int users,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean uuidUsers,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int frequencyCap,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) double clickShare,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldSpec field) {
     public static final int VERSION = 1;
     public static final int MAX_CAMPAIGNS = 1_000_000;
@@ -77,6 +79,8 @@ public record WorkloadSpec(
                         longWindowShare,
                         "group_budget_share",
                         groupBudgetShare,
+                        "click_share",
+                        clickShare,
                         "overdue_share",
                         overdueShare)
                 .forEach((name, share) -> require(share >= 0 && share <= 1, name + " must be from 0 to 1"));
@@ -85,7 +89,8 @@ public record WorkloadSpec(
     /** The default workload. Benchmarks of different versions are compared on it, so it must not change. */
     public static WorkloadSpec standard(long seed) {
         return new WorkloadSpec(
-                VERSION, seed, 40_000, false, 0.055, 0.25, 8, 0.02, 0.1, 0.15, 0, 0, false, 0, 0, 0, 0, false, 0, null);
+                VERSION, seed, 40_000, false, 0.055, 0.25, 8, 0.02, 0.1, 0.15, 0, 0, false, 0, 0, 0, 0, false, 0, 0,
+                null);
     }
 
     /** Traffic as it comes to a real bidder: sessions, pages, crowds and rivals. */

@@ -150,6 +150,22 @@ public final class Admin {
     }
 
     /** Each correction is added to the line of its win. */
+    public History.Counted counted(Node node) throws IOException, InterruptedException {
+        List<JsonNode> days = read(node, "/v1/spend?group_by=day&from=2000-01-01");
+        return new History.Counted(
+                read(node, "/v1/events").stream()
+                        .map(line -> new History.Event(
+                                line.path("bid_id").asText(),
+                                line.path("campaign").asText(),
+                                Dollars.read(line.path("value"))))
+                        .toList(),
+                days.stream().mapToLong(day -> day.path("clicks").asLong()).sum(),
+                days.stream().mapToLong(day -> day.path("conversions").asLong()).sum(),
+                days.stream()
+                        .mapToLong(day -> Dollars.read(day.path("conversion_value")))
+                        .sum());
+    }
+
     public List<WinLine> wins(Node node) throws IOException, InterruptedException {
         List<WinLine> wins = new ArrayList<>();
         Map<String, Integer> placeByBid = new HashMap<>();

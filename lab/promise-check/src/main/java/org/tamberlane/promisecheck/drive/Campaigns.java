@@ -29,7 +29,7 @@ public final class Campaigns {
     private static final Set<Fault> WITH_NEW_CAMPAIGNS =
             Set.of(Fault.PAUSE_OF_UNKNOWN_CAMPAIGN, Fault.BRIEFLY_LONG_WINDOW);
     /** Enough that each shard is likely to get one. */
-    private static final int NEW_PER_FAULT = 4;
+    static final int NEW_PER_FAULT = 4;
 
     private static final long PLENTY = 100_000_000_000_000L;
     private final List<Campaign> byShareOfTraffic = new ArrayList<>();
@@ -80,6 +80,14 @@ public final class Campaigns {
                     .forEach(fault -> add(History.MIXED_WINDOWS + fault.ordinal(), 2, 0, false, "daily_budget"));
         }
         define(History.FLOODED, "\"daily_budget\":\"100000\"", 10_000);
+        for (int i = 0; history.scenario() == Scenario.CONVERSIONS && i < NEW_PER_FAULT; i++) {
+            define(History.VISITED + i, "\"daily_budget\":\"100000\"", 10_000);
+            jsonById.computeIfPresent(
+                    History.VISITED + i,
+                    (_, json) -> json.replace(
+                            "<b>ad</b>\"",
+                            "${TAMBERLANE_CLICK_URL}\",\"click_url\":\"https://acme.example/${TAMBERLANE_CLICK_ID}\""));
+        }
     }
 
     /** The campaigns that exist from the start. */

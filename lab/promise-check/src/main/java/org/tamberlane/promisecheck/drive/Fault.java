@@ -72,6 +72,16 @@ enum Fault {
     }
 
     static List<Fault> of(Scenario scenario) {
+        if (scenario == Scenario.CONVERSIONS) {
+            return List.of(
+                    KILL_BIDDER,
+                    KILL_BROKER,
+                    KILL_LEADER,
+                    KILL_EVERYTHING,
+                    FREEZE_LEADER,
+                    PARTITION_LEADER,
+                    EMPTY_DISK);
+        }
         return Stream.of(values()).filter(fault -> fault.scenario == scenario).toList();
     }
 }

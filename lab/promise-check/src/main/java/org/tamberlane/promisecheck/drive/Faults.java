@@ -48,7 +48,7 @@ record Faults(
     private void cause(Fault fault, Targets targets) throws IOException, InterruptedException {
         var disrupt = new Disruptions(cluster, history);
         switch (history.scenario()) {
-            case CRASHES -> new CrashFaults(cluster, disrupt, targets, random).cause(fault);
+            case CRASHES, CONVERSIONS -> new CrashFaults(cluster, disrupt, targets, random).cause(fault);
             case LINKS -> new LinkFaults(cluster, disrupt, targets, random).cause(fault);
             case SPOOLS, SILENCE -> new SpoolFaults(cluster, disrupt, targets, notices, tasks, history).cause(fault);
             case DAYS -> new ClockFaults(cluster, disrupt, targets, calendar, random).cause(fault);

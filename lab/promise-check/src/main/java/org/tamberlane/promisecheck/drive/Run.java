@@ -45,6 +45,9 @@ public final class Run {
         for (Node ledger : ledgers) {
             tasks.start(() -> watchSpend(admin, ledger, history, tasks));
         }
+        if (scenario == Scenario.CONVERSIONS) {
+            Visitors.start(cluster.nodes("bidder"), history, tasks, random.split());
+        }
         Thread.sleep(8000);
         try {
             new Faults(cluster, admin, history, tasks, campaigns, notices, calendar, random.split()).causeAll();
@@ -60,6 +63,9 @@ public final class Run {
             try {
                 List<WinLine> wins = admin.wins(ledger);
                 history.winLogByReplica().put(ledger.name(), wins);
+                if (scenario == Scenario.CONVERSIONS) {
+                    history.countedByReplica().put(ledger.name(), admin.counted(ledger));
+                }
                 Set<String> dates = new TreeSet<>();
                 history.days().forEach(day -> dates.add(day.date()));
                 wins.forEach(win -> dates.add(win.day()));

@@ -28,6 +28,8 @@ public record History(
         Collection<Spend> spendReads,
         Collection<Spend> finalSpend,
         Map<String, Collection<WinLine>> winLogByReplica,
+        Collection<Visit> visits,
+        Map<String, Counted> countedByReplica,
         Collection<String> mishaps) {
     public static final long SECOND = 1_000_000;
     public static final long WIN_WINDOW = 10 * SECOND;
@@ -38,6 +40,9 @@ public record History(
     public static final String MIXED_WINDOWS = "mixed-";
     /** The campaign of the {@link FloodWin}s and {@link LeftWin}s. It is not among the {@code campaigns}. */
     public static final String FLOODED = "flooded";
+
+    /** The start of the ids of the campaigns that get {@link Visit}s. Nor are they. */
+    public static final String VISITED = "visited-";
 
     public static final String SILENT_EXCHANGE = "default";
 
@@ -58,6 +63,8 @@ public record History(
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
+                new ConcurrentLinkedQueue<>(),
+                new ConcurrentHashMap<>(),
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentHashMap<>(),
                 new ConcurrentLinkedQueue<>());
@@ -114,6 +121,15 @@ public record History(
             long sent,
             long answered,
             int status) {}
+
+    /** A click, whose value is zero, or a conversion. Each of a bid's has another value. */
+    public record Event(String bid, String campaign, long value) {}
+
+    /** One attempt to report one. */
+    public record Visit(Event event, int status) {}
+
+    /** What one replica lists, and the sums in its spend. */
+    public record Counted(List<Event> events, long clicks, long conversions, long value) {}
 
     /** A pause is a cut to zero. The last attempt is the one that was acknowledged. */
     public record Cut(String campaign, String during, long budget, boolean bulk, List<Attempt> attempts) {}

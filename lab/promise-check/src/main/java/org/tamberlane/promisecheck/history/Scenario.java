@@ -7,6 +7,8 @@ public enum Scenario {
     SPOOLS,
     DAYS,
     CLIENTS,
+    /** Some of the crashes again, under clicks and conversions. It runs only when it is named. */
+    CONVERSIONS,
     /** Takes 13 minutes, so it runs only when it is named. */
     SILENCE
 }

@@ -60,6 +60,9 @@ public final class Judge {
             verdicts.add(CommandChecks.speaksUp(evidence));
             verdicts.add(CommandChecks.stopSwitch(evidence));
         }
+        if (history.scenario() == Scenario.CONVERSIONS) {
+            verdicts.add(EventChecks.countedOnce(history));
+        }
         if (history.scenario() == Scenario.SILENCE) {
             verdicts.add(SilenceChecks.fewBids(evidence));
             verdicts.add(SilenceChecks.otherBidsGoOn(evidence));
