@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -204,7 +203,7 @@ class LinesTest {
         TestCluster.await("a line", Shop.PATIENCE, () -> {
             try {
                 return opened.add(reader.openLine());
-            } catch (IOException | CompletionException _) {
+            } catch (IOException _) {
                 return false;
             }
         });

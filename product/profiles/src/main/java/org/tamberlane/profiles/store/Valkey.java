@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -139,11 +140,14 @@ public final class Valkey implements StoreReader {
 
     @Override
     public Line openLine() throws IOException {
-        byte[] owner = CompletableFuture.completedFuture(OWNER)
+        CompletableFuture<byte[]> owner = CompletableFuture.completedFuture(OWNER)
                 .thenComposeAsync(name -> get(0, name), thread)
-                .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
-        return new ValkeyLine(config, this, owner);
+                .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        try {
+            return new ValkeyLine(config, this, owner.join());
+        } catch (CompletionException e) {
+            throw new IOException("the store does not say whose it is", e);
+        }
     }
 
     @Override
