@@ -84,23 +84,24 @@ final class OwnLine {
         }
     }
 
+    /** It dials at most once in each second that it counts. */
     private void lookForLine(StoreReader reader, long nowNanos) {
         if (dialled != null) {
             if (dialled.isDone()) {
                 line = dialled.join();
                 dialled = null;
-                askedNanos = countedFromNanos;
             }
-        } else if (nowNanos - countedFromNanos > SECOND_NANOS) {
-            if (counted >= BUSY_QUESTIONS && reader.hasLines()) {
-                source = reader;
-                dialled = CompletableFuture.supplyAsync(
-                        () -> dial(reader), Thread.ofPlatform().daemon().name("store-dial")::start);
-            }
+            return;
+        }
+        if (nowNanos - countedFromNanos > SECOND_NANOS) {
             countedFromNanos = nowNanos;
             counted = 0;
-        } else {
-            counted++;
+        }
+        if (++counted == BUSY_QUESTIONS && reader.hasLines()) {
+            source = reader;
+            askedNanos = nowNanos;
+            dialled = CompletableFuture.supplyAsync(
+                    () -> dial(reader), Thread.ofPlatform().daemon().name("store-dial")::start);
         }
     }
 
@@ -118,7 +119,6 @@ final class OwnLine {
             line.close();
             line = null;
         }
-        countedFromNanos = nowNanos;
         for (Question question; (question = sent.poll()) != null; ) {
             if (question.dueNanos - nowNanos > 0) {
                 question.handOver();
