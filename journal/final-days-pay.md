@@ -35,12 +35,12 @@ Four things are wanted: no final line changes, the win log sums to the lines, no
 | Raise that line's `budget` or `limit` by it | No. `budget` is what was asked for, and the manual says never to audit by `limit`. |
 | A second line for the final day | No. A program that sums a day's lines would see a final day change. |
 | Answer 503 until a day has room | No. A campaign that has ended never has, and the spool would offer the win for ever. |
-| Write it off, and charge it by a correction on the first day with room | It would give all four. It needs a bounded queue of such wins in the books, and rounds for their groups at midnight. Not built. |
+| Write it off, and charge it by a correction on the first day with room | It would give all four. It needs a bounded queue of such wins in the books, and rounds for their groups at midnight. [Built later](#a-win-that-waits-for-room). |
 | **Charge it only if both days have the money, and take it from both** | Chosen. The release wrote such a win off and counted that against today, so today loses nothing that it had. |
 
-So a win is still written off if the current day has too little free. `FinalDaysTest.theyAreChargedThoughTodayIsSpent` is expected to fail. `limit` and the checkers' rules are as in the release again, and the audit holds both a day's line and its own bids to its budget.
+So a win was still written off if the current day had too little free. `limit` and the checkers' rules are as in the release again, and the audit holds both a day's line and its own bids to its budget.
 
-The mutant that let a final day pay more than it had left is gone. A simulated campaign that has spent one day soon spends the next, so today's budget now stops those wins first, and three minutes of seeds found none. The simulator still checks the rule, and `FinalDaysTest` reaches it.
+The mutant that let a final day pay more than it had left went, until [it got a scenario](seeds-after-format-9.md#the-mutant-that-went). A simulated campaign that has spent one day soon spends the next, so today's budget now stops those wins first, and three minutes of seeds found none. The simulator still checks the rule, and `FinalDaysTest` reaches it.
 
 A credit must not give today money that it never paid. So a line's budget carries its `charged_earlier` only while that is above zero, whatever the order of charges and credits.
 
@@ -51,6 +51,25 @@ Under groups, a win used to be deferred twice, for its own day and then for toda
 **A group's days older than a week** now pay too. We had thought that their room must be summed from every member's history. But each shard already sums its members' final days, and merely dropped the sums after seven days. A group that has a daily budget now keeps them as long as the history, at about 40 bytes for each day on which it spent in that shard. Shares still go after a week, as a round can hand them out again. A shard that has forgotten a day, because it was upgraded later, says that its budget is zero. Leaving its line out would have kept the win deferred for ever.
 
 **On real processes,** two shards had three campaigns under an advertiser's $1.50 a day. Twelve wins of $0.10 waited on a killed bidder until their day was final, and one campaign spent its $1 of the new day first. Four were then charged and eight written off, and the advertiser's line came to $1.40. We did not trace the last $0.10, which an idle lease may have held. After a kill of the ledger no final line had changed, and the win log summed to each line. We did not try a restore or a fleet of two releases, and the unit tests were not run against the first fix, whose own tests asserted the opposite.
+
+## A win that waits for room
+
+Such a win is written off as before, so the win log has it at once. The books keep its notice, without its users, and a step of ledger time charges it by a correction on the first line with room. That gives all four properties.
+
+| Option | Verdict |
+|---|---|
+| Let any repeat of the notice charge it, and have the books repeat it | Our first plan. Under a spent group each repeat from a bidder would be deferred again, and its spool would never empty |
+| Charge all of a campaign's wins as its day turns | Each reads the history, so one entry could take seconds |
+| Count what waits against the new day's grants | A win that never fits, as after a cut, would stop the campaign for 92 days |
+| **A hundred a step, and no grants to that campaign in the first 5 s of its day while any wait** | Built |
+
+Without that head start a small campaign could lease its whole day first, every day. Groups needed no new kind of round: a waiting win joins the deferred ones, and the round's end offers it again. One refusal ends the campaign's pass, which comes once a minute, so a spent group is not kept in rounds.
+
+A write-off counts against the total budget, and so does the later charge. The campaign now keeps the sum of what was so repaid, or it would have ended short of its total by that much.
+
+**Left.** A shard keeps 50,000 such wins, and further ones stay written off. A group's other members have no head start to respect, so one with a budget of a few bids may be spent first, and the win waits for another day. We did not time a full queue, or try this on real processes.
+
+**Tests.** `FinalDaysTest`, and the scenario `FINAL_DAYS` with three mutants. In its first 150 seeds, 1,187 of 3,077 spooled wins were charged by such a correction. The model of every run now fails if a win stays written off for 65 s while its final day and today both have room.
 
 ## A long bid after its window was shortened
 

@@ -1,28 +1,48 @@
-# Eight of 20,000 fresh seeds fail
+# Eight of 20,000 fresh seeds failed
 
-`tamberlane simulate --runs 20000`, from seed 222086104885288, ran on 1f31852a in under seven minutes on 20 processors. One of 25,000 had failed on 76440c80. None of these eight is fixed, and none is in `FailedSeedsTest` yet.
-Replay one with `tamberlane simulate --seed SEED --runs 1`. A seed does other things on another build, so that it passes there proves little.
+`tamberlane simulate --runs 20000`, from seed 222086104885288, ran on 1f31852a. One of 25,000 had failed on 76440c80. All eight are traced, fixed and in `FailedSeedsTest`.
 
-| Seed | The check says | What is known |
-|---|---|---|
-| 222086104885678 | A campaign's charged and held money rose over its budget | See below |
-| 222086104900612 | The same | See below |
-| 222086104891481 | An advertiser's money rose over one shard's share | It passes with `DOUBTED_DATES` off. Not traced further |
-| 222086104903547 | An advertiser's money rose over its budget | The same |
-| 222086104894223 | Bids are open under a lease that holds too little | It follows sectors that neither copy could read, and a crash of every node. Not traced |
-| 222086104896693 | A spool is not empty at the end | Not traced |
-| 222086104904870 | A late win was written off, though free money covered it | Not traced |
-| 222086104902146 | A bidder can't bid for every campaign 25 s after the faults | It fails on 76440c80 too. Not traced |
+A seed does other things on another build, so each was traced on 7e607506, and then run there with only its own fix. Each fault of the product also has a direct test that failed first.
 
-## The first two
+| Seed, after 222086104 | The check said | Cause | Wrong was |
+|---|---|---|---|
+| 885678, 900612 | A campaign's money rose over its budget | Reports from before a second outage ended a doubt of the date | The product |
+| 904870 | A late win was written off, though free money covered it | A doubt rightly ended and returned within one entry | The model |
+| 891481, 903547 | An advertiser's money rose over a share, or its budget | Leased money crossed midnight past a group's waiting budget | The product |
+| 902146 | A bidder can't bid after the faults | It took a page of listings that skipped one | The product |
+| 896693 | A spool is not empty | A loss of power brought back a deleted file, whose sector had not been mended | The simulated disk |
+| 894223 | A lease holds too little | [An unreadable page's wins lost their claims, and took others' money](unreadable-claims.md) | Both |
 
-Both pass with `DOUBTED_DATES` off, and fail as before with `HEEDED_CLOCKS` off. Our first guess was that the doubt ends in a renewal, so that a waiting cut is never applied. It ends only in commands about time, which do apply it.
+## May a doubt end and return within one entry?
 
-A print of the books' budget beside the model's showed something else. In both runs the books took a waiting **raise** during an entry at whose start and end the date was in doubt. So the doubt ended and came back within one entry.
-The model looks only between entries, missed that, and went on judging that day by its older, lower budget. The books held a budget that the user had set.
+Yes, if the books have the true time in between. In 904870 they came to within 0.2 s of it, and the next report was of another boot. `WrongClockTest.aDoubtThatTheTrueTimeHasEndedMayReturnInTheSameEntry` has that case.
 
-So these two look like the model's error, and not like spending that nobody allowed. But it is not shown that the doubt should have ended at all, and if not, a raise reached a day that had ended. The model has to follow each command, and that question needs a test of its own.
+**Our wrong guess** was that the first two seeds were the same, and so the model's error. A print of the true time beside the books' showed them 28 s and 34 s behind when the doubt ended. A second outage had come while the time was awaited. Ledger time leaves that out, so the reports from before it still made a majority. The first fresh report set off the belief in them, and believing cleared the doubt. A waiting raise so went to a day that may have ended. Teaching the model to follow each command would have hidden this.
 
-## A mutant that went
+| Option | Verdict |
+|---|---|
+| Silence every older report when one shows an outage | A replica that was not heard before shows none |
+| Believe only clocks that are near the report at hand | It leaves outages of up to 10 s |
+| **Believe them, as that time has surely been reached, but let only the report at hand end the doubt** | Built |
 
-"A final day pays no more than it left" was caught at seed 233. After [late wins came to need room today too](final-days-pay.md), three minutes on busy processors found no seed for it, and it was deleted. `FinalDaysTest` still covers the rule. It should come back with a scenario that aims at it.
+Reading found two more of the kind, and tests confirmed both. Any slow wall clock could end a doubt, even one that was an hour behind. And a date that began during the doubt took the waiting budget, though it may have ended too.
+
+**Left.** One report that was itself on its way through the second outage can still end the doubt. So can a clock that is slow by just that outage.
+
+**The model** now sees each command by itself while the date is in doubt. That let us drop its allowance for a budget that goes to either of two days. Books that are rebuilt from a snapshot take each entry whole, and must equal the live ones byte for byte, so the split can hide no fault of whole entries.
+
+## Money crossed midnight past a waiting budget
+
+At midnight leased money moves to the new day if the groups' shares have room. They were judged by the budget from before the doubt, which was unlimited in one seed. Nothing was bid with that money, since bidding stops in the doubt and the new budget recalls it. We could have had the check excuse it. But no money is granted in a doubt, and this is a grant in all but name, so it is now recalled instead. The check is unchanged.
+
+## A page of listings with a gap
+
+A damaged copy of a bidder's first renewal said that it had seen five listings. The broker answered that copy, the bidder took the later listings, and never asked for the earlier ones. It would have missed a recall in the same way. No node may lie, so this needs a bug or bad memory at the sender, but it lasted until a restart. A reply with listings now says which one its page follows, and the holder drops one that would leave a gap. Other replies are no longer than before.
+
+## The file that came back
+
+The end of the faults mends every sector, but did so only for files that had a name. One had just been deleted, and a later loss of power undid that. The product was right to keep a file that it could not read.
+
+## The mutant that went
+
+"A final day pays no more than it left" is back. The scenario `FINAL_DAYS` spends part of a day's freed money again before its wins come, and catches it at seed 6.

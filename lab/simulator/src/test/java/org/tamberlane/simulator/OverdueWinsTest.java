@@ -25,9 +25,11 @@ import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.notice.NoticeOutcome;
@@ -290,6 +292,41 @@ class OverdueWinsTest {
         assertItIsCharged();
     }
 
+    /** A bidder that runs meanwhile claims only for its page, which must not end the claims that stand. */
+    @ParameterizedTest
+    @CsvSource({"false, false, 35", "true, false, 10", "true, false, 35", "true, true, 35"})
+    void itIsChargedThoughItsFileCopyAndSumsAreUnreadableForAWhile(
+            boolean runsMeanwhile, boolean getsThrough, int seconds) {
+        VirtualDisk disk = crashWithOnlyAnotherWinReadable();
+        if (runsMeanwhile) {
+            bidder.start();
+        }
+        if (getsThrough) {
+            world.network().removeFilter(NOTICES);
+        }
+        run(ofSeconds(5));
+        shard.store().capture();
+        run(ofSeconds(seconds - 5));
+        shard.store().rebuild();
+        disk.mendSectors();
+        bidder.start();
+        world.network().removeFilter(NOTICES);
+        run(ofSeconds(20));
+
+        assertThat(spend().totals().wins()).isEqualTo(2);
+        assertThat(spend().totals().chargedNanoUsd()).isEqualTo(DOLLAR);
+    }
+
+    @Test
+    void theMoneyReturnsInTimeIfTheyStayUnreadable() {
+        var _ = crashWithOnlyAnotherWinReadable();
+        bidder.start();
+        run(ofSeconds(30));
+        assertThat(spend().heldNanoUsd()).isEqualTo(DOLLAR);
+        run(Duration.ofMillis(15_500));
+        assertThat(spend().heldNanoUsd()).isZero();
+    }
+
     @Test
     void theMoneyReturnsInTimeThoughElectionsStopLedgerTime() {
         spoolTheWin(NOTICES);
@@ -411,6 +448,21 @@ class OverdueWinsTest {
         } while (!isStamp.test(bidder.newestStampMillis(0)));
         won = bidder.bid(ID);
         setBudget(0);
+    }
+
+    private VirtualDisk crashWithOnlyAnotherWinReadable() {
+        spoolTheWin(NOTICES);
+        run(ofSeconds(60));
+        VirtualDisk disk = bidder.disks().getFirst();
+        assertThat(disk.hideSector()).isTrue();
+        disk.loseSums();
+        NoticeFields ofOtherAccount = new NoticeFields().set(new Notice(Notice.Kind.WIN, won, DOLLAR, 1));
+        ofOtherAccount.set(BidField.GENERATION, won.generation() + 5);
+        ofOtherAccount.set(BidField.NUMBER, won.number() + 5);
+        bidder.take(ofOtherAccount.notice(), _ -> {});
+        run(Duration.ofMillis(200));
+        bidder.crash();
+        return disk;
     }
 
     private void spoolTheWin(Filter dropped) {

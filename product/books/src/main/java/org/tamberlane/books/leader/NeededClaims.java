@@ -97,7 +97,8 @@ final class NeededClaims {
                 existing,
                 claims.otherNanoUsd(),
                 List.of(),
-                groups);
+                groups,
+                claims.partial());
     }
 
     private Stream<ClaimGroup> cutDown(ClaimGroup group, Map<AccountId, Long> needless) {

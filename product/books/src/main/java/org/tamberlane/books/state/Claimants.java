@@ -2,9 +2,11 @@ package org.tamberlane.books.state;
 
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.AccountId;
@@ -32,6 +34,8 @@ final class Claimants {
 
     private static final long SILENCE_REVIEW_MILLIS = 500;
 
+    private static final int EARLIER_TAG = 1;
+
     private static final class Claimant {
         /** Its claims have stood without a break since this period was the first open one. */
         final long sincePeriod;
@@ -45,6 +49,10 @@ final class Claimants {
         long windowMillis;
 
         Claims claims;
+
+        /** The last before its claims became {@link Claims#partial}, which stand beside those until they expire. */
+        @Nullable
+        Claims earlier;
 
         Claimant(long sincePeriod, Claims claims) {
             this.sincePeriod = sincePeriod;
@@ -79,6 +87,11 @@ final class Claimants {
         if (claims.isEmpty()) {
             byTaker.remove(claims.taker());
         } else if (known != null) {
+            if (!claims.partial() || timeline.format() < Format.PARTIAL_CLAIMS) {
+                known.earlier = null;
+            } else if (!known.claims.partial()) {
+                known.earlier = known.claims;
+            }
             known.claims = claims;
             known.windowMillis = Math.min(known.windowMillis, timeline.shortestWindowMillis());
         } else if (timeline.format() >= Format.UNCOUNTED_MEMORY || byTaker.size() < MOST_CLAIMANTS) {
@@ -97,6 +110,12 @@ final class Claimants {
     /** Follows a step of ledger time, and says whether money that was kept may be due back now. */
     boolean forgetExpired(long stepMillis) {
         boolean expired = byTaker.values().removeIf(claimant -> hasExpired(claimant.claims, claimant.windowMillis));
+        for (Claimant claimant : byTaker.values()) {
+            if (claimant.earlier != null && hasExpired(claimant.earlier, claimant.windowMillis)) {
+                claimant.earlier = null;
+                expired = true;
+            }
+        }
         if (expired) {
             sums = null;
         }
@@ -141,8 +160,7 @@ final class Claimants {
         long openFromMillis =
                 timeline.closesAhead() ? Long.MAX_VALUE : timeline.firstOpenPeriod() * Timeline.PERIOD_MILLIS;
         if (sums == null || sums.openFromMillis != openFromMillis) {
-            sums = new ClaimSums(
-                    byTaker.values().stream().map(claimant -> claimant.claims).toList(), openFromMillis);
+            sums = new ClaimSums(standing(), openFromMillis);
         }
         return sums.nanoUsd(account);
     }
@@ -150,9 +168,9 @@ final class Claimants {
     /** Those of the first so many campaigns for which the standing claims may ask money of a lease before this one. */
     BitSet campaignsClaimedBefore(long lease, int campaigns) {
         var claimed = new BitSet();
-        for (Claimant claimant : byTaker.values()) {
-            claimed.or(claimant.claims.otherCampaigns().get(0, campaigns));
-            for (ClaimGroup group : claimant.claims.groups()) {
+        for (Claims claims : standing()) {
+            claimed.or(claims.otherCampaigns().get(0, campaigns));
+            for (ClaimGroup group : claims.groups()) {
                 if (group.brokerLease() < lease) {
                     group.campaigns()
                             .intStream()
@@ -160,7 +178,7 @@ final class Claimants {
                             .forEach(claimed::set);
                 }
             }
-            for (Claim claim : claimant.claims.largest()) {
+            for (Claim claim : claims.largest()) {
                 AccountId account = claim.account();
                 if (claim.nanoUsd() > 0 && account.brokerLease() < lease && account.campaign() < campaigns) {
                     claimed.set(account.campaign());
@@ -168,6 +186,12 @@ final class Claimants {
             }
         }
         return claimed;
+    }
+
+    private List<Claims> standing() {
+        return byTaker.values().stream()
+                .flatMap(claimant -> Stream.concat(Stream.of(claimant.claims), Stream.ofNullable(claimant.earlier)))
+                .toList();
     }
 
     /** Whether this win's money was kept when its period closed, and has been since. */
@@ -231,6 +255,10 @@ final class Claimants {
                 item.number(claimant.windowMillis);
                 writeStamps(item, claimant.stampBySecondClosing);
             }
+            if (claimant.earlier != null) {
+                item.tagged(
+                        EARLIER_TAG, true, claimant.earlier, (fields, claims) -> claims.write(fields, fields.format()));
+            }
         });
     }
 
@@ -247,6 +275,8 @@ final class Claimants {
         if (in.more()) {
             readStamps(in, claimant.stampBySecondClosing);
         }
+        WireReader earlier = in.tagged(EARLIER_TAG);
+        claimant.earlier = earlier == null ? null : Claims.read(earlier, shard);
         return claimant;
     }
 

@@ -3,6 +3,7 @@ package org.tamberlane.escrow.message;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -50,6 +51,7 @@ public sealed interface NoticeMessage extends Message {
      * @param bids some of those that {@code largest} and {@code groups} sum, so that the leader can leave out the ones
      *     on record. They are {@link BidNames} once every node can read those
      * @param groups the accounts that are not listed, unless they are too many
+     * @param partial some of the taker's wins can't be read, so the claims that these replace must stand until they expire
      */
     record Claims(
             int shard,
@@ -59,9 +61,25 @@ public sealed interface NoticeMessage extends Message {
             BitSet otherCampaigns,
             long otherNanoUsd,
             Collection<Bid> bids,
-            List<ClaimGroup> groups)
+            List<ClaimGroup> groups,
+            boolean partial)
             implements NoticeMessage {
         public static final int MOST_LISTED = 1_000;
+
+        private static final Tag<Boolean> PARTIAL = Tag.ofFlag(1);
+
+        /** Claims for all of the taker's wins. */
+        public Claims(
+                int shard,
+                long taker,
+                long stampMillis,
+                List<Claim> largest,
+                BitSet otherCampaigns,
+                long otherNanoUsd,
+                Collection<Bid> bids,
+                List<ClaimGroup> groups) {
+            this(shard, taker, stampMillis, largest, otherCampaigns, otherNanoUsd, bids, groups, false);
+        }
 
         /** Claims that name no bids, and have no groups. */
         public Claims(
@@ -72,6 +90,10 @@ public sealed interface NoticeMessage extends Message {
                 BitSet otherCampaigns,
                 long otherNanoUsd) {
             this(shard, taker, stampMillis, largest, otherCampaigns, otherNanoUsd, List.of(), List.of());
+        }
+
+        public Claims asPartial() {
+            return new Claims(shard, taker, stampMillis, largest, otherCampaigns, otherNanoUsd, bids, groups, true);
         }
 
         /** How many items it takes to send or log. */
@@ -103,6 +125,7 @@ public sealed interface NoticeMessage extends Message {
             out.records(bids instanceof BidNames ? List.of() : bids, Bid::write);
             out.list(groups, ClaimGroupRun::write);
             (bids instanceof BidNames names ? names : BidNames.NONE).write(out);
+            out.tagged(PARTIAL, partial);
         }
 
         public static Claims read(WireReader in, int shard) {
@@ -116,7 +139,8 @@ public sealed interface NoticeMessage extends Message {
                     in.more() ? in.list(ClaimGroup.MOST_ACCOUNTS, new ClaimGroupRun()::read) : List.of();
             BidNames names = in.more() ? BidNames.read(in) : BidNames.NONE;
             Collection<Bid> bids = names.isEmpty() ? wholeBids : names;
-            return new Claims(shard, taker, stampMillis, largest, otherCampaigns, otherNanoUsd, bids, groups);
+            return new Claims(
+                    shard, taker, stampMillis, largest, otherCampaigns, otherNanoUsd, bids, groups, in.tagged(PARTIAL));
         }
     }
 

@@ -77,8 +77,15 @@ final class ClaimSender {
      * Begins to make claims. Until {@code knowsInherited}, they leave standing whatever earlier processes last claimed.
      *
      * @param mostListed accounts that a message may list, beyond which it only bounds their amounts
+     * @param isPartial earlier processes may have left more wins, whose claims must not end before they expire
      */
-    void count(long stampMillis, WaitingWins waiting, int mostListed, boolean knowsInherited, long nowNanos) {
+    void count(
+            long stampMillis,
+            WaitingWins waiting,
+            int mostListed,
+            boolean knowsInherited,
+            boolean isPartial,
+            long nowNanos) {
         Set<Long> takers = new LinkedHashSet<>(withdrawalsByTaker.keySet());
         Supplier<List<Claims>> summarise = () -> {
             Map<Long, Due> byTaker = waiting.dueByTaker(stampMillis);
@@ -87,6 +94,7 @@ final class ClaimSender {
                     .filter(each -> knowsInherited || each == taker)
                     .map(each ->
                             ClaimSummary.of(shard, each, stampMillis, byTaker.getOrDefault(each, Due.NONE), mostListed))
+                    .map(claims -> isPartial && claims.taker() != taker ? claims.asPartial() : claims)
                     .toList();
         };
         count = new Count(CompletableFuture.supplyAsync(summarise, counter), mostListed, nowNanos);
@@ -107,7 +115,9 @@ final class ClaimSender {
             } else {
                 withdrawalsByTaker.put(claims.taker(), WITHDRAWALS);
             }
-            out.accept(claims, nowNanos);
+            if (!(claims.isEmpty() && claims.partial())) {
+                out.accept(claims, nowNanos);
+            }
         }
         long furtherNanos = count.mostListed < Claims.MOST_LISTED ? SLOW_FURTHER_GAP_NANOS : FURTHER_GAP_NANOS;
         nextNanos = count.sinceNanos + GAP_NANOS + furtherNanos * longest / count.mostListed;

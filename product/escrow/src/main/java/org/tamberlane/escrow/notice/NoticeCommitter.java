@@ -16,6 +16,7 @@ import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.message.PackedNotices;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.message.TakenBy;
+import org.tamberlane.escrow.wire.Format;
 
 /**
  * Gets one shard's notices committed, and tells each sender how that went. It never drops a win. One that has no receipt in
@@ -390,7 +391,13 @@ public final class NoticeCommitter {
         // They grow back by steps, as a lull may only mean that an exchange has stopped retrying.
         mostListed = Math.clamp(
                 Math.min(perSecond / WINS_A_SECOND_PER_LISTED, 2 * mostListed), LEAST_LISTED, Claims.MOST_LISTED);
-        claims.count(stampMillis, waiting, mostListed, pending.knowsInherited(), tickNanos);
+        claims.count(
+                stampMillis,
+                waiting,
+                mostListed,
+                pending.knowsInherited(),
+                pending.hasUncounted() && terms.format() >= Format.PARTIAL_CLAIMS,
+                tickNanos);
     }
 
     /** A spool in the first format names no taker, so its wins are claimed under the number after this process's. */

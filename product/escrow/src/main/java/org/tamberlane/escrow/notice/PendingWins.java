@@ -272,6 +272,11 @@ final class PendingWins {
                 || segments.stream().allMatch(each -> !isUncounted(each) || each.failedReads >= MOST_FAILED_READS);
     }
 
+    /** Whether a file that can't be read, and has no sums, may have wins that no claim counts. */
+    boolean hasUncounted() {
+        return !unread.areAllKnown() || (unreadSegments > 0 && segments.stream().anyMatch(this::isUncounted));
+    }
+
     /** Whether any money is to be claimed, be it only that of a file that is set aside. */
     boolean needsClaims() {
         return !isEmpty() || !unread.isEmpty();

@@ -26,7 +26,7 @@ public interface SpoolDisk {
 
     /** What those wins of an inherited or read segment have reserved that no read has given. Null if that is not known. */
     default @Nullable WinSums unread(long segment) {
-        return null;
+        return WinSums.NONE;
     }
 
     /** All that was read of it is on record. One that could be read only in part is kept, and may be mended. */

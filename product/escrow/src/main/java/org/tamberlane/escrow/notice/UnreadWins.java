@@ -1,12 +1,18 @@
 package org.tamberlane.escrow.notice;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** The wins on disk that no read has given yet, by the sums that are stored beside them. The control thread owns it. */
 final class UnreadWins {
     private final SpoolDisk disk;
     private final Map<Long, WinSums> bySegment = new HashMap<>();
+
+    /** The segments that were read only in part, and have no sums. */
+    private final Set<Long> unknown = new HashSet<>();
+
     private final SpooledSums total;
     private final long sinceNanos;
 
@@ -18,7 +24,7 @@ final class UnreadWins {
         total = new SpooledSums(disk.counter());
         sinceNanos = nowNanos;
         for (long segment = 1; segment <= disk.inherited(); segment++) {
-            update(segment);
+            takeSums(segment);
         }
     }
 
@@ -28,6 +34,19 @@ final class UnreadWins {
 
     /** Must follow each read of a segment. */
     void update(long segment) {
+        takeSums(segment);
+        if (disk.unread(segment) == null) {
+            unknown.add(segment);
+        } else {
+            unknown.remove(segment);
+        }
+    }
+
+    boolean areAllKnown() {
+        return unknown.isEmpty();
+    }
+
+    private void takeSums(long segment) {
         WinSums before = bySegment.remove(segment);
         if (before != null) {
             total.remove(before);

@@ -29,6 +29,9 @@ public final class Spool implements SpoolDisk, AutoCloseable {
     /** A file with unreadable blocks is tried ever less often, as a bad sector can hold up the whole disk. */
     private static final long FIRST_REREAD_MILLIS = 2_000;
 
+    /** One without sums keeps that pace for longer than the default window's claims stand, as nothing can renew its own. */
+    private static final int QUICK_REREADS = 200;
+
     private static final long LONGEST_REREAD_MILLIS = 300_000;
 
     /** Each offer lets the users' hashes of refused wins expire, even at a bidder that never restarts. */
@@ -142,7 +145,7 @@ public final class Spool implements SpoolDisk, AutoCloseable {
     public void remove(long segment) {
         threads.run(Job.REMOVE, 0, () -> {
             if (!segments.remove(segment)) {
-                rereadAfter(FIRST_REREAD_MILLIS, segment);
+                rereadAfter(FIRST_REREAD_MILLIS, unread(segment) == null ? QUICK_REREADS : 0, segment);
             }
         });
     }
@@ -168,12 +171,14 @@ public final class Spool implements SpoolDisk, AutoCloseable {
         });
     }
 
-    private void rereadAfter(long millis, long segment) {
+    private void rereadAfter(long millis, int quickLeft, long segment) {
         threads.run(Job.REREAD, millis, () -> {
             if (segments.get(segment).isMended()) {
                 mended.add(segment);
+            } else if (quickLeft > 0) {
+                rereadAfter(millis, quickLeft - 1, segment);
             } else {
-                rereadAfter(Math.min(2 * millis, LONGEST_REREAD_MILLIS), segment);
+                rereadAfter(Math.min(2 * millis, LONGEST_REREAD_MILLIS), 0, segment);
             }
         });
     }

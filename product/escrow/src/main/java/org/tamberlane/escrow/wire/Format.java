@@ -284,6 +284,9 @@ public final class Format {
     /** Daily budgets that are set while the date is in doubt wait for it, and a false date makes no group forget a day. */
     public static final int DOUBTED_DATES = 9;
 
+    /** Claims that lack some of their taker's wins leave the earlier ones standing. */
+    public static final int PARTIAL_CLAIMS = 9;
+
     /** A majority's wall clocks hold back a count that one clock, or their own earlier word, has put ahead. */
     public static final int HEEDED_CLOCKS = 9;
 
