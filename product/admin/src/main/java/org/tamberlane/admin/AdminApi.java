@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongSupplier;
@@ -59,9 +60,6 @@ public final class AdminApi implements WebServer.Handler {
     /** The threads that the lanes and downloads let compute for long. */
     private static final int BUSY_CALLS = 64;
 
-    /** Each has a thread, so that waiting for the books never looks like a stall. */
-    private static final int TIMED_JOBS = 5;
-
     private final List<Route> routes;
     private final Router router;
     private final OtherNodes otherNodes;
@@ -75,8 +73,7 @@ public final class AdminApi implements WebServer.Handler {
     private final StopSwitches switches;
     private final ShareKeeper shares;
     private final Supplier<FleetView> view;
-    private final ScheduledExecutorService ticker = Executors.newScheduledThreadPool(
-            TIMED_JOBS, Thread.ofPlatform().daemon().name("status").factory());
+    private final List<ScheduledExecutorService> tickers = new CopyOnWriteArrayList<>();
 
     /** {@code fleet} gives the configuration now in force, so that tokens can change without a restart. */
     public AdminApi(List<? extends Shard> shardsInOrder, Supplier<FleetConfig> fleet, Replicas replicas) {
@@ -159,7 +156,7 @@ public final class AdminApi implements WebServer.Handler {
         // Virtual threads are never preempted, so with a carrier for each core a few busy calls would hold up the rest.
         ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
                 .setParallelism(Runtime.getRuntime().availableProcessors() + BUSY_CALLS);
-        var _ = new Job("funnels", ticker, Duration.ofSeconds(1), this::tick).startLater();
+        var _ = new Job("funnels", newTicker(), Duration.ofSeconds(1), this::tick).startLater();
         repeat("stalls", Stalls.TICK_MILLIS, stalls::tick);
         repeat("stop-switches", StopSwitches.MEND_MILLIS, switches::mend);
         repeat("group-copies", ShareSurvey.EVERY_MILLIS, shares::copy);
@@ -167,11 +164,18 @@ public final class AdminApi implements WebServer.Handler {
     }
 
     private void repeat(String job, long pauseMillis, Runnable step) {
-        new Job(job, ticker, Duration.ofMillis(pauseMillis), step).start();
+        new Job(job, newTicker(), Duration.ofMillis(pauseMillis), step).start();
+    }
+
+    /** Each job has a thread, so that waiting for the books never looks like a stall. A pool's would wake each other. */
+    private ScheduledExecutorService newTicker() {
+        tickers.add(Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().daemon().name("status").factory()));
+        return tickers.getLast();
     }
 
     public void stop() {
-        ticker.shutdown();
+        tickers.forEach(ScheduledExecutorService::shutdown);
     }
 
     void tick() {

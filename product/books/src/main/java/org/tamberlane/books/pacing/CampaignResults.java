@@ -236,6 +236,12 @@ final class CampaignResults {
         return sums;
     }
 
+    private static void fade(double[] sums, double fading) {
+        for (int i = 0; i < sums.length; i++) {
+            sums[i] *= fading;
+        }
+    }
+
     private boolean isEvidence(int cohort) {
         return cohorts.fromMillis(cohort) >= (double) fromStampMillis;
     }
@@ -246,9 +252,9 @@ final class CampaignResults {
         }
         double fading = hold.fading((double) (nowMillis - agedMillis));
         agedMillis = nowMillis;
-        Arrays.setAll(wonByStep, step -> wonByStep[step] * fading);
-        Arrays.setAll(wonByExchange, exchange -> wonByExchange[exchange] * fading);
-        Arrays.setAll(bidByExchange, exchange -> bidByExchange[exchange] * fading);
+        fade(wonByStep, fading);
+        fade(wonByExchange, fading);
+        fade(bidByExchange, fading);
         closed *= fading;
         wins *= fading;
         reserved *= fading;

@@ -33,7 +33,7 @@ public final class WinEstimator implements BidObserver {
     private static final int MOSTLY = 10;
 
     private final Timeline timeline;
-    private final Int2ObjectOpenHashMap<CampaignResults> campaigns = new Int2ObjectOpenHashMap<>();
+    private final ResultsTable campaigns = new ResultsTable(this::newResults);
     private final List<ExchangeDelays> exchanges = new ArrayList<>();
     private final Int2IntOpenHashMap exchangeNumbers = new Int2IntOpenHashMap();
     private final long leadMillis;
@@ -67,12 +67,12 @@ public final class WinEstimator implements BidObserver {
     @Override
     public void bid(int campaign, int exchangeMark, long stampMillis, long nanoUsd) {
         if (isOpen(stampMillis)) {
-            results(campaign)
-                    .bid(
-                            exchangeMark == Report.NO_MARK ? -1 : numberOf(exchangeMark),
-                            stampMillis,
-                            nanoUsd,
-                            timeline.ledgerMillis());
+            campaigns.bid(
+                    campaign,
+                    exchangeMark == Report.NO_MARK ? -1 : numberOf(exchangeMark),
+                    stampMillis,
+                    nanoUsd,
+                    timeline.ledgerMillis());
         }
     }
 
@@ -82,7 +82,7 @@ public final class WinEstimator implements BidObserver {
             return;
         }
         int number = numberOf(Report.markOf(exchange));
-        results(campaign).won(number, stampMillis, reservedNanoUsd, owedNanoUsd, timeline.ledgerMillis());
+        campaigns.won(campaign, number, stampMillis, reservedNanoUsd, owedNanoUsd, timeline.ledgerMillis());
         if (stampMillis >= fromStampMillis) {
             exchanges.get(number).won(stampMillis, timeline.ledgerMillis());
         }
@@ -92,7 +92,7 @@ public final class WinEstimator implements BidObserver {
     @Override
     public void lost(int campaign, long stampMillis, long reservedNanoUsd) {
         if (isOpen(stampMillis)) {
-            results(campaign).lost(stampMillis, reservedNanoUsd, timeline.ledgerMillis());
+            campaigns.lost(campaign, stampMillis, reservedNanoUsd, timeline.ledgerMillis());
         }
     }
 
@@ -231,12 +231,7 @@ public final class WinEstimator implements BidObserver {
         }
     }
 
-    private CampaignResults results(int campaign) {
-        CampaignResults results = campaigns.get(campaign);
-        if (results == null) {
-            results = new CampaignResults(hold, fromStampMillis);
-            campaigns.put(campaign, results);
-        }
-        return results;
+    private CampaignResults newResults() {
+        return new CampaignResults(hold, fromStampMillis);
     }
 }
