@@ -40,6 +40,29 @@ A group at first counted only its model. The test that came with A, in which one
 |---|---|---|
 | One array for a model's keys and factors, and all of an imp's look-ups begun together. Four models, shared modifiers | 3.77–3.91 | 3.68–3.85 |
 | The same, own modifiers | 4.56–4.68 | 4.27–4.43 |
+| Up to 63 groups, each with at least a 256th of the campaigns, in place of 15 with a 32nd. Forty models | 25.8–27.4 | 8.5–9.2 |
+
+## The result
+
+| Own modifiers | `76440c80` | With bounds |
+|---|---|---|
+| 40,000 campaigns, three models | 30.8–35.6 | 4.2–5.2 |
+| 400,000 campaigns, three models | 8.4–11.6 | 4.2–6.4 |
+| The `field` workload, two models | 6.1–8.0 | 4.3–5.7 |
+
+We did not trace why the release is quicker with 400,000 campaigns than with 40,000.
+
+One `lab/measure/duel` of real bidders, with `+pricing`, gave these µs a request. The other threads' figures are raised by compilers that were still at work, and may miss short-lived indexing threads.
+
+| | Request thread | Against plain | Bidder's other threads | Ledger |
+|---|---|---|---|---|
+| Plain, now | 28.1 | 1 | 6.5 | 8.0 |
+| Priced, now | 29.9 | **1.06** (1.04–1.08) | 7.0 | 9.3 |
+| Priced, `76440c80` | 46.8 | 1.77 (1.71–1.82) | 7.1 | 9.3 |
+
+The last row also lacks the later changes to the readers and the loop.
+
+**Repricing is dearer.** Each filing makes its sketches anew. With own modifiers and 4,000 new paced prices a second, the index took 32–42 millicores and 22 MB of garbage a second, against 18–25 and 8. The ledger looks at about 1,000 campaigns a second in each shard. Sketches that outlive a filing would save a third of that time, but need their terms counted and freed.
 
 ## What it costs plain campaigns
 
@@ -52,3 +75,24 @@ Where an exchange has a price step, two prices that factors have lowered may rou
 ## How it is checked
 
 `IndexPropertyTest` refuses every reservation, so the auction must offer all its matches. It compares them, their prices and their order with `ReferencePricer`, which prices one campaign at a time in decimals. It has five models and a missing one, up to 50 modifiers, deals, three time zones, paced prices, and edits that leave several layers.
+
+Seven wrong bounds were put in, one at a time, and its first seed caught each: no margin for rounding, the lowest shared factor, a term that not all share, one zone for all, an ungrouped posting under the list's factor, a modifier for deals, and verdicts shared between layers.
+
+The bids had the same prices as the release's on 1,048,576 priced requests, half of each workload. Models that are keyed by size were left out of that, since the creative is then drawn by lot and sets the price. For plain campaigns, `lab/measure/decisions` with the public samples found no difference in a million requests.
+
+## What stands in the way
+
+**Loose bounds.** These cases read more rows, as before: a campaign that names deals, a modifier after the 32nd or with a list of over about 120 entries, and a model that is keyed by size when the imp has a video, a ratio or several sizes. A model outside the 63 largest groups costs a cache miss of its own, and its lists are walked down to the best price.
+
+**Plain matching was not made faster.** In a real bidder it takes 11,300 cycles of a request's 111,000, against a bound of 2,700. Reserving takes 3,500 and signing 1,700. The profile is flat, and is mostly cache misses that each wait for the last.
+
+| Share of `Auctioneer.bid` | |
+|---|---|
+| The directory | 12% |
+| Fetching the lists | 12% |
+| Searching them | 14% |
+| Fetching the row and its money | 11% |
+| The rules, half of which is decoding the page's hosts and the categories | 18% |
+| Opening the request, and its billing windows | 8% |
+
+No part is worth more than 2% of a request. The misses could only overlap with other work if a thread matched several requests at once, which was not tried.
