@@ -73,9 +73,9 @@ With that added, a leader logged 100 to 1,000 notices in each 2 s at first, besi
 | Only the flood, which then has more wins a second: before | 26 |
 | The same, with the throttle's changes | 28, and over 40 in the run above |
 | The same, with the names too | 30 |
-| The whole scenario, with both | 17, 17 |
+| The whole scenario, with both | 17, 17, 17 |
 
-Those few short runs can't show a gain, since the collapse comes only in some. The counters are the evidence. Every check of the whole runs held, the flood's included.
+Those few short runs can't show a gain, since the collapse comes only in some. The counters are the evidence. Every check of the whole runs held, the flood's included, and the job has no excuse any more.
 
 **Cost.** While the log is crowded, a win that is on record may stay claimed until later claims, as it already did once bidders had shortened theirs.
 
@@ -84,4 +84,4 @@ Those few short runs can't show a gain, since the collapse comes only in some. T
 - **Copies.** A retried win still waits in several spools, and the leader sifts them with the books held, at about a third of a new win's cost. One entry's sifting is not bounded, and took up to 2 s in the starved ledger.
 - **The preferred leader** took the shard over about 10 s into each overload that we traced, which cost 4 to 5 s of commits.
 - **Stale batches.** A leader that is far behind still logs batches that their bidders have given up, and copies that came by another way.
-- **`promise-spools` has one narrow margin,** which we did not trace: some money was last seen held after 44.5 and 44.3 s, of the 50 allowed.
+- **`promise-spools` has one narrow margin,** which we did not trace: some money was last seen held after 44.5, 44.3 and 44.0 s, of the 50 allowed.

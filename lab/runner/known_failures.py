@@ -5,17 +5,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 SCRIPT_FAILURE = re.compile(r" FAILED in |VIOLATED|NOT EXERCISED|^  ! ", re.MULTILINE)
-NO_FLOOD = re.compile(
-    r"WIN_FLOOD\nThe run completed: VIOLATED.*\n" r" +! \[[\w.]+: only \d+ of \d+ bids came in 40 s]\n"
-)
-FLOOD_CHECK = re.compile(r".*\bflood\b.*NOT EXERCISED.*")
 # The check prints only eight cases, so any more could be of another kind.
 SLOW_REFUSAL = re.compile(r"says so in 0.5 s: VIOLATED in [1-8] of.*\n.*\n(  ! \d{3} ms .*status=503]\n)+")
-
-
-def missed_only_its_flood(output: str) -> bool:
-    rest, symptoms = NO_FLOOD.subn("", output)
-    return symptoms == 1 and bool(FLOOD_CHECK.search(rest)) and not SCRIPT_FAILURE.search(FLOOD_CHECK.sub("", rest))
 
 
 def only_refused_slowly(output: str) -> bool:
@@ -31,5 +22,4 @@ class KnownFailure:
 
 KNOWN_FAILURES = {
     "promise-clients": KnownFailure("an edit without a majority was refused after over 0.5 s", only_refused_slowly),
-    "promise-spools": KnownFailure("bids stayed low after a restart, so no flood was checked", missed_only_its_flood),
 }
