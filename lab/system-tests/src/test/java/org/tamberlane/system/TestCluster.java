@@ -104,7 +104,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     /** Waits for the next day if this one could end during a test, and so renew the budgets and empty today's spend. */
-    private static void keepClearOfMidnight() throws InterruptedException {
+    static void keepClearOfMidnight() throws InterruptedException {
         while (isNearMidnight(LocalTime.now(ZoneOffset.UTC))) {
             Thread.sleep(Duration.ofSeconds(1));
         }
