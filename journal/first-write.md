@@ -105,6 +105,38 @@ We expected that to end it, and it changed nothing. The script pipelines, and a 
 | No naps | 392, 153, 224 | 96, 34, 56 |
 | **And reading on** | 0, 0, 0 | |
 
+## One thread writes and syncs
+
+Writing and syncing had become a tenth of a bidder, and the aim was to go from 5.9 µs a request to 2. **That was missed: it fell by a sixth to a fifth.** A C loop timed the options twice, with a record of 150 bytes every 3.5 ms and its copy, on ext4 without a journal on a busy virtual disk that has a write cache.
+
+| | The process's CPU for a win, µs | Until durable, µs |
+|---|---|---|
+| Waking alone | 20, 17 | |
+| And both writes | 37, 32 | |
+| A writer and a syncer, as before | 189, 212 | 553, 555 |
+| The same into a file that was filled beforehand | 216, 203 | 616, 548 |
+| **One thread for both** | 179, 163 | 559, 504 |
+| One thread, into a filled file | 164, 172 | 534, 563 |
+| One thread, with `O_DIRECT` and `O_DSYNC` into a filled file | 176, 153 | 537, 529 |
+| That write by `io_submit` | 95, 88 | Not measured |
+| A plain write, and its sync by `io_submit` | 50, 42 | Not measured |
+
+The last two look like the answer, and we did not take them. This disk can't force one write past its cache, so the kernel still has to flush it, and does that on threads of its own, which `bench` does not count. We reason that the machine saves little, and did not measure those threads. A disk that can force a write should be tried. A filled file gained nothing that we could see, and 76440c80 would take its filler for damage.
+
+`PageThreads` now syncs on the thread that wrote. A second thread is woken only for a win that comes during a sync, so no write waits for one.
+
+| | 76440c80, with no copy | Now, with the copy |
+|---|---|---|
+| Millicores in three pairs of `bench` at 50,000 requests a second | 247, 239, 291 | 192, 199, 231 |
+| µs a request in `steady`, at 10,000 a second | 4.7 to 5.2 | 3.9 to 4.2 |
+| The same at 2,000 | 6.8 to 7.0 | 5.9 to 6.1 |
+
+`wire_crash_under_load` ran three times each way, at 2,000 wins a second. Losses of power took 1, 0 and 1 wins just before this change, and 0, 0 and 1 after it. Kills took none. A sync no longer waits for a wake-up, but it does now follow the copy's write and any removal of pages in the same step. So a copy whose write stalls holds up that sync, where it held up only later writes.
+
+What stands in the way is the sync itself, at about 130 µs of this machine's CPU, mostly in traps to the host and in sleeps. At one win in 46 requests that alone is 2.8 µs. Only a sync that serves several wins would be cheaper, and that lengthens the gap.
+
+Connections that have carried only losses are [no longer watched in naps](leaner-wire.md#losses-and-what-that-rule-gives-up), unless their thread has seen a sender mix them with wins.
+
 ## What is left
 
 **The kernel acknowledges bytes before any process has them.** A frozen bidder's kernel goes on taking wins, and a kill then loses them all, as `wire_kill_at_arrival` shows. So does a killed one's, until it has closed the sockets, and no code of ours runs by then. No server can prevent that: the sender of a win that got no answer has to retry or to accept the loss.

@@ -38,7 +38,7 @@ Reading 4,096 of `bench`'s requests, as the best of 150 passes in thread time, t
 | JSON, afterwards in the same process | | 2.73, 2.84, 2.52 |
 
 We had expected protobuf to take half of JSON's time, since a bare walk had taken 0.37. It takes 0.9. The JSON reader finds its structure 64 bytes at a time, while each tag here waits for the length before it, and over half of the time goes into building the tree.
-The tree also enters messages that only share a name with a wanted field, such as the supply chain's `source`. That is the next thing to try.
+The tree also enters messages that only share a name with a wanted field, such as the supply chain's `source`. A [tape](leaner-wire.md#protobuf) has since replaced the tree, and still checks those.
 
 The second subclass costs JSON about 0.1 µs, in the two runs that were quiet. The rehearsal sends a quarter of its requests in protobuf all the same, since otherwise the first real one would throw away the compiled readers.
 

@@ -8,7 +8,7 @@ It mixes three things, which could not be parted by commit, since only its last 
 |---|---|
 | Fixes of wrong answers: unpinned keys, deep discounts, groups' write-offs, long windows after a restore, foreign rounding, false witnesses, ids from spreadsheets | Carried over by hand, each with a `bug-` entry of its own |
 | Features: groups in bulk, groups' plans, spend totals, a second profiles node, `soak`, a quickstart | Left out |
-| Speed work and tidying: reading requests, the pacer's tables, the packages of `books` | Left out |
+| Speed work and tidying: reading requests, the pacer's tables, the packages of `books` | Left out. The readers and most of the loop were [ported later](leaner-wire.md) |
 
 **Don't apply it as it is.** It changes what format 7 stores and how its entries replay, and format 7 is released. Carrying the fixes over showed three ways in which that does harm: a field in the middle of a message, a field in the middle of a snapshot's record, and a token whose missing rate was read as dollars.
 
