@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +56,7 @@ class NoticeCommitterTest {
 
     private final List<NoticeMessage.Notices> sent = new ArrayList<>();
     private final List<NoticeMessage.Claims> claims = new ArrayList<>();
+    private final Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
     private BlockingQueue<Runnable> controlTasks;
     private long nowNanos;
     private Spool spool;
@@ -67,8 +69,18 @@ class NoticeCommitterTest {
         committer = new NoticeCommitter(0, spool, (_, message) -> record(message), new SplittableRandom(), 0);
     }
 
+    /** Closing does not wait for a write that is under way, which could make a file while the folder is being deleted. */
     @AfterEach
-    void close() throws IOException {
+    void closeAndAwaitTheDisk() throws IOException, InterruptedException {
+        close();
+        for (Thread thread : Thread.getAllStackTraces().keySet()) {
+            if (!earlierThreads.contains(thread) && thread.getName().matches("(spool|recent)-.*")) {
+                thread.join();
+            }
+        }
+    }
+
+    private void close() throws IOException {
         spool.close();
     }
 
