@@ -13,6 +13,8 @@ A seed does other things on another build, so each was traced on 7e607506, and t
 | 896693 | A spool is not empty | A loss of power brought back a deleted file, whose sector had not been mended | The simulated disk |
 | 894223 | A lease holds too little | [An unreadable page's wins lost their claims, and took others' money](unreadable-claims.md) | Both |
 
+Since the fixes, 5,500 fresh seeds have passed: 1,500 before the change to claims, and 4,000 with it. That is too few to show a lower rate than 8 in 20,000.
+
 ## May a doubt end and return within one entry?
 
 Yes, if the books have the true time in between. In 904870 they came to within 0.2 s of it, and the next report was of another boot. `WrongClockTest.aDoubtThatTheTrueTimeHasEndedMayReturnInTheSameEntry` has that case.

@@ -47,6 +47,9 @@ class SimulationTest {
                 Figure.GROUP_EDITS,
                 Figure.SHARES_DIVIDED,
                 Figure.DEFERRED_WINS_CHARGED,
+                Figure.WINS_CHARGED_ON_A_LATER_LINE,
+                Figure.CLICKS,
+                Figure.CONVERSIONS,
                 Figure.BIDS_NEAR_A_GROUPS_BUDGET))) {
             assertThat(total.get(figure)).as(figure.name()).isPositive();
         }
