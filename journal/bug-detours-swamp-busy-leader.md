@@ -1,6 +1,6 @@
 # Brokers' detours swamp a busy leader, and bids fall
 
-State: Open. Two causes are fixed, and bids still fall.
+State: Two causes are fixed here, and [two more later](surges-and-names.md).
 
 **Found by** CI, where the promise check's `spools` scenario ended with "only 148770 of 200000 bids came in 40 s".
 

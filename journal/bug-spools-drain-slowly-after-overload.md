@@ -30,7 +30,7 @@ The backlog varies as widely without a hand-over, so we left that alone. Why it 
 | After, beside a build | 262,000 | About 52 |
 | After, with two scripts running from about 35 s | 429,000 | Over 60, with about half of the spools left |
 
-**State.** Open. The test keeps its 60 s. If it misses them with spools that lasted 50 s, it waits 60 s more, audits the run as usual, and reports itself as skipped for this known issue. A second reader, a model, called that weaker, and asked for the condition on the spools. We took that out, and put it back after the last run.
+**State.** [Since fixed](surges-and-names.md), by a smaller backlog. What follows held until then. The test keeps its 60 s. If it misses them with spools that lasted 50 s, it waits 60 s more, audits the run as usual, and reports itself as skipped for this known issue. A second reader, a model, called that weaker, and asked for the condition on the spools. We took that out, and put it back after the last run.
 
 **Cost.** A spooled batch with no copies is packed once in vain.
 
