@@ -1,5 +1,7 @@
 # A short queue for a lasting overload
 
+[One rule](overload-slope.md) has since replaced the states that this entry describes.
+
 **Today** a lasting excess gets a queue of 4 ms. A thread that can't even refuse it all withholds its no-bids, and bids on the rest (`Shedding`). A passing queue still has [the limit of 45 ms](overload-rule.md).
 
 ## The problem
