@@ -32,7 +32,15 @@ Cells are bids against those at capacity, as a median and range. No bid was late
 | Old: p99, ms | 5.7 | 4.9 | 714 |
 | New: p99, ms | 17 | 16 | 671 |
 
-The chosen rule was not run in plain HTTP, nor at three times capacity, except in `SheddingTest`'s model. The fourth was, and had 86% (68–90) at three times over HTTPS. With the fourth, the client of 240 connections got 20,823 bids a second before a burst and 20,129 after, with none shed.
+| Plain HTTP, the new rule alone, three runs | 1 | 1.3 | 1.6 | 2 | 3 |
+|---|---|---|---|---|---|
+| Bids, % | 97 (70–98) | 116 (80–130) | 94 (94–120) | 94 (66–112) | 115 (112–125) |
+| Late no-bids, % | 0 | 0 (0–6.4) | 0 (0–11.5) | 6.6 | 5.2 |
+
+Figures over 100 show that capacity was measured low there, by perhaps a quarter. The chosen rule was not run at three times over HTTPS, where the fourth had 86% (68–90).
+The client of 240 connections got 19,731 bids a second before a burst and 22,454 after, with none shed.
+
+The tail through a bulk edit is not this rule's. In one run of `bench --scenario latency` with counters, whose worst p99 was 162 ms, every request was shed for its age, and none was withheld.
 
 ## Why some memory stays
 
