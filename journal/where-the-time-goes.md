@@ -63,3 +63,7 @@ The bidders opened 1,478 leases during their start, where 600 would do. On the s
 4. The ledger and brokers are 4% of the cost at this size. They matter for failures, not for this figure.
 
 Our mistake: we ran `down` on each machine straight after its own `audit`, which stopped the ledger under the auditor. The verdict above is from the same records, after a restart of the five ledger nodes. The run held 276 vCPUs for 15 minutes.
+
+## The second run, on 793de65c
+
+The question: do the gains that were measured on a few processors, in reading, the first write, shedding and the start, hold for 600 small bidders? The plan and the layout are the same, on other hosts.
