@@ -12,6 +12,10 @@ Naming a percentage makes the JVM drop its cap of 32 GB, and with it compressed 
 
 A bidder also kept every definition that had arrived and was not yet indexed, which in a large import was most of them. It now fetches no more while 16,384 wait.
 
+### What the share cost
+
+We took the share for a limit that a node would reach only if it needed to. In a full-size run, two brokers on one machine of 16 GB each grew to 6 or 7 GB during a storm of new leases, and their collections spent their time in the kernel. Under the old quarter each would have stopped at 4 GB. G1 grows a busy heap towards its limit, and two shares of 60% promise more than the machine has. So the default suits one node to a machine or container, and nodes that share one each need an `-Xmx`. We did not measure how much the heaps added to the storm.
+
 ## The refusal
 
 | Option | |

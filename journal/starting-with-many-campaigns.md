@@ -54,6 +54,10 @@ Bidders keep one stripe, since a broker packs each page once for all of them, by
 | One of each role at once | 59.5, 53.8, 65.3 | 42.3, 46.1, 40.0 | 45 |
 | 40,000: a bidder | 10.3, 10.8, 10.6 | 10.4, 10.6, 10.3 | 5 |
 
+## What we did not check
+
+We timed the start, and never looked at how warm the bidder was after it. Past 8.5 s the rehearsal stops as soon as the campaigns are loaded, so on a starved machine it had lasted only because loading was slow. Loading is now quicker and has more threads, and the rehearsal's own rows wait for those same threads. In a later full-size run, starved bidders warmed up on a median of 75 made-up bids, against 4,807 before, and met their load cold. That link is from reading the code.
+
 ## What stands in the way
 
 - **At 40,000, the warm-up.** The campaigns are loaded after about 7 s, and the bidder then rehearses until it is 8.5 s old. With the brief warm-up it was ready in 5.5, 5.7 and 5.3 s. That [answers a heavy first load late](shorter-queues.md#cold-starts), so it stays off. The JVM takes 2 to 3 s before it opens a port.
