@@ -67,3 +67,7 @@ Our mistake: we ran `down` on each machine straight after its own `audit`, which
 ## The second run, on 793de65c
 
 The question: do the gains that were measured on a few processors, in reading, the first write, shedding and the start, hold for 600 small bidders? The plan and the layout are the same, on other hosts.
+
+## The third run
+
+The second run collapsed, and its bidders had hardly warmed up. The question: is a least number of rehearsed bids enough to keep the fleet out of that storm? Nothing else changes.

@@ -121,10 +121,11 @@ public final class Rehearsal {
         }
     }
 
-    /** Sends about this many requests, and stops early when {@code enough} says so. */
-    public static Result run(int requests, BooleanSupplier enough, boolean kernelGuard, @Nullable HttpsFiles https)
+    /** Sends about this many requests. Once {@code leastBids} of them have got a bid, it stops early if {@code enough} says so. */
+    public static Result run(
+            int requests, int leastBids, BooleanSupplier enough, boolean kernelGuard, @Nullable HttpsFiles https)
             throws IOException {
-        return new Rehearsal(Template.load("request.txt"), enough, kernelGuard, https).play(requests);
+        return new Rehearsal(Template.load("request.txt"), enough, kernelGuard, https).play(requests, leastBids);
     }
 
     /** Waits for the first permit. */
@@ -137,19 +138,19 @@ public final class Rehearsal {
         }
     }
 
-    private Result play(int requests) throws IOException {
+    private Result play(int requests, int leastBids) throws IOException {
         prepare();
         int bids = 0;
-        while (sent < requests && !enough.getAsBoolean()) {
-            bids += playAct(Math.min(requests, FIRST_ACT_REQUESTS + 3 * sent));
+        while (sent < requests && (bids < leastBids || !enough.getAsBoolean())) {
+            bids += playAct(Math.min(requests, FIRST_ACT_REQUESTS + 3 * sent), leastBids - bids);
         }
         return new Result(bids, ledger.receipts());
     }
 
-    private int playAct(int untilSent) throws IOException {
+    private int playAct(int untilSent, int leastBids) throws IOException {
         try (HttpListener listener = listen();
                 var exchange = connect(listener)) {
-            while (sent < untilSent && !enough.getAsBoolean()) {
+            while (sent < untilSent && (exchange.bids() < leastBids || !enough.getAsBoolean())) {
                 if (random.nextInt(ROUNDS_PER_EDIT) == 0) {
                     random.ints(CAMPAIGNS_PER_EDIT, 0, CAMPAIGNS).forEach(money::edit);
                     var _ = metrics.scrape();

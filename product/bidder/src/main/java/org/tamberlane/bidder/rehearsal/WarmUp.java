@@ -24,6 +24,9 @@ public final class WarmUp {
     /** Once the process is this old, the rehearsal goes on only while the bidder is waiting for campaigns anyway. */
     private static final Duration AGE_LIMIT = Duration.ofMillis(BRIEF ? 4_400 : 8_500);
 
+    /** A starved process grows old with hardly any rehearsal, and would meet its load cold. See journal/where-the-time-goes.md. */
+    private static final int LEAST_BIDS = BRIEF ? 0 : 5_000;
+
     private static final Duration COMPILER_POLL = Duration.ofMillis(500);
     private static final long QUIET_COMPILER_MILLIS = 30;
 
@@ -44,7 +47,7 @@ public final class WarmUp {
         });
     }
 
-    /** Lets it stop early, once {@code loaded} is true and the process is no longer young. It then runs {@code tidy}. */
+    /** Lets it stop early, once {@code loaded} is true, the process is no longer young, and it has bid enough. It then runs {@code tidy}. */
     public void goOnUntil(BooleanSupplier loaded, Runnable tidy) {
         this.tidy = tidy;
         this.loaded = loaded;
@@ -60,6 +63,7 @@ public final class WarmUp {
         try {
             Rehearsal.Result result = Rehearsal.run(
                     REQUESTS,
+                    LEAST_BIDS,
                     () -> System.nanoTime() - limitNanos > 0 && loaded.getAsBoolean(),
                     fleet.bidders().kernelGuard(),
                     fleet.bidHttps());

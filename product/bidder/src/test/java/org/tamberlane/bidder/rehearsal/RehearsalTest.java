@@ -27,7 +27,7 @@ class RehearsalTest {
         Path fleet = Files.copy(Path.of("../../deploy/fleet.example.yaml"), dir.resolve("fleet.yaml"));
         Credentials.createForLoopback(FleetConfig.read(fleet), files.certFile(), files.keyFile());
 
-        Rehearsal.Result result = Rehearsal.run(2_000, () -> false, true, https ? files : null);
+        Rehearsal.Result result = Rehearsal.run(2_000, 0, () -> false, true, https ? files : null);
 
         assertThat(result.bids()).isBetween(20, 1_800);
         assertThat(result.receipts()).isBetween(1, result.bids());
@@ -50,5 +50,10 @@ class RehearsalTest {
         var random = new SplittableRandom(1);
 
         assertThat(Stream.generate(() -> template.draw(random)).limit(100)).containsOnly("ab", "ace", "ade", "a");
+    }
+
+    @Test
+    void oneThatIsOutOfTimeStillMakesItsLeastBidsAndThenStops() throws Exception {
+        assertThat(Rehearsal.run(40_000, 300, () -> true, true, null).bids()).isBetween(300, 400);
     }
 }
