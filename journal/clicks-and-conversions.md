@@ -77,7 +77,18 @@ Plain ads cost no more. The other threads took about 32 microseconds in every ro
 - `lab/promise-check/run 42 2 conversions`, once: every promise held under 7 faults. 88 events got 503 and 396 no answer. It runs by name only.
 - `demo`, once: 38 of 38 clicks and 38 of 38 conversions were counted.
 - `ConversionsTest`, in Chromium.
-- Nobody but the author has tried to break it.
+- A model tried it as a user would, on a cluster of two regions and two shards. Its findings follow.
+
+## What the trial found
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A conversion with an escaped `?` got 204 and lost its `ref` and `value`, so three orders of $20 became one of $0. `ID;value=5`, `?ref=a;value=5`, `&#038;` and `Value=5` lost the value too. | The id was found in the unescaped target, and the terms in the raw one. | 400 with the cause. Guessing what was meant could store a wrong value, and the first value stands. |
+| A native title with a macro had 59 characters where `len` was 35. | The limit was held against the unfilled text. | `TextLength` counts each macro. The code that fills a request's values also measures them, and ids count at their longest. A text without macros adds only a test for zero; this was not timed. |
+| A `domain` of `co.uk` let a click lead to any site under it. | Only `click_domains` was checked for suffixes. | A suffix gets no digest. Refusing the `domain` would have stopped stored campaigns. |
+| `${TAMBERLANE_PROPERTY}` changes letter case and drops `www.`. | It is the auction log's name. | The manual says so. |
+
+The cases in `BrowserInputTest` and `MacroTest` failed before the fixes. The trial was not repeated after them.
 
 ## What stands in the way
 

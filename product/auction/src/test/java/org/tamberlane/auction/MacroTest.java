@@ -61,6 +61,37 @@ class MacroTest {
         assertThat(ad.toString()).doesNotContain("${");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        Hi ${TAMBERLANE_PROPERTY}   | 'site':{'domain':'www.a.example'}                        | 12
+        Hi ${TAMBERLANE_PROPERTY}   | 'site':{'domain':'a-long-name.with-many-parts.example'}  | 38
+        ${GPP_SID}é${GPP_SID}       | 'regs':{'gpp_sid':[7,2]}                                 | 11
+        ${GDPR}${GDPR_CONSENT_1}    | 'regs':{'gdpr':0},'user':{'consent':'a b'}               | 6
+        ${US_PRIVACY}${GPP_STRING_1} | 'regs':{'us_privacy':'1YN-','gpp':'DBAB'}               | 8
+        ${TAMBERLANE_CACHEBUSTER}   | 'regs':{}                                                | 10
+        ${GDPR_CONSENT_X}           | 'regs':{}                                                | 17
+        """)
+    void aNativeTextIsHeldToItsLengthAsFilled(String text, String request, int length) {
+        Market market = nativeWith(text);
+        for (var asset : Map.of("'title':{", "/title/text", "'data':{'type':2,", "/data/value")
+                .entrySet()) {
+            JsonNode ad = Market.parse(adm(market, wanting(asset.getKey(), length), request));
+            assertThat(ad.at("/assets/0" + asset.getValue()).asText()).hasSize(length);
+            assertThat(market.answer(wanting(asset.getKey(), length - 1), request))
+                    .isNotEqualTo("c");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"${TAMBERLANE_BID_ID}, 1, 64", "${TAMBERLANE_CLICK_ID}, 1, 100", "${GDPR}, 280, 280"})
+    void idsCountAtTheirLongestAndEveryRepeatCounts(String macro, int times, int length) {
+        Market market = nativeWith(macro.repeat(times));
+        assertThat(market.answer(wanting("'title':{", length - 1), "'regs':{'gdpr':1}"))
+                .isNotEqualTo("c");
+        assertThat(market.answer(wanting("'title':{", length), "'regs':{'gdpr':1}"))
+                .isEqualTo("c");
+    }
+
     @Test
     void eachBidOfAnAnswerHasItsOwnIdAndOneCachebuster() {
         Market market = banner(
@@ -103,6 +134,15 @@ class MacroTest {
                     .startsWith("/played/")
                     .endsWith("?event=" + tracker.getKey());
         }
+    }
+
+    private static Market nativeWith(String text) {
+        return Market.withCreative("'type':'native','link':'https://a.example','assets':[{'type':'title','text':'"
+                + text + "'},{'type':'data','data_type':2,'text':'" + text + "'}]");
+    }
+
+    private static String wanting(String assetStart, int length) {
+        return "'native':{'request':{'assets':[{'id':1," + assetStart + "'len':" + length + "}}]}}";
     }
 
     private static Market banner(String markup) {

@@ -105,7 +105,7 @@ public final class JsonEncoder implements ResponseEncoder {
         if (exchange.finalLosses() || exchange.rules().reportsLosses()) {
             reservation.writeLossUrl(bid, out.raw(LOSS_URL));
         }
-        ad.writeAd(bid.imp().nativeSlot, out);
+        ad.writeAd(bid.imp().nativeSlot, bid.context(), out);
         out.raw('"');
         int registration = bid.registration();
         if (ad.adId(registration) != AdView.NONE) {

@@ -4,26 +4,14 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.Bid;
-import org.tamberlane.auction.privacy.PrivacySignals;
 import org.tamberlane.auction.response.AdView;
 import org.tamberlane.auction.response.Gaps;
 import org.tamberlane.auction.text.Output;
-import org.tamberlane.auction.text.Text;
 import org.tamberlane.campaign.Macro;
 
 /** What the macros of one bid become. A value is worked out only if the ad asks for it, and signed only once. Belongs to one thread. */
 final class MacroValues implements Gaps.Values {
-    private static final String HEX = "0123456789ABCDEF";
     private static final long LEAST_CACHEBUSTER = 1_000_000_000;
-
-    /** By ASCII code, what RFC 3986 leaves unreserved. None of it means anything in HTML, XML, JSON or a script's string. */
-    private static final boolean[] PLAIN = new boolean[128];
-
-    static {
-        for (int code = 0; code < PLAIN.length; code++) {
-            PLAIN[code] = Character.isLetterOrDigit(code) || "-._~".indexOf(code) >= 0;
-        }
-    }
 
     private final Output.Plain text = new Output.Plain();
     private final Output.Plain domains = new Output.Plain();
@@ -47,7 +35,6 @@ final class MacroValues implements Gaps.Values {
     @Override
     public void write(Macro macro, Output<?> out) {
         Bid bid = begin();
-        PrivacySignals privacy = bid.context().privacy;
         switch (macro) {
             case BILLING_URL -> throw new IllegalArgumentException("the billing URL is copied from the response");
             case CLICK_URL -> writeClickUrl(bid, out);
@@ -63,21 +50,8 @@ final class MacroValues implements Gaps.Values {
                 out.raw(clickId.bytes(), 0, clickId.length());
             }
             case CACHEBUSTER -> out.number(cachebuster(bid));
-            case PROPERTY -> {
-                text.clear();
-                bid.context().writeProperty(text);
-                encode(text.bytes(), 0, text.length(), out);
-            }
-            case GDPR -> out.raw(privacy.gdprAffirmed ? "1" : privacy.gdprDenied ? "0" : "");
-            case GDPR_CONSENT -> encode(privacy.consent, out);
-            case US_PRIVACY -> encode(privacy.usPrivacy, out);
-            case GPP_STRING -> encode(privacy.gpp, out);
-            case GPP_SID -> {
-                for (int i = 0; i < privacy.gppSectionIds.size(); i++) {
-                    long id = privacy.gppSectionIds.getInt(i);
-                    out.raw(i == 0 ? "" : "%2C").raw(id < 0 ? "-" : "").number(Math.abs(id));
-                }
-            }
+            case PROPERTY, GDPR, GDPR_CONSENT, US_PRIVACY, GPP_STRING, GPP_SID ->
+                bid.context().macros.write(macro, out);
         }
     }
 
@@ -124,24 +98,5 @@ final class MacroValues implements Gaps.Values {
             hash = 131 * hash + text.bytes()[at];
         }
         return LEAST_CACHEBUSTER + Long.remainderUnsigned(HashCommon.murmurHash3(hash), 9 * LEAST_CACHEBUSTER);
-    }
-
-    private static void encode(Text value, Output<?> out) {
-        encode(value.bytes(), value.offset(), value.offset() + value.length(), out);
-    }
-
-    private static void encode(byte[] utf8, int from, int to, Output<?> out) {
-        int plainFrom = from;
-        for (int at = from; at < to; at++) {
-            byte next = utf8[at];
-            if (next < 0 || !PLAIN[next]) {
-                out.raw(utf8, plainFrom, at - plainFrom)
-                        .raw('%')
-                        .raw(HEX.charAt((next >> 4) & 15))
-                        .raw(HEX.charAt(next & 15));
-                plainFrom = at + 1;
-            }
-        }
-        out.raw(utf8, plainFrom, to - plainFrom);
     }
 }

@@ -31,6 +31,8 @@ public final class Context {
 
     public final PrivacySignals privacy = new PrivacySignals();
 
+    public final RequestMacros macros = new RequestMacros(this);
+
     /** For all the request's imps. */
     public final Quantity quantity = new Quantity();
 

@@ -8,7 +8,7 @@ import org.tamberlane.auction.rules.CampaignRules;
 import org.tamberlane.auction.rules.Clauses;
 import org.tamberlane.auction.rules.Fit;
 import org.tamberlane.auction.text.Output;
-import org.tamberlane.campaign.ClickDomains;
+import org.tamberlane.campaign.meaning.ClickDomains;
 
 /** Reads the {@link AdTexts} of the creative that one bid shows. Reused by one thread. */
 public final class AdView {
@@ -64,10 +64,10 @@ public final class AdView {
     }
 
     /** Appends its fixed fields and its markup to a response, which stops inside a string both before and after. */
-    public void writeAd(NativeSlot slot, JsonOutput response) {
+    public void writeAd(NativeSlot slot, Context request, JsonOutput response) {
         int next = Template.fill(words, markup, pool, gaps, response);
         if (next < end) {
-            NativeMarkup.fill(words, ad, next, slot, pool, gaps, response);
+            NativeMarkup.fill(words, ad, next, slot, request, pool, gaps, response);
         }
     }
 

@@ -56,13 +56,14 @@ final class NativeMarkup {
     }
 
     /** {@code ad} is where its rules start, and {@code first} its templates. The rest is as in {@link Template#fill}. */
-    static void fill(long[] words, int ad, int first, NativeSlot slot, int pool, Gaps gaps, JsonOutput out) {
+    static void fill(
+            long[] words, int ad, int first, NativeSlot slot, Context request, int pool, Gaps gaps, JsonOutput out) {
         int olderLink = Clauses.end(words, first);
         out.raw(slot.wrapped ? WRAPPED_START : START);
         char separator = '[';
         for (int i = 0; i < slot.assets.size(); i++) {
             WantedAsset wanted = slot.assets.get(i);
-            int asset = NativeAssets.find(words, ad, wanted);
+            int asset = NativeAssets.find(words, ad, wanted, request);
             if (asset != NativeAssets.NONE) {
                 int template = olderLink;
                 for (int skipped = 0; skipped <= asset; skipped++) {

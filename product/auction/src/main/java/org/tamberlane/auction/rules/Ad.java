@@ -116,7 +116,7 @@ public final class Ad {
             case BANNER -> BannerAd.fits(words, from, to, imp.banner, fit);
             case VIDEO -> MediaAd.fits(words, from, to, imp.video, fit);
             case AUDIO -> MediaAd.fits(words, from, to, imp.audio, fit);
-            default -> NativeAssets.fill(words, ad, imp.nativeSlot);
+            default -> NativeAssets.fill(words, ad, imp.nativeSlot, opportunity.request.context);
         };
         return fitsFormat && meetsShared(words, to, Clauses.end(words, ad), slot, opportunity);
     }

@@ -1,6 +1,7 @@
 package org.tamberlane.auction.rules;
 
 import org.tamberlane.auction.key.Kind;
+import org.tamberlane.auction.request.Context;
 import org.tamberlane.auction.request.NativeSlot;
 import org.tamberlane.auction.request.WantedAsset;
 import org.tamberlane.auction.request.WantedAsset.Sort;
@@ -9,7 +10,7 @@ import org.tamberlane.campaign.meaning.MediaTypes;
 
 /**
  * The parts of a native ad, and which of them answers each part of a request. Text is never cut to fit. A part has three words:
- * its sort and type, its size or its number of characters, and for an image the key of the content type that its file name implies.
+ * its sort and type, and then a {@link TextLength}, or an image's size and the key of the content type that its file name implies.
  */
 public final class NativeAssets {
     public static final int NONE = -1;
@@ -32,11 +33,11 @@ public final class NativeAssets {
     }
 
     /** Whether they supply every required asset, and at least one. */
-    static boolean fill(long[] words, int ad, NativeSlot slot) {
+    static boolean fill(long[] words, int ad, NativeSlot slot, Context request) {
         boolean suppliesAny = false;
         for (int i = 0; i < slot.assets.size(); i++) {
             WantedAsset wanted = slot.assets.get(i);
-            boolean supplied = find(words, ad, wanted) != NONE;
+            boolean supplied = find(words, ad, wanted, request) != NONE;
             if (wanted.required && !supplied) {
                 return false;
             }
@@ -46,20 +47,21 @@ public final class NativeAssets {
     }
 
     /** The place among the {@link Ad}'s assets of the first that will do, or {@link #NONE}. */
-    public static int find(long[] words, int ad, WantedAsset wanted) {
+    public static int find(long[] words, int ad, WantedAsset wanted, Context request) {
         int end = Clauses.end(words, ad + 1);
         for (int at = ad + 2, asset = 0; at < end; at += WORDS, asset++) {
-            if (Clauses.high(words[at]) == wanted.sort.ordinal() && answers(words, at, wanted)) {
+            if (Clauses.high(words[at]) == wanted.sort.ordinal() && answers(words, at, wanted, request)) {
                 return asset;
             }
         }
         return NONE;
     }
 
-    private static boolean answers(long[] words, int at, WantedAsset wanted) {
+    private static boolean answers(long[] words, int at, WantedAsset wanted, Context request) {
         int type = Clauses.low(words[at]);
         if (wanted.sort != Sort.IMAGE) {
-            return (wanted.sort == Sort.TITLE || type == wanted.type) && words[at + 1] <= wanted.maxCharacters;
+            return (wanted.sort == Sort.TITLE || type == wanted.type)
+                    && TextLength.of(words, at + 1, request) <= wanted.maxCharacters;
         }
         return (wanted.type == 0 || wanted.type == type)
                 && fits(Clauses.high(words[at + 1]), wanted.width, wanted.minWidth)
@@ -69,8 +71,7 @@ public final class NativeAssets {
 
     private static void writeText(Sort sort, int type, String text, Clauses out) {
         out.add(Clauses.pack(sort.ordinal(), type));
-        out.add(text.codePointCount(0, text.length()));
-        out.add(Kind.NO_KEY);
+        TextLength.write(text, out);
     }
 
     /** A size is exact unless the request gives a minimum. */

@@ -22,6 +22,11 @@ public record ConversionTerms(String ref, long valueNanoUsd) {
     /** As JSON or a multipart form would name them. */
     private static final Pattern QUOTED_NAME = Pattern.compile("\"(?:ref|value)\"");
 
+    private static final Pattern QUERY_IN_PATH = Pattern.compile("[&;]|%(?i:3F|3B|26)");
+
+    /** One of the two names, inside another parameter or in other letters. */
+    private static final Pattern UNREAD_NAME = Pattern.compile("(?:[?;]|^(?!ref=|value=))(?i:ref|value)=");
+
     /**
      * From a request's target and its body, which may be a form. Each character stands for one byte.
      *
@@ -32,11 +37,19 @@ public record ConversionTerms(String ref, long valueNanoUsd) {
             throw new IllegalArgumentException("ref and value go in the query, or in a URL-encoded form");
         }
         int query = target.indexOf('?');
-        if (query < 0 && target.contains("&")) {
-            throw new IllegalArgumentException("the query must start with a question mark");
+        if (QUERY_IN_PATH
+                .matcher(query < 0 ? target : target.substring(0, query))
+                .find()) {
+            throw new IllegalArgumentException("the query must start with a question mark that is not escaped");
         }
         String all = (query < 0 ? "" : target.substring(query + 1)) + "&" + body.strip();
-        return new ConversionTerms(only("ref", all), nanoUsd(only("value", all).strip()));
+        var terms =
+                new ConversionTerms(only("ref", all), nanoUsd(only("value", all).strip()));
+        if (Parameters.pairs(all).anyMatch(pair -> UNREAD_NAME.matcher(pair).find())) {
+            throw new IllegalArgumentException(
+                    "ref and value must be in lower case, with a plain ampersand between parameters");
+        }
+        return terms;
     }
 
     /** Hashed with the bid's id, so that the ledger holds no order's number, and can't link two bids by one. */

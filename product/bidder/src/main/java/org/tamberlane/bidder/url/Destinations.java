@@ -4,7 +4,7 @@ import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.campaign.ClickDomains;
+import org.tamberlane.campaign.meaning.ClickDomains;
 import org.tamberlane.escrow.wire.TextRange;
 
 /** Reads the destination that an ad server has appended to a click's address. Anyone can append one. */

@@ -14,10 +14,13 @@ final class Parameters {
 
     private Parameters() {}
 
+    static Stream<String> pairs(String query) {
+        return SEPARATOR.splitAsStream(query);
+    }
+
     /** All the values of a name, decoded. */
     static Stream<String> named(String name, String query) {
-        return SEPARATOR
-                .splitAsStream(query)
+        return pairs(query)
                 .filter(pair -> pair.startsWith(name + "="))
                 .map(pair -> decode(pair.substring(name.length() + 1).replace('+', ' ')));
     }

@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.tamberlane.campaign.ClickDomains;
 import org.tamberlane.campaign.json.CampaignJson;
+import org.tamberlane.campaign.meaning.ClickDomains;
 import org.tamberlane.escrow.wire.TextRange;
 
 class BrowserInputTest {
@@ -46,6 +47,19 @@ class BrowserInputTest {
                 .isNull();
     }
 
+    @Test
+    void aPublicSuffixAsTheDomainOpensNoRedirect() {
+        byte[] domains =
+                ClickDomains.digests(CampaignJson.parse("""
+            {"id": "c", "advertiser": "a", "daily_budget": "1", "bid_cpm": "1", "creatives": [{"id": "b", "type": "banner",
+             "sizes": ["1x1"], "markup": "m", "domain": "Co.uk", "click_domains": ["acme.co.uk"]}]}""").offer().creatives().getFirst());
+        TextRange allowed = new TextRange().set(domains, 0, domains.length);
+        assertThat(Destinations.within(allowed, "/click/T?to=https://other.co.uk/"))
+                .isNull();
+        assertThat(Destinations.within(allowed, "/click/T?to=https://acme.co.uk/"))
+                .isEqualTo("https://acme.co.uk/");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
         ``                                  | ``                  | ``    | 0
@@ -54,6 +68,7 @@ class BrowserInputTest {
         ?value=.5&amp;ref=a+b&href=x        | ``                  | a b   | 500000000
         ?value=19.990000000000002           | {}                  | ``    | 19990000000
         ?ref=a%26value%3D5                  | ``                  | a&value=5 | 0
+        /?ref=a%3Bvalue%3D5&x=b;href=c?d    | ``                  | a;value=5 | 0
         ?cb=1                               | ref=7&value=1000000000 | 7  | 1000000000000000000
         """)
     void aConversionIsReadFromTheQueryOrAForm(String query, String body, String ref, long nanoUsd) {
@@ -70,6 +85,18 @@ class BrowserInputTest {
         ?value=5;ref=a             | ``           | value must be
         ?value=1                   | value=2      | value is given twice
         ?ref=a&ref=b               | ``           | ref is given twice
+        %3Fref%3Da%26value%3D20    | ``           | question mark
+        %3fvalue=5?cb=1            | ``           | question mark
+        ;value=5                   | ``           | question mark
+        %26value%3D5               | ``           | question mark
+        ??value=5                  | ``           | ampersand
+        ?ref=a;value=5             | ``           | ampersand
+        ?ref=a?value=5             | ``           | ampersand
+        ?ref=a&#038;value=5        | ``           | ampersand
+        ?cb=1;REF=a                | ``           | ampersand
+        ``                         | ref=a;value=5 | ampersand
+        ?Value=5                   | ``           | lower case
+        ?value=5&amp;Ref=a         | ``           | lower case
         &value=5                   | ``           | question mark
         ``                         | {"value": 5} | go in the query
         """)

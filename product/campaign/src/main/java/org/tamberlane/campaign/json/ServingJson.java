@@ -8,11 +8,11 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.regex.Pattern;
-import org.tamberlane.campaign.ClickDomains;
 import org.tamberlane.campaign.Serving;
 import org.tamberlane.campaign.Serving.Approval;
 import org.tamberlane.campaign.Serving.Disclosure;
 import org.tamberlane.campaign.Serving.Registration;
+import org.tamberlane.campaign.meaning.ClickDomains;
 import org.tamberlane.campaign.meaning.RegisteredDomains;
 
 /** Reads and writes the fields of a creative's {@link Serving}. */

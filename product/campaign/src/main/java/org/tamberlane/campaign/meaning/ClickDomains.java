@@ -1,4 +1,4 @@
-package org.tamberlane.campaign;
+package org.tamberlane.campaign.meaning;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -7,6 +7,8 @@ import java.net.IDN;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.tamberlane.campaign.Creative;
+import org.tamberlane.campaign.Crid;
 
 /**
  * The domains to which a creative's clicks may lead. A click's address carries them as digests, so that any bidder can judge a
@@ -20,12 +22,12 @@ public final class ClickDomains {
 
     private ClickDomains() {}
 
-    /** Of its {@code domain} and its {@code click_domains}. */
+    /** Of its {@code domain} and its {@code click_domains}. A public suffix is left out, since anyone can have a name under it. */
     public static byte[] digests(Creative creative) {
         var all = new ByteArrayOutputStream();
         Stream.concat(Stream.of(creative.domain()), creative.serving().clickDomains().stream())
                 .map(ClickDomains::ascii)
-                .filter(domain -> !domain.isEmpty())
+                .filter(domain -> !domain.isEmpty() && !RegisteredDomains.isSuffix(domain))
                 .distinct()
                 .forEach(domain -> all.writeBytes(digest(domain)));
         return all.toByteArray();
