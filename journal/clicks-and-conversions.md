@@ -87,6 +87,7 @@ Plain ads cost no more. The other threads took about 32 microseconds in every ro
 | A native title with a macro had 59 characters where `len` was 35. | The limit was held against the unfilled text. | `TextLength` counts each macro. The code that fills a request's values also measures them, and ids count at their longest. A text without macros adds only a test for zero; this was not timed. |
 | A `domain` of `co.uk` let a click lead to any site under it. | Only `click_domains` was checked for suffixes. | A suffix gets no digest. Refusing the `domain` would have stopped stored campaigns. |
 | `${TAMBERLANE_PROPERTY}` changes letter case and drops `www.`. | It is the auction log's name. | The manual says so. |
+| A click shown as `unsaved` and a conversion that got 503 were both counted once a partition healed. | Not traced. They were probably on their way already. | The manual now says that they may not be counted. A resend counted nothing more. |
 
 The cases in `BrowserInputTest` and `MacroTest` failed before the fixes. The trial was not repeated after them.
 
