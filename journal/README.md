@@ -736,3 +736,29 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [spool-in-the-simulator](spool-in-the-simulator.md) | The real spool in the simulator |
 | [store-counts-as-whole](store-counts-as-whole.md) | Three ways in which a store counted as whole |
 | [tagged-fields](tagged-fields.md) | New fields have a number and a length |
+| [cost-of-the-fixes-after-76440c80](cost-of-the-fixes-after-76440c80.md) | What the fixes after 76440c80 cost `bench` |
+| [seeds-after-format-9](seeds-after-format-9.md) | Eight of 20,000 fresh seeds failed |
+| [unreadable-claims](unreadable-claims.md) | Claims for a file that can't be read |
+
+## Speed, overload, scale and features after 76440c80
+
+| Entry | Tells of |
+|---|---|
+| [where-the-time-goes](where-the-time-goes.md) | The main job at full size, beside the hardware's limits |
+| [lease-storm](lease-storm.md) | A storm of new leases sustains itself |
+| [price-bounds](price-bounds.md) | Bounds on prices |
+| [one-auction](one-auction.md) | One auction for a capped request, and a line to the store for each thread |
+| [auction-log-cost](auction-log-cost.md) | What the auction log costs |
+| [leaner-wire](leaner-wire.md) | Reading, framing and naps, made a little leaner |
+| [tail-through-edits](tail-through-edits.md) | What makes the tail through a bulk edit |
+| [ledger-estimator-queues](ledger-estimator-queues.md) | What was carried over of the ledger's unreleased speed work |
+| [overload-slope](overload-slope.md) | One rule for overload, with no debt |
+| [weights](weights.md) | Moving load off a slow host |
+| [surges-and-names](surges-and-names.md) | Why spools drained slowly, and why bids stayed low after a restart |
+| [refilling-a-ledger-node](refilling-a-ledger-node.md) | Refilling a ledger node |
+| [starting-with-many-campaigns](starting-with-many-campaigns.md) | Starting with many campaigns |
+| [default-heaps](default-heaps.md) | Default heaps, and imports that bidders can't hold |
+| [alerts-on-buying](alerts-on-buying.md) | Alerts for a fleet that is well and buys nothing |
+| [clicks-and-conversions](clicks-and-conversions.md) | Clicks and conversions |
+| [the-manual](the-manual.md) | A manual that can be learnt from, and why it grew |
+| [figures-before-0.4](figures-before-0.4.md) | Figures that the manual no longer has |

@@ -1,6 +1,6 @@
 # What the bug fixes cost, as they grew
 
-We timed four commits against b6e10370, each in three alternating runs on a virtual machine that ran nothing else. [Benchmarks](../docs/benchmarks.md#what-the-fixes-of-020-beta2-cost) has the method and the last comparison. These are the first two.
+We timed four commits against b6e10370, each in three alternating runs on a virtual machine that ran nothing else. [Benchmarks](figures-before-0.4.md#what-the-fixes-of-020-beta2-cost) has the method and the last comparison. These are the first two.
 
 | | b6e10370 | `2f1db72d` | b6e10370 | `d20ee634` |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # More open faults
 
-Readers and testers, which were models, listed these. Nearly all cost only bids or time, or hold money back. Most come from reading, and have no test unless one is named. The [README](../README.md#known-issues) has the other known issues, [admitted-faults](admitted-faults.md) has the first readers' list as it stood at 76440c80, and [unreleased-features](unreleased-features.md#faults-that-it-saw-and-did-not-fix) has a few more.
+Readers and testers, which were models, listed these. Nearly all cost only bids or time, or hold money back. Most come from reading, and have no test unless one is named. The manual has the other [known issues](../docs/known-issues.md), [admitted-faults](admitted-faults.md) has the first readers' list as it stood at 76440c80, and [unreleased-features](unreleased-features.md#faults-that-it-saw-and-did-not-fix) has a few more.
 
 ## Wins and money
 
@@ -8,7 +8,8 @@ Readers and testers, which were models, listed these. Nearly all cost only bids 
 - A loss that the ledger can't take is not kept, so its money stays held.
 - A refused win of a group's final day counts against today, unless its own shard's share of that day covers it.
 - A leader that has read a snapshot since a bidder's death keeps small paced campaigns from bidding for minutes (`PacingTest`). One that has read it just after midnight can let a rush take 1.7% of a budget, and not 1.5%, which has no test.
-- A win on a page, or in a spool file, whose every copy and sums can't be read claims nothing meanwhile, so it may be charged late or written off.
+- A clock report that is delayed through a second outage can end a doubt of the date.
+- Nothing enforces the 30 days for which conversions need an old signing key.
 - A signing key's wait is too short if `max_billing_window` was raised and lowered again with no run of `config keygen` between.
 
 ## Cuts and writes
@@ -32,5 +33,6 @@ Readers and testers, which were models, listed these. Nearly all cost only bids 
 - A cut whose majority is lost 0.23 s after it arrives is refused after 0.6 s, in an election or if its node still hears a minority (`QuorumTest`).
 - A replica waits ten minutes for a peer whose disk hangs.
 - Six-hour windows with reported losses take about 3.6 GB of the ledger's heap at full load.
-- A flood of TLS handshakes can delay permits, cuts and honest connections.
+- A flood of TLS handshakes can delay a new link, a cut's own connection and honest clients.
+- Whoever reaches a bidder's `http_port` can ask it to give up 15% of its connections a second.
 - A connection that has shown only a notice's token counts as keyed among those that hold unfinished requests.

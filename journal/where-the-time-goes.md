@@ -68,6 +68,42 @@ Our mistake: we ran `down` on each machine straight after its own `audit`, which
 
 The question: do the gains that were measured on a few processors, in reading, the first write, shedding and the start, hold for 600 small bidders? The plan and the layout are the same, on other hosts.
 
-## The third run
+**It collapsed.** The bidders were ready sooner: half after 63 s, 90% after 82 and all after 94. But within 5 s of the first requests they began to change brokers, and went on to the end, at about 400 new leases a second.
+In seconds 100 to 140, 32% of the answers were no-bids for want of a permit, the brokers took 7.5 cores in place of 1.5, and the bidders' links 31 in place of 7.5. The books held, with 3,246,667 wins charged once. One bid of 59 M reached its generator late, after 122 ms of 100, and is untraced too.
 
-The second run collapsed, and its bidders had hardly warmed up. The question: is a least number of rehearsed bids enough to keep the fleet out of that storm? Nothing else changes.
+The logs showed the trigger. A bidder had warmed up on a median of 4,807 made-up bids in the first run, and on **75** in this one. The rehearsal stops once the process is 8.5 s old and its campaigns are loaded. So on a starved machine it had only ever lasted because loading was slow, and [loading on all processors](starting-with-many-campaigns.md) took that away.
+We first suspected the new rule for shedding, and the new check on pages of listings. One bidder that shared one processor with a spinning process, and believed that it had eight, showed the same thing without a fleet:
+
+| Build | Rehearsed bids | A ledger node, a broker and the bidder were ready after |
+|---|---|---|
+| 7e607506 | 4,524 | 29.2 s |
+| 793de65c | 128 | 19.8 s |
+| With a least number of 5,000 | 5,018 | 27.9 s |
+
+So on a starved machine, nearly all of the quicker start was a warm-up that had been skipped. We could have gone back to loading on one thread, but then the warm-up would again have lasted by luck. The least number says what we mean. It is what the first run happened to have, and we tried no other.
+It removes this trigger only. [The storm sustains itself](lease-storm.md), whatever starts it.
+
+## The third run, on 8e200c4c
+
+The question: is a least number of rehearsed bids enough to keep the fleet out of that storm? Nothing else changed, but the hosts. It was: the brokers opened 49 leases in the whole load, no request lacked a permit, and **the audit passed,** with no late bid in 99 M and 5,453,885 wins charged once.
+
+| | The start: 600 bidders at once | Serving 1.2 M requests a second | Saving a win |
+|---|---|---|---|
+| It took | 149 s, with 2,056 leases | 92.0 cores, or **77 µs a request**: bidders 88.2, ledger 2.4, brokers 1.4 | 528 ms for the slowest 1% |
+| The limit, as above | About 5 s | 20 µs | About 200 ms |
+| Half; 90%; the last | 85 s; 111 s; 149 s | A typical request took 7.4 ms. The slowest 1% took 23 ms on the median machine, and 1.0 s on the machine at 90% and on the last | Not measured by machine |
+| Computing; in the kernel | 87%; 10% | 31%; 28% | 11%; 5% |
+| Waiting for the disk; withheld; idle | 0%; 1%; 2% | 6%; 11%; 24% | 0%; 6%; 77% |
+| Why the last were last | Slow processors: the last three lost only 1% to 9% to their hosts | Seven machines missed over half of their answers. Six lost 12% to 38% to their hosts. The seventh lost 7%, and was the second slowest to start | |
+
+**At full size a request is no cheaper than it was.** On other hosts, a gain of the 7% that `bench` shows could not be seen. Its 73.5 µs in the bidder were 44.6 on the request thread, 7.3 on links, 8.2 in the compilers, 6.2 for pages of wins, which had been 7.2, and 4.1 for our reading of the metrics.
+The bidders shed 0.07% where they had shed 0.26%, and 21% of answers were missed where 24% had been, again mostly in starved generators.
+
+### What stands in the way
+
+- A bidder at 2,000 requests a second gets about 20 in a turn. Its thread spends 43% of its time in the kernel, and we suppose that it finds its caches cold, since twenty bidders share them. The same code takes about 30 µs at 25,000 a second. Fewer, busier bidders would gain more than any change that we made.
+- Links and compilers take 15 µs a request. They hardly grow with the load, and nobody has profiled the links' thread at this size.
+- A start is still about 33 CPU-seconds, most of it to compile the same code in each process.
+- The generators share the bidders' machines, and no balancer follows [the weights](weights.md), so this layout can't show whether they cut the tail.
+
+The three runs took 167 vCPU-hours.
