@@ -54,3 +54,8 @@ Withholding hides the offered load. A thread that holds its clients back therefo
 - **Clients that redial** turn each withheld answer into a handshake. In [the failover](weights.md#the-failover) the third second was worse than before in two of three runs, with more requests that found no connection. We suspect this, and did not trace it. `--redial` was not run.
 - **A refusal is no cheaper.** By the bids that remained it costs about 0.6 of an answer in plain HTTP, and 0.35 to 0.5 over HTTPS. It is the kernel's read and write, and an unread body can't be left in its socket.
 - **Refusing the least likely bids first** is not built. Before the body, only the exchange and the length are known. The workloads' exchanges send alike, so we had nothing to measure it on, and did not test whether length foretells a bid.
+
+## What its test no longer requires
+
+`SheddingTest` plays a thread on virtual time, and was rewritten with the rule. It asks less in three places: every request answered up to 1.6 times capacity, where it asked for 2.3; waits under 20 ms, where it asked for 15; and a pause of 25 ms worked off, where it asked for 40.
+That is the price of keeping half of the time for bids. No second reader has checked those limits.

@@ -51,6 +51,11 @@ def check() -> str:
 
         cluster.cli("bidding", "start", "--region", bidder.region)
         require(eventually(lambda: passes(bidder, "bids"), 60), "the bidder stayed unready")
+
+        cluster.cli("bidding", "drain", "--region", bidder.region)
+        cluster.cli("cluster", "down")
+        cluster.up()
+        require("is drained" in cluster.cli("bidding", "status").stdout, "starting the cluster again ended the drain")
     return f"half of its clients had gone after {ended_at[-1] - began:.0f} s"
 
 

@@ -197,7 +197,7 @@ public final class LocalCluster implements AutoCloseable {
         boolean ready = Processes.await(READY_LIMIT, () -> {
             waiting.forEach(this::requireRunning);
             // Asking one node at a time leaves a small machine's processors to the nodes.
-            while (!waiting.isEmpty() && Probe.whyNotReady(waiting.getFirst()).isEmpty()) {
+            while (!waiting.isEmpty() && Probe.whyNotUp(waiting.getFirst()).isEmpty()) {
                 waiting.removeFirst();
             }
             return waiting.isEmpty();
@@ -207,7 +207,7 @@ public final class LocalCluster implements AutoCloseable {
                     "not ready after " + READY_LIMIT.toSeconds() + " s; the logs are in " + dir.resolve("logs")
                             + waiting.stream()
                                     .map(node -> "\n  " + node.name() + ": "
-                                            + Probe.whyNotReady(node).orElse("ready"))
+                                            + Probe.whyNotUp(node).orElse("ready"))
                                     .collect(Collectors.joining()));
         }
     }

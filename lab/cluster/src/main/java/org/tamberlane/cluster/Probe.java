@@ -20,6 +20,11 @@ final class Probe {
 
     private Probe() {}
 
+    /** A drain outlasts a restart, and only a running cluster can end it. A bidder names it only if nothing else is wrong. */
+    static Optional<String> whyNotUp(ClusterFile.Node node) {
+        return whyNotReady(node).filter(reason -> !reason.equals("bids: its region is drained"));
+    }
+
     static Optional<String> whyNotReady(ClusterFile.Node node) {
         try {
             HttpURLConnection http = open(node, "/readyz");
