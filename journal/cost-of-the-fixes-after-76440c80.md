@@ -11,3 +11,8 @@
 The figures are answers per CPU-second, and the other runs' p99 was not kept. The medians' ratio is 0.92, which lies inside the older build's own range.
 Both builds and the load generator slowed from round to round, and the newer one always ran second. So this shows no loss, and does not rule out one of about 8%.
 No fix was timed alone. The likeliest costs are the copy of each page of unanswered wins, which is one more write and sync, and the look at TCP's windows before about every tenth answer.
+
+## After the speed work
+
+A model that had written none of the code timed 793de65c against 76440c80 on an otherwise idle machine, and [the manual](../docs/benchmarks.md#this-release) has its figures. The plain `bench` gave 1.07 and 1.09 times, so any cost of the fixes has been won back.
+It found 2.4 times on one core with all features, where [the author's runs](one-auction.md) on a busy machine had 3.1 to 3.5. The old build suffers more from a busy host, we suppose, and we publish the lower figure.
