@@ -48,3 +48,7 @@ The end of the faults mends every sector, but did so only for files that had a n
 ## The mutant that went
 
 "A final day pays no more than it left" is back. The scenario `FINAL_DAYS` spends part of a day's freed money again before its wins come, and catches it at seed 6.
+
+## After the fixes
+
+On 8e200c4c, none of 20,000 fresh seeds failed. They began at 225107038809441.
