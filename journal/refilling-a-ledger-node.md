@@ -62,3 +62,9 @@ Ranges alone would have made it ready when it was whole, so they gain about 9 ti
 - Even at this speed, 3.2 TB take over five hours, in which the ledger has one copy fewer of old wins. Nothing limits the rate but the links' windows, and a refill under full load was not measured.
 - The relay delays bytes over loopback, so real TCP with loss was not tried.
 - Wins come oldest first. A reader who follows the newest ones with a cursor from before the snapshot must use another node until the end.
+
+## Tried by another
+
+A model that had not written this ran five ledger nodes with up to 1 GB of wins, emptied two disks, and stalled both refills by damaging one byte at every peer. It found no lost win and no wrong answer.
+Reads of old wins and backups got 503, a leader that lacked wins charged repeats and 2,000 corrections once, an unsafe `remove` was refused, and all 3,752,000 wins were there at the end, in identical logs.
+It did not try several shards, a loss of power or old disks. Its two smaller finds are among the [open faults](open-faults.md#crashes-stalls-and-access).
