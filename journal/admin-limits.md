@@ -4,7 +4,7 @@
 
 The admin API shares a heap, cores and the books' lock with the replica that grants money. On `f5b803d`, stalled downloads or one page
 of large campaigns filled a 2 GB heap, and readers of one campaign's `/money` stopped another from bidding.
-[Benchmarks](../docs/benchmarks.md#heavy-admin-calls) has the figures.
+[Benchmarks](figures-at-0.4.0-beta.1.md#heavy-admin-calls) has the figures.
 
 ## Options
 

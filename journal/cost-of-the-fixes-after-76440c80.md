@@ -14,5 +14,5 @@ No fix was timed alone. The likeliest costs are the copy of each page of unanswe
 
 ## After the speed work
 
-A model that had written none of the code timed 793de65c against 76440c80 on an otherwise idle machine, and [the manual](../docs/benchmarks.md#this-release) has its figures. The plain `bench` gave 1.07 and 1.09 times, so any cost of the fixes has been won back.
+A model that had written none of the code timed 793de65c against 76440c80 on an otherwise idle machine, and [the manual](figures-at-0.4.0-beta.1.md#this-release) has its figures. The plain `bench` gave 1.07 and 1.09 times, so any cost of the fixes has been won back.
 It found 2.4 times on one core with all features, where [the author's runs](one-auction.md) on a busy machine had 3.1 to 3.5. The old build suffers more from a busy host, we suppose, and we publish the lower figure.

@@ -20,7 +20,7 @@ It also showed that a thread which ended while it was read cost the sampler a no
 
 ## The first run
 
-[Benchmarks](../docs/benchmarks.md#losing-a-region) has both runs' figures. The hosts were slower than before: the plan's twelve surviving bidders carried 1.08 M requests a second, where they had carried 1.38 M. So we added five machines, and dropped one that carried no step at all. Rates, cuts, seed and audit were unchanged.
+[Benchmarks](figures-at-0.4.0-beta.1.md#losing-a-region) has both runs' figures. The hosts were slower than before: the plan's twelve surviving bidders carried 1.08 M requests a second, where they had carried 1.38 M. So we added five machines, and dropped one that carried no step at all. Rates, cuts, seed and audit were unchanged.
 
 A new leader had taken office 0.9 s after the cut. The 33 s without money, the refused cuts and `wins_behind` were all gone. Two rules failed.
 

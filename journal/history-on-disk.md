@@ -45,7 +45,7 @@ depend on a build's JSON writer. Targeting and creatives are left out unless the
 
 ## Results
 
-[Benchmarks](../docs/benchmarks.md#history) has the figures. The heap is the same on day 400 as on day 50.
+[Benchmarks](figures-at-0.4.0-beta.1.md#history) has the figures. The heap is the same on day 400 as on day 50.
 
 The test of the limit on campaigns found a fault of another kind: the calendar grew its lists one element at a time, so creating 500,000
 campaigns took 588 s. The whole test now takes 6 s.

@@ -25,7 +25,7 @@ An empty cell matches a missing value, and is no wildcard. A table that is group
 
 [Bounds on prices](price-bounds.md) have since removed most of this.
 
-With modifiers, a model and `lowest_cost` on all 40,000 campaigns, `bench` spent twice as much in the request threads, and gave [64–69%](../docs/benchmarks.md#paced-prices) of the usual figure. The thread that applies new prices took under 1% of a core.
+With modifiers, a model and `lowest_cost` on all 40,000 campaigns, `bench` spent twice as much in the request threads, and gave [64–69%](figures-at-0.4.0-beta.1.md#paced-prices) of the usual figure. The thread that applies new prices took under 1% of a core.
 
 When factors lower every price, every match whose ceiling passes the best price must be read. [A patch](models-bounds.patch) first works out only each campaign's factors, sixteen campaigns at a time so that their cache misses overlap, and matches them in the order of those bounds.
 

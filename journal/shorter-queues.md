@@ -59,7 +59,7 @@ At first 200 ms of shedding nine tenths made a thread swamped. At 1.3 times capa
 
 The last build's capacity was measured a tenth lower than the others', so it was offered that much less.
 
-[Benchmarks](../docs/benchmarks.md#overload) has the other loads. By the bids that remained, a refusal costs a half to two thirds of a full answer on this machine, where an earlier study on a Xeon had 0.375. [The bound](overload-rule.md#the-bound) then leaves at most 70% of the bids at 1.3 times capacity, 40% at 1.6 and none at 2.
+[Benchmarks](figures-at-0.4.0-beta.1.md#overload) has the other loads. By the bids that remained, a refusal costs a half to two thirds of a full answer on this machine, where an earlier study on a Xeon had 0.375. [The bound](overload-rule.md#the-bound) then leaves at most 70% of the bids at 1.3 times capacity, 40% at 1.6 and none at 2.
 
 ## Clients that redial
 
