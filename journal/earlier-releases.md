@@ -446,7 +446,7 @@ Operating:
 - Bidders that start together settle sooner, and a broker's `/readyz` waits until it has every campaign. `tamberlane_broker_opened_leases_total` counts the leases that it opens.
 - Each release has its own version, so its archive unpacks to a folder of its own. `/v1/nodes` shows the versions.
 - Bidders, brokers and ledger nodes take less CPU; see [Benchmarks](../docs/benchmarks.md). Brokers and ledger nodes do more of their compiling as they start.
-- `lab/measure` [compares builds](../docs/load-testing.md#comparing-builds), `bench` lists each role's CPU by thread, and the [promise check](../docs/promise-check.md) has the scenarios `clients` and `silence`. Old seeds of `simulate` give other runs.
+- `lab/measure` [compares builds](../docs/load-testing.md), `bench` lists each role's CPU by thread, and the [promise check](../docs/testing.md#the-promise-check) has the scenarios `clients` and `silence`. Old seeds of `simulate` give other runs.
 
 ### Fixed
 
@@ -481,7 +481,7 @@ The fleet rolls while it bids. From anything older, follow [the steps of 346d2d1
 ### Changed
 
 - Requests with shuffled fields, or with ids as field names, are read in about half to two thirds of the time, and no longer make garbage in bulk. A bidder that serves HTTPS warms up over HTTPS.
-- `lab/fleet` runs a fleet on [separate machines](../docs/fleet-runs.md), `tamberlane cut` records a cut for the audit, and `bench` has a `failover` scenario.
+- `lab/fleet` runs a fleet on [separate machines](../docs/load-testing.md), `tamberlane cut` records a cut for the audit, and `bench` has a `failover` scenario.
 - `bin/check --quick` leaves out the tests that start clusters or take long.
 - After `ledger upgrade`, under half as many bytes cross between regions. Bidders send their brokers a third of the packets, and a win is answered up to 20 ms later for it.
 - HTTPS, gzip and pipelining cost a bidder much less. Bids under 2 KiB are no longer compressed, and gzip needs a `java.io.tmpdir` that allows execution.
@@ -561,7 +561,7 @@ For a local cluster, run the old `cluster down` and the new `cluster up`.
 - `even` [plans from the campaign's own results](../docs/pacing.md), so one that wins 1–2% of its bids spends more, and earlier in the day. Any edit starts a new plan.
   It makes up a quiet spell at 107% of its plan at most. **Give a campaign whose matches come only at certain hours its `hours_of_week`, or use `asap`.**
 - Each role has its own [certificate](../docs/configuration.md#certificates), and the shared one admits nobody.
-- `exchange` and `bench` take [`--workload field`](../docs/load-testing.md#the-field-workload): sessions, pages, crowds, rivals and short flights. Name a workload file
+- `exchange` and `bench` take [`--workload field`](../docs/load-testing.md#workloads): sessions, pages, crowds, rivals and short flights. Name a workload file
   called `field` or `default` as `./field`. The audit checks flights, and also reports delivery with no campaign counted above its reference.
 - `ledger upgrade` ends a rolling upgrade by raising the shards' [format](../docs/formats.md). `ledger members` and `tamberlane_ledger_format` show it.
 - `/readyz/notices` passes while the spool takes wins, and `/readyz/bids` through a pause of the whole fleet. The old meaning of the first is now `/readyz/ledger`.

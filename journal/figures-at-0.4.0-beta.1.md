@@ -114,7 +114,7 @@ With `--rate 50000 --bidder-threads 1` on an 8-vCPU machine, one run each gave 1
 
 ### The request thread
 
-These are three runs of [`lab/measure/duel --seconds 30`](../docs/load-testing.md#duel) with `8187283` and `d4e7d079`. Each load had an 8-vCPU machine of its own, and both builds bid on the same share of requests.
+These are three runs of [`lab/measure/duel --seconds 30`](../docs/load-testing.md) with `8187283` and `d4e7d079`. Each load had an 8-vCPU machine of its own, and both builds bid on the same share of requests.
 
 | Load | Target | `8187283`, times the floor | `d4e7d079`, times the floor | `d4e7d079`, times `8187283` |
 |---|---|---|---|---|
@@ -220,7 +220,7 @@ Over a broker's uplink of 250 KB a second, 98 to 100% became committed wins, and
 
 ## Overload
 
-These are medians and ranges of three alternating runs of [`lab/measure/overload`](../docs/load-testing.md#overload), or six at 1.3 times. They had four vCPUs of a 32-vCPU AMD EPYC with a load of up to 150, where one thread's capacity moved between 38,000 and 83,000 requests a second. No bid was late, and every win was on record.
+These are medians and ranges of three alternating runs of [`lab/measure/overload`](../docs/load-testing.md), or six at 1.3 times. They had four vCPUs of a 32-vCPU AMD EPYC with a load of up to 150, where one thread's capacity moved between 38,000 and 83,000 requests a second. No bid was late, and every win was on record.
 
 | Times capacity | Target for bids | Bids, %: `3ed93135` | Now | Late or held back, %: `3ed93135` | Now | p99, ms: `3ed93135` | Now |
 |---|---|---|---|---|---|---|---|
@@ -265,7 +265,7 @@ Writing and syncing each win at once [costs](first-write.md#what-it-costs) **6 t
 
 ## Full size
 
-These runs used [`lab/fleet`](../docs/fleet-runs.md), on machines in four sites 70–150 ms apart. Each is a single run. The network is made of tunnels that use the machines' own processors,
+These runs used [`lab/fleet`](../docs/load-testing.md), on machines in four sites 70–150 ms apart. Each is a single run. The network is made of tunnels that use the machines' own processors,
 and it makes some answers late by itself.
 
 ### Losing a region
@@ -342,7 +342,7 @@ bin/tamberlane simulate-delivery FIELD --bidders 12 --campaigns 1000 --rate 3000
 
 | With 12, 48 and 600 bidders | `8187283` | `cbdf32c2` |
 |---|---|---|
-| The [`field` workload](../docs/load-testing.md#the-field-workload) | 98.55, 98.47, 96.16 | 98.59, 98.52, **96.08** |
+| The [`field` workload](../docs/load-testing.md#workloads) | 98.55, 98.47, 96.16 | 98.59, 98.52, **96.08** |
 | `SCARCE`, for 200 s | 91.4, 91.7, 90.3 | 92.1, **91.3**, 90.6 |
 | `IDLE`: pages, sessions and crowds bid on | 100% | 100% |
 

@@ -120,7 +120,7 @@ These rows are of one real bidder with one thread, in one or two runs on a busy 
 
 ## Full size
 
-These runs used [`lab/fleet`](../docs/fleet-runs.md), on machines in four sites 70–150 ms apart, with five ledger nodes of 4 vCPUs, eight brokers, one shard and the 300 s window. Each is a single run, over plain HTTP.
+These runs used [`lab/fleet`](../docs/load-testing.md), on machines in four sites 70–150 ms apart, with five ledger nodes of 4 vCPUs, eight brokers, one shard and the 300 s window. Each is a single run, over plain HTTP.
 The network is made of tunnels that use the machines' own processors, which makes an answer cost about twice as much as on loopback, and holds some packets for tens of milliseconds. The tunnels' own CPU is not counted.
 
 ### Losing a region
@@ -196,7 +196,7 @@ The real books, brokers and wallets ran on virtual time, on three seeds that wer
 bin/tamberlane simulate-delivery FIELD --bidders 12 --campaigns 1000 --rate 3000 --seed 7118
 ```
 
-| The [`field` workload](../docs/load-testing.md#the-field-workload) | Target | Measured | `346d2d1`, on other seeds |
+| The [`field` workload](../docs/load-testing.md#workloads) | Target | Measured | `346d2d1`, on other seeds |
 |---|---|---|---|
 | 12 bidders | 99 | 99.28, 99.13, 99.26 | 99.0–99.2 |
 | 48 bidders | 99 | 99.18, 99.04, 99.14 | 98.8–99.0 |

@@ -114,7 +114,7 @@ Two runs of this row on earlier commits, both on starved hosts, failed their aud
 - **Machines.** AMD EPYC virtual machines on shared hosts, in four sites 70–150 ms apart: 8 vCPUs for bidders, 2 or 4 for each pair of brokers, 4 or 8 for each of five ledger nodes. In the quiet run, brokers shared the ledger's machines. One shard. One host can need 1.6 times the CPU of another for the same work.
 - **Network.** Tunnels with a 60,000-byte MTU and BBR; `net.ipv4.tcp_wmem` up to 32 MB on ledger nodes. CPU for the tunnels is not counted.
 - **Generators sit beside their bidders**, on loopback, because 1% of bare round trips between these machines exceed the 10 ms allowance. Latency runs from when a request was due, so it includes the generator's own delays. A tenth of win notices cross regions.
-- **Command**, on each machine: `tamberlane exchange --no-admin --generator N --origin R --start-at T --seed S --rate … --notice-pipeline 64 --bid-url …`, then `audit --summarise`; see [several machines](../docs/load-testing.md#on-several-machines). This sends nearly every loss notice.
+- **Command**, on each machine: `tamberlane exchange --no-admin --generator N --origin R --start-at T --seed S --rate … --notice-pipeline 64 --bid-url …`, then `audit --summarise`; see [several machines](../docs/load-testing.md#workloads). This sends nearly every loss notice.
 
 Figures cover the full rate, after a ramp. The audit covers the whole run.
 
@@ -276,7 +276,7 @@ that 23% of answers were late or missing; the audit passed.
 
 ### On the `field` workload
 
-The [`field` workload](../docs/load-testing.md#the-field-workload) has sessions, pages, crowds and competing campaigns. Figures are spend, as a percentage of the counter's, with no campaign counted
+The [`field` workload](../docs/load-testing.md#workloads) has sessions, pages, crowds and competing campaigns. Figures are spend, as a percentage of the counter's, with no campaign counted
 above it, from `simulate-delivery CASE --bidders 12|600 --seed N`. The first figure is of `92de573` on seed 101, which kept one bid ready for an idle campaign and assumed 5% wins.
 A range after it is of `1c918b0` on seeds 101, 202 and 303, and a single figure is of `71dd0d0` on one seed. None was used for tuning. Bold misses its target.
 
@@ -358,7 +358,7 @@ That lies between the two, so the check rules out only a gross error. wrk sends 
 | `lab/promise-check/run`, 10 s window, each scenario on one and two shards, on `8f2aa39` | 144,000–224,000 bids a run | 1.4 s | 35 s of the 50 allowed, the ledger's outages aside, but **116 s** in one run | **`spools` on two shards failed;** see below |
 | A ledger starved of CPU, with wins waiting up to 75 s; four runs on `c3a9e55` | 105,000 wins | | Later by about the wait | None. The commit before the watermarks wrote off four |
 | Real power loss and slow disks, on ten machines, before 0.1.0 | 1.55 M bids, 85,115 wins | | | None about money. **215 late bids**, probably from a stall of the network to the generator |
-| `bin/tamberlane simulate`, 127,000 fresh seeds, on `8f2aa39` | 3.4 M faults, 104 M bids, up to 600 bidders | 1.6 s | Within the promise | **One timely win written off, and one gap;** see [Simulator](../docs/simulator.md#scenarios) |
+| `bin/tamberlane simulate`, 127,000 fresh seeds, on `8f2aa39` | 3.4 M faults, 104 M bids, up to 600 bidders | 1.6 s | Within the promise | **One timely win written off, and one gap;** see [Simulator](../docs/testing.md#the-simulator) |
 
 - **The `spools` scenario failed in three of six runs** on 8-vCPU machines, such as seed 7605 on two shards. One paused campaign held $0.04 to $0.36 for 104–116 s. The likely cause is the
   [claims](../docs/architecture.md#money) of a bidder with a backlog, which the check does not allow for. In two of those runs a cut-off node also took up to **0.56 s** to answer 503, where 0.5 s is promised.
@@ -369,7 +369,7 @@ That lies between the two, so the check rules out only a gross error. wrk sends 
 ## Bidding through faults
 
 `bin/tamberlane bench --scenario NAME --rate 8000` on `1c918b0`, with fresh seeds. Each row had a whole cluster and its generator on one virtual machine with 8 vCPUs of an AMD EPYC,
-40,000 campaigns, and 70–150 ms simulated between regions. [Load testing](../docs/load-testing.md#faults-and-cuts) describes the faults. Each cell has the worst of three runs, and then the three.
+40,000 campaigns, and 70–150 ms simulated between regions. [Load testing](../docs/load-testing.md#scenarios) describes the faults. Each cell has the worst of three runs, and then the three.
 No run had a late bid, an overspend or a lost win. **The rows were not run at the peak rate, or on separate machines.**
 
 | Scenario | Measure | Target, s | Measured, s |

@@ -26,7 +26,7 @@ from the requirements, the docs and `--help`, before any source had been read. I
 
 ## Method
 
-[docs/promise-check.md](../docs/promise-check.md) has the workload and the faults. The choices:
+[docs/promise-check.md](../docs/testing.md#the-promise-check) has the workload and the faults. The choices:
 
 - **Every time is an interval.** The bid loop notes when a socket was last seen silent, and when its answer was read. Only the first can
   make a bid late, and only the second can make it on time. The rest are undecided, and over 1% of those fails the run.
