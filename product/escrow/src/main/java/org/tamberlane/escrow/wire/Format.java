@@ -329,6 +329,15 @@ public final class Format {
     /** A bidder's status names the limit of its heap. */
     public static final int REPORTED_HEAPS = 9;
 
+    // Format 10: fees
+
+    /** A campaign may have fees, which its bids, notices and win rows carry, and which its budgets bind. */
+    public static final int FEES = 10;
+
+    // Format 10: leaders
+
+    // Format 10: pacing and leases
+
     // The range of formats, and their revisions
 
     /**
@@ -342,7 +351,7 @@ public final class Format {
             "if 0.3.0-beta.3 leads it, run that release's `ledger upgrade`, and if an older one does, stop the whole fleet to upgrade it";
 
     /** The newest that this build knows. */
-    public static final int NEWEST = 9;
+    public static final int NEWEST = 10;
 
     /** A step of ledger time names a revision, which switches on rules that the format's earlier logs did not have. */
     public static final int REVISIONS = 8;
