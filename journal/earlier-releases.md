@@ -186,7 +186,7 @@ Most of these need `ledger upgrade`.
 - [Frequency caps and audiences](../docs/users.md) use a `profiles` node in each region, with its own store or with Valkey or Redis.
 - `bid_cpm` is a ceiling, which [modifiers, models and `lowest_cost`](../docs/prices.md) can lower.
 - Each bid has its own [billing window](../docs/billing-windows.md), and `bid_feedback` takes losses from later requests. The ledger stops freeing money for an exchange whose wins follow its losses.
-- Exchanges have [profiles](../docs/exchange-profiles.md), [currencies](../docs/currencies.md), [protobuf](../docs/protobuf.md), billing ids and approvals. Campaigns have `seats`, and creatives have `dsa`, `vast_url`, `weight` and `click_url`.
+- Exchanges have [profiles](../docs/exchange-profiles.md), [currencies](../docs/currencies.md), [protobuf](../docs/exchanges.md#protobuf), billing ids and approvals. Campaigns have `seats`, and creatives have `dsa`, `vast_url`, `weight` and `click_url`.
 - The [auction log](../docs/auction-log.md) records bids, no-bids, wins, losses and clicks.
 - The console creates and edits campaigns, orders and advertisers, imports files, reports spend, lists what will underspend, and works the stop switch.
 - `ledger add` and `ledger remove` change the ledger's members while the fleet bids.
@@ -497,7 +497,7 @@ The fleet rolls while it bids. From anything older, follow [the steps of 346d2d1
 - `bench` and `audit` report money bid against a counter with the ledger's hold, and how far paced campaigns led their plans.
 - **A `bcat` that holds anything but the `IAB` codes of taxonomy 1 gets no bid,** since it can't be judged. Nor does a campaign with `blocked_categories` or
   `blocked_countries` bid where the request names its category or country in a way that can't be compared.
-- Reading and matching a request are each [bounded to about 2 ms](../docs/exchanges.md#costly-requests). **A request with over about 15,000 listed values or 250 international names gets no bid,** and
+- Reading and matching a request are each [bounded to about 2 ms](../docs/exchanges.md#untidy-requests). **A request with over about 15,000 listed values or 250 international names gets no bid,** and
   one with hundreds of store URLs now gets one. Matching that is cut short counts under the new reason `too_costly`.
 - A creative with no `IAB` category, or whose VAST has another duration, has a warning. `campaigns export --flagged` gives the warnings, in a field or column that an import ignores.
 - Every list refuses new entries such as `Loading...`, `N/A` and `m├╝ller.example`. A stored one has a warning, and stops no edit.
