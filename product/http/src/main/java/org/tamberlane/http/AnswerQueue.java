@@ -290,11 +290,6 @@ final class AnswerQueue implements Responder {
     }
 
     @Override
-    public void markExpendable() {
-        connection.traffic.markExpendable();
-    }
-
-    @Override
     public int defer() {
         return (route == Route.NOWHERE ? worker().places.take() : addPlace()).ticket;
     }

@@ -36,9 +36,6 @@ public interface Responder {
      */
     void sendBefore(long deadlineNanos, byte[] json, int length, int tag);
 
-    /** Says that this is a notice which a kill may lose at no cost in money, so that its like need not interrupt a nap. */
-    default void markExpendable() {}
-
     /** Keeps the request's place in the order, and returns a ticket for {@link Answers#give}. */
     int defer();
 

@@ -13,9 +13,6 @@ final class Traffic {
 
     private static final int MOST_SURPLUS = 256;
 
-    /** So many losses, and nothing else, show that a sender keeps a connection for them. */
-    static final int TELLING_LOSSES = 64;
-
     /** The best kind of request that it has sent, or {@link Kind#PATIENT} if only a head has shown a key. */
     private Kind best = Kind.KEYLESS;
 
@@ -26,15 +23,7 @@ final class Traffic {
     private boolean patient;
 
     private boolean pipelines;
-
-    /** It has sent a notice that is not expendable. */
-    private boolean sentWin;
-
-    /** The expendable ones, up to {@link #TELLING_LOSSES}. */
-    private int losses;
-
-    /** Of the request being handled. */
-    private boolean expendable;
+    private boolean sentNotice;
 
     /** Below zero after many requests that were not surplus, so that an odd repeat is no flood. */
     private int surplus;
@@ -50,10 +39,6 @@ final class Traffic {
         others = 0;
     }
 
-    void markExpendable() {
-        expendable = true;
-    }
-
     void sawRequest(Kind kind) {
         if (kind == Kind.URGENT) {
             best = kind;
@@ -62,11 +47,7 @@ final class Traffic {
         }
         patient = others > (best == Kind.URGENT ? 1 : 0);
         surplus = Math.clamp(surplus + (kind == Kind.SURPLUS ? SURPLUS_WEIGHT : -1L), -MOST_SURPLUS, MOST_SURPLUS);
-        if (kind == Kind.PATIENT || kind == Kind.SURPLUS) {
-            sentWin |= !expendable;
-            losses += expendable && losses < TELLING_LOSSES ? 1 : 0;
-        }
-        expendable = false;
+        sentNotice |= kind == Kind.PATIENT || kind == Kind.SURPLUS;
         headKind = null;
         if (kind != Kind.KEYLESS) {
             sawKey();
@@ -80,26 +61,12 @@ final class Traffic {
 
     /** Whether it has carried both bid requests and notices, so that a win may come on any connection of its pool. */
     boolean isMixed() {
-        return sentNotice() && best == Kind.URGENT;
+        return sentNotice && best == Kind.URGENT;
     }
 
-    /** Whether a win may come on any connection of its pool that has brought losses. */
-    boolean mixesWinsAndLosses() {
-        return sentWin && losses > 0;
-    }
-
-    /**
-     * Whether its next request may be a win, as that of a new connection may.
-     *
-     * @param winsAmongLosses whether some connection has mixed the two
-     */
-    boolean mayBringWins(boolean winsAmongLosses) {
-        boolean onlyLosses = losses == TELLING_LOSSES && !sentWin && !winsAmongLosses;
-        return patient ? sentNotice() && !onlyLosses : best != Kind.URGENT;
-    }
-
-    private boolean sentNotice() {
-        return sentWin || losses > 0;
+    /** Whether its next request may be a win, as that of a new connection may. */
+    boolean mayBringWins() {
+        return patient ? sentNotice : best != Kind.URGENT;
     }
 
     boolean pipelines() {

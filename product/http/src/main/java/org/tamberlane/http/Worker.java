@@ -95,7 +95,6 @@ final class Worker implements Postponed {
 
     private int nextReady;
 
-    private boolean winsAmongLosses;
     private boolean stopping;
     private boolean draining;
 
@@ -438,18 +437,6 @@ final class Worker implements Postponed {
 
     void takeBack(RequestReader reader) {
         spareReader = reader;
-    }
-
-    /** From now on, connections that have brought only losses are read during naps too. */
-    void sawWinsAmongLosses() {
-        if (!winsAmongLosses) {
-            winsAmongLosses = true;
-            tasks.add(() -> connections().forEach(Connection::settle));
-        }
-    }
-
-    boolean getsWinsAmongLosses() {
-        return winsAmongLosses;
     }
 
     boolean isDraining() {

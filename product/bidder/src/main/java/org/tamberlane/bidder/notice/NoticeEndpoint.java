@@ -65,9 +65,6 @@ public final class NoticeEndpoint {
     public Kind handle(Target target, NoticeUrls urls, Responder responder) {
         NoticeOutcome atOnce = urls.read(target, System.currentTimeMillis());
         NoticeFields notice = urls.notice();
-        if (atOnce == null ? notice.isLoss() : target.kind().equals(NoticeUrls.LOSS)) {
-            responder.markExpendable();
-        }
         if (atOnce != null || notice.shard() >= committersByShard.size()) {
             // A bidder with too few shards in its fleet file stops as soon as the ledger says so.
             responder.send(count(target.kind(), atOnce == null ? NoticeOutcome.UNSAVED : atOnce));
