@@ -49,6 +49,8 @@ A known head is the bytes around the digits of `Content-Length`, with what they 
 
 A connection is left out of naps after 64 losses and no win. A sender with one pool for both could then put a win on it, where a kill would find it still in the socket. So once a thread has seen both kinds on any one connection, it watches them all for the rest of its life. What remains is one nap, of up to 10 ms, once in each thread's life. Such a sender gains nothing. The played exchange has a pool for each kind, so `bench` does gain.
 
+**We took this rule out again.** The time in which a kill can lose a win must be as short as the hardware allows, and 2 to 3% of the request thread does not buy an exception to that.
+
 ### Protobuf
 
 With the study's rig that loads one bidder in both formats, a request in protobuf took **0.968 (0.955–0.984)** of the same in JSON, where 76440c80 took 1.063 (1.052–1.073). The aim was 0.8. Reading JSON is under a quarter of the request thread, and protobuf's readers share its rules, so 0.8 would need reading that costs almost nothing.
