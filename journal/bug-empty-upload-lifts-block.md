@@ -33,3 +33,5 @@ A model that had not written the fix sent a real ledger 49 variants of a list an
 The test is `UsersTest.aHeadingThatIsNotPassedOverReplacesNoListEither`, which failed first.
 
 **Limits.** A lone word that names no kind of id, such as `visitor`, is still a list of one. Under `id_type`, so is an error's body of one word, such as `Unauthorized`. An unknown heading above real ids is a false member, which matches nobody.
+
+**One word.** A heading that we did not know, such as `visitor` or `Besucher`, still replaced a list with one id. No list of headings can be whole, and refusing every single word would refuse those who try the product with `ann`. So one id without a digit now needs `force=true` where it would replace 100 members or more. `UsersTest.oneWordReplacesNoLongList` failed first. A shorter list can still be replaced so.

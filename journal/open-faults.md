@@ -22,7 +22,6 @@ Readers and testers, which were models, listed these. Nearly all cost only bids 
 
 - A cluster's slot whose keys are half moved [stops the feeder](bug-moving-slot-stops-all-caps.md), and so the capped campaigns.
 - A backup of format 8 is restored by that format's rules, so an empty profiles folder still ends its wait for erasures.
-- An upload of one word that is no known heading, such as `visitor`, is taken as a list of one id.
 - A large store takes hours to rebuild.
 
 ## Crashes, stalls and access
@@ -32,7 +31,6 @@ Readers and testers, which were models, listed these. Nearly all cost only bids 
 - A region that lacks a bulk edit stops bidding in an election of over 1.5 s (`QuorumTest`).
 - A cut whose majority is lost 0.23 s after it arrives is refused after 0.6 s, in an election or if its node still hears a minority (`QuorumTest`).
 - A replica waits ten minutes for a peer whose disk hangs.
-- A refill that is killed and goes on trusts blocks that it wrote but never synced. A power cut soon after could leave up to 16 MiB of holes in a node that counts as whole, which a read would mend from a peer.
 - Only a metric shows that a ledger node is still refilling. `ledger members` and `/readyz` don't.
 - Six-hour windows with reported losses take about 3.6 GB of the ledger's heap at full load.
 - A flood of TLS handshakes can delay a new link, a cut's own connection and honest clients.

@@ -68,3 +68,9 @@ Ranges alone would have made it ready when it was whole, so they gain about 9 ti
 A model that had not written this ran five ledger nodes with up to 1 GB of wins, emptied two disks, and stalled both refills by damaging one byte at every peer. It found no lost win and no wrong answer.
 Reads of old wins and backups got 503, a leader that lacked wins charged repeats and 2,000 corrections once, an unsafe `remove` was refused, and all 3,752,000 wins were there at the end, in identical logs.
 It did not try several shards, a loss of power or old disks. Its two smaller finds are among the [open faults](open-faults.md#crashes-stalls-and-access).
+
+## A refill that was killed
+
+A second reader saw that a refill which starts again passes over the blocks that it finds, and then notes them as synced, though the killed process may have left them in the page cache.
+A power cut soon after could leave up to 16 MiB of holes in a node that counted as whole. Now each file that the walk reads joins the next sync. Syncing every file at the start would have made each start wait for a slow disk.
+`RefillTest.blocksThatAKilledRefillWroteAreSyncedBeforeTheyCount` watches the syncs through the flight recorder, and failed first.

@@ -1,11 +1,13 @@
 package org.tamberlane.admin;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -205,6 +207,22 @@ class UsersTest {
         }
         assertThat(uploadWith("force=true", "test-id").expect(200).text("members"))
                 .isEqualTo("1");
+    }
+
+    @Test
+    void oneWordReplacesNoLongList() throws IOException {
+        api = TestUsers.api(dir);
+        String many = IntStream.range(0, 100).mapToObj(i -> "user-" + i).collect(joining("\n"));
+        upload("a", many).expect(200);
+        for (String file : List.of("visitor\n", "Besucher\r\n", "leer\nleer\n", "ifa\ntimeout", "\"kunden_nr\"")) {
+            assertThat(uploadWith("id_type=user", file).expect(409).text("detail"))
+                    .contains("force=true");
+        }
+        assertThat(members()).isEqualTo("100");
+        for (String file : List.of("user-7", "ann\nbob", "=\"visitor\"")) {
+            upload("a", many).expect(200);
+            upload("a", file).expect(200);
+        }
     }
 
     @Test

@@ -42,8 +42,9 @@ final class IdFile {
     /**
      * @param users their hashes, sorted and each once. Ids that name nobody are left out
      * @param seemsEmpty it has none, or only what may be a heading
+     * @param isOneWord it has one, without a digit, as a heading or a message in any language may be
      */
-    record Ids(LongArrayList users, boolean seemsEmpty) {}
+    record Ids(LongArrayList users, boolean seemsEmpty, boolean isOneWord) {}
 
     private final UserHasher hasher;
     private final @Nullable IdType type;
@@ -52,6 +53,7 @@ final class IdFile {
     private long lines;
     private boolean hasHadText;
     private boolean seemsEmpty = true;
+    private boolean hasOnlyWords = true;
 
     private IdFile(UserHasher hasher, @Nullable IdType type, int mostIds) {
         this.hasher = hasher;
@@ -77,7 +79,8 @@ final class IdFile {
             }
         }
         file.add(line.toString());
-        return new Ids(file.sorted(), file.seemsEmpty);
+        LongArrayList users = file.sorted();
+        return new Ids(users, file.seemsEmpty, file.hasOnlyWords && users.size() == 1);
     }
 
     /** Windows saves "Unicode text" as UTF-16, behind a mark. */
@@ -127,6 +130,7 @@ final class IdFile {
             return;
         }
         seemsEmpty = seemsEmpty && !isMarked && MAY_BE_HEADING.matcher(id).matches();
+        hasOnlyWords = hasOnlyWords && !isMarked && id.chars().noneMatch(Character::isDigit);
         users.add(user);
         if (users.size() > mostIds) {
             throw refusal(Problem.Status.TOO_LARGE, "is past the limit of %,d ids in a list".formatted(mostIds));

@@ -37,6 +37,7 @@ import org.tamberlane.node.config.Secret;
 /** Reads and writes audiences. Ids are hashed as they arrive. */
 public final class UserRoutes {
     private static final int MAX_MIB = 2_000;
+    private static final int LONG_LIST = 100;
     private static final int PAGES_UNDER_WAY = 16;
 
     private final Shard shard;
@@ -134,7 +135,8 @@ public final class UserRoutes {
                 // If it is late, it could list a user again who was erased after it was sent.
                 call.write().requireWaiting();
             }
-            long version = ids.seemsEmpty() && !mayEmpty ? versionWithNoMembers(call) : basedOnVersion(call);
+            boolean seemsFailed = ids.seemsEmpty() || (ids.isOneWord() && membersOf(id) >= LONG_LIST);
+            long version = seemsFailed && !mayEmpty ? versionWithNoMembers(call) : basedOnVersion(call);
             long list = Profile.keyOf(UUID.randomUUID().toString());
             int pages = addPages(id, list, beganMillis, users);
             boolean isDone = home.commit(
@@ -202,15 +204,20 @@ public final class UserRoutes {
     private long versionWithNoMembers(Call call) {
         long version = home.read(state -> state.users().versionOf(call.id()));
         requireVersion(call);
-        long members = home.read(state -> state.users()
-                .audience(call.id())
-                .map(audience -> state.users().membersOf(audience.listInForce()))
-                .orElse(0L));
+        long members = membersOf(call.id());
         if (members > 0) {
             throw Problem.wouldEmpty(
-                    "the upload has no usable id, or only a heading, and the audience has %,d".formatted(members));
+                    "the upload has no usable id, or only a heading or one word, and the audience has %,d"
+                            .formatted(members));
         }
         return version;
+    }
+
+    private long membersOf(String id) {
+        return home.read(state -> state.users()
+                .audience(id)
+                .map(audience -> state.users().membersOf(audience.listInForce()))
+                .orElse(0L));
     }
 
     private void requireVersion(Call call) {

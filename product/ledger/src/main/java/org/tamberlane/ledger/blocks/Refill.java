@@ -86,7 +86,9 @@ final class Refill {
             for (long offset = syncedOffset; offset < until && !stopped; ) {
                 offset = Math.min(until, Math.max(offset, segments.firstOffset()));
                 List<Block> blocks = segments.read(offset);
-                if (blocks.isEmpty() && offset < until) {
+                if (!blocks.isEmpty()) {
+                    segments.syncLater(offset); // A process that was killed may have left them in the page cache.
+                } else if (offset < until) {
                     if (!announced) {
                         LOG.info("Fetching {} bytes of {} from other replicas", until - offset, segments.folder());
                         announced = true;

@@ -191,6 +191,14 @@ public final class Segments implements Closeable {
         }
     }
 
+    /** Has the next {@link #sync} cover the file that holds this offset. */
+    synchronized void syncLater(long offset) {
+        Long start = starts.floor(offset);
+        if (start != null) {
+            unsyncedStarts.add(start);
+        }
+    }
+
     /** Makes all earlier writes durable, without holding up later ones. */
     public void sync() throws IOException {
         synchronized (starts) {

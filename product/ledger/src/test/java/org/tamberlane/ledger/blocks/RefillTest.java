@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +18,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,6 +116,34 @@ class RefillTest {
         await().atMost(PATIENCE).until(restarted::isWhole);
         assertSameAsSource(restarted);
         assertThat(folder.resolve("copy")).isDirectoryNotContaining("glob:**/lacking-*");
+    }
+
+    @Test
+    void blocksThatAKilledRefillWroteAreSyncedBeforeTheyCount() throws Exception {
+        Path copy = folder.resolve("copy");
+        try (var killed = new Segments(copy, Segments.WINS)) {
+            new GapNote(copy).open(0, source.endOffset());
+            for (long offset = 0; offset < source.endOffset(); ) {
+                List<Block> blocks = source.segments().read(offset);
+                killed.write(blocks);
+                offset = blocks.getLast().endOffset();
+            }
+        }
+        Path syncs = folder.resolve("syncs.jfr");
+        try (var recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            BlockLog restarted = open("copy");
+            restarted.moveEnd(source.endOffset(), Filling.AT_ONCE);
+            await().atMost(PATIENCE).until(restarted::isWhole);
+            recording.dump(syncs);
+        }
+
+        try (Stream<Path> files = Files.list(copy)) {
+            assertThat(RecordingFile.readAllEvents(syncs))
+                    .map(sync -> sync.getString("path"))
+                    .containsAll(files.map(Path::toString).toList());
+        }
     }
 
     /** With the peers gone, so that nothing is repaired. */
