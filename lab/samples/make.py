@@ -7,6 +7,7 @@ libfaketime. Then name the commit in both tests. When a release can store someth
 
 import json
 import os
+import re
 import sys
 import tempfile
 import time
@@ -17,6 +18,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "bug-scripts"))
 
 from lib.check import command, eventually, in_parallel, require, run  # noqa: E402
+from lib.client import path_and_query  # noqa: E402
 from lib.fixtures import banner, campaign  # noqa: E402
 from ops_clocks import shifted_clock  # noqa: E402
 from users_common import Shop, capped, new_id, shop  # noqa: E402
@@ -36,6 +38,11 @@ EXCHANGES = [
     {"name": "slow", "billing_window": "4h"} | KEY,
 ]
 OBJECTS = "advertisers/acme orders/spring audiences/buyers audiences/later models/shade rates bidding".split()
+MEASURED = banner(
+    markup='<a href="${TAMBERLANE_CLICK_URL}" id="${TAMBERLANE_CLICK_ID}">Buy</a>',
+    click_url="https://acme.example/sale",
+    click_domains=["server.example"],
+)
 SCREEN = {"imp": {"qty": {"multiplier": 40}}}
 
 
@@ -65,7 +72,7 @@ def make_data(release: Path, target: str) -> None:
         story(users, MIDNIGHT - ahead_s)
 
         with zipfile.ZipFile(target, "w", zipfile.ZIP_DEFLATED) as archive:
-            for report in "campaigns", "spend", "wins", "budget-changes":
+            for report in "campaigns", "spend", "wins", "events", "budget-changes":
                 path = f"/v1/{report}?format=jsonl" + ("" if report == "campaigns" else DAYS)
                 archive.writestr(f"{report}.jsonl", fleet.api("GET", path).body)
             shown = {f"/v1/{name}": fleet.api("GET", f"/v1/{name}").json() for name in OBJECTS}
@@ -87,7 +94,15 @@ def story(users: Shop, midnight: float) -> None:
         require(fleet.bill(bids, price=price) == {204: count}, f"the wins of {name} were not all acknowledged")
         return bids
 
+    def click_and_convert() -> None:
+        for bid in win("measured", 2):
+            address, click_id = re.findall('"(.*?)"', bid.fields["adm"])
+            require(fleet.notify(path_and_query(address)) == 302, "a click was not redirected")
+            for terms in "", "?ref=order-1&value=19.99":
+                require(eventually(lambda: fleet.notify(f"/conversion/{click_id}{terms}") == 204, 20), "no conversion")
+
     def win_everywhere() -> None:
+        click_and_convert()
         for name in "a", "b", "joiner", "late-joiner", "shaded", "tokyo", "moved":
             win(name)
         win("a", exchange="euro")
@@ -128,6 +143,7 @@ def story(users: Shop, midnight: float) -> None:
         campaign("shaded", time_zone="UTC", bid_model="shade"),
         campaign("tokyo", time_zone="Asia/Tokyo", advertiser="other"),
         campaign("approved", time_zone="UTC", creatives=[approved]) | {"name": "e\u0301" * 200},
+        campaign("measured", time_zone="UTC", creatives=[MEASURED]),
         *(campaign(name, time_zone="UTC") for name in ("joiner", "late-joiner", "moved", "deleted")),
     )
     win_everywhere()
@@ -169,6 +185,7 @@ def story(users: Shop, midnight: float) -> None:
     users.erase(buyers[1])
     fleet.operate("bidding", "stop", "--exchange", "slow")
     win_everywhere()
+    fleet.operate("bidding", "drain", "--region", fleet.settings["regions"][0]["name"])
 
 
 def make() -> str:

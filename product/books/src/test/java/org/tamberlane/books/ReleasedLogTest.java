@@ -26,7 +26,8 @@ import org.tamberlane.escrow.wire.WireWriter;
  * 8187283 has simulator runs with corrections, write-offs and changes of the win window. That of b6e10370 has those,
  * wins past the horizon and a wrong date. Those of b37adb33 and 3ed93135 have those in format 6, and restores.
  * That of 996f03a2 has those in format 7, with groups, long windows and rates, and those of b3ad4fd6 and 76440c80 have
- * them in format 8. {@code lab/samples/make.py} makes a new release's.
+ * them in format 8. That of e0de861b has format 9, with final days' wins, spools, clicks and conversions.
+ * {@code lab/samples/make.py} makes a new release's.
  */
 class ReleasedLogTest {
     record Saved(int entriesApplied, byte[] snapshot) {}
@@ -48,6 +49,7 @@ class ReleasedLogTest {
         logs.addAll(logsOf("996f03a2"));
         logs.addAll(logsOf("b3ad4fd6"));
         logs.addAll(logsOf("76440c80"));
+        logs.addAll(logsOf("e0de861b"));
         return logs;
     }
 

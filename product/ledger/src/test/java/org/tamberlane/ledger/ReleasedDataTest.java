@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tamberlane.campaign.json.Json;
 
 /**
- * What 0.1.0 (commit 6ab5048) and commits f5b803d, 346d2d1, 8187283, b6e10370, b37adb33, 3ed93135, 996f03a2, b3ad4fd6 and 76440c80 stored must open
+ * What 0.1.0 (commit 6ab5048) and commits f5b803d, 346d2d1, 8187283, b6e10370, b37adb33, 3ed93135, 996f03a2, b3ad4fd6, 76440c80 and e0de861b stored must open
  * whole. Never make an archive again with a later version. {@code lab/samples/make.py} makes a new release's.
  *
  * <p>Each holds the data folders of three ledger nodes that were killed after real bidding and edits, with wins and edits
@@ -38,6 +38,7 @@ import org.tamberlane.campaign.json.Json;
  * Those of b37adb33 and 3ed93135 have those in format 6, a late win, and a stop and a start.
  * Those of 996f03a2 and b3ad4fd6 have an order, joinings, audiences, erasures, a model, caps, wins in euros and long windows.
  * That of 76440c80 has those, a final day that ends a month, multipliers, a refused win, deletions and turns of the stop switch.
+ * That of e0de861b has those in format 9, with clicks, conversions and a drained region.
  */
 @ParameterizedClass
 @CsvSource({
@@ -50,14 +51,15 @@ import org.tamberlane.campaign.json.Json;
     "3ed93135, &from=2097-12-27&to=2098-01-03",
     "996f03a2, &from=2097-12-27&to=2098-01-03",
     "b3ad4fd6, &from=2097-12-27&to=2098-01-03",
-    "76440c80, &from=2097-12-27&to=2098-01-03"
+    "76440c80, &from=2097-12-27&to=2098-01-03",
+    "e0de861b, &from=2097-12-27&to=2098-01-03"
 })
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("cluster")
 class ReleasedDataTest {
     private static final String[] ALL = {"us-east-ledger-1", "us-east-ledger-2", "us-east-ledger-3"};
 
-    private static final List<String> FROM_FORMAT_7 = List.of("996f03a2", "b3ad4fd6", "76440c80");
+    private static final List<String> FROM_FORMAT_7 = List.of("996f03a2", "b3ad4fd6", "76440c80", "e0de861b");
 
     /** These fall as the old leases run out. */
     private static final List<String> PASSING_FIGURES = List.of("held", "limit");
@@ -153,6 +155,9 @@ class ReleasedDataTest {
 
     private void compare() throws Exception {
         compareReports("campaigns", "spend", "wins", "budget-changes");
+        if (Files.exists(folder.resolve("events.jsonl"))) {
+            compareReports("events");
+        }
         compareObjects();
         List<JsonNode> wins = released("wins");
         int middle = wins.size() / 2;

@@ -41,7 +41,10 @@ public final class SampleLogs implements Observer {
             Scenario.GAPS,
             Scenario.WRONG_DATE,
             Scenario.ODD_MIDNIGHT,
-            Scenario.WINDOWS);
+            Scenario.WINDOWS,
+            Scenario.FINAL_DAYS,
+            Scenario.SPOOLS,
+            Scenario.CLICKS);
 
     private static final int SEEDS = 12;
     private static final int LOGS_PER_SCENARIO = 2;
