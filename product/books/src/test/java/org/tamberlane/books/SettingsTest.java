@@ -16,6 +16,8 @@ import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.LeaseMessage.Reply;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.WireReader;
+import org.tamberlane.escrow.wire.WireWriter;
 
 /** The settings that nodes must agree on, when the replicas' fleet files differ or change. */
 class SettingsTest {
@@ -97,6 +99,28 @@ class SettingsTest {
     void aNodeUnderALedgerOfFormat7StopsAndSaysWhatToDo() {
         assertThatThrownBy(() -> new LedgerTerms(7, 1, 300_000, 0, 1, 0, 0, List.of()).requireFit(1))
                 .hasMessageContainingAll("at format 7", "needs 8", "`ledger upgrade`", "stop the whole fleet");
+    }
+
+    @Test
+    void termsAtALaterRevisionStartWithANumberThatAnEarlierBuildRefuses() {
+        story.apply(new TimeCommand.Step(story.books.state().timeline().ledgerMillis(), 1, false, true, 1));
+        assertThat(bytesOf(terms())[0]).isEqualTo((byte) 9);
+
+        story.apply(new TimeCommand.Step(story.books.state().timeline().ledgerMillis(), 1, false, true, 2));
+        byte[] bytes = bytesOf(terms());
+        assertThat(bytes[0]).isEqualTo((byte) 92);
+        LedgerTerms read = LedgerTerms.read(new WireReader(bytes));
+        assertThat(List.of(read.format(), read.revision())).containsExactly(9, 2);
+
+        bytes[0] = (byte) Format.header(Format.NEWEST, Format.REVISION + 1);
+        assertThatThrownBy(() -> LedgerTerms.read(new WireReader(bytes)).requireFit(1))
+                .hasMessageContaining("revision " + (Format.REVISION + 1));
+    }
+
+    private static byte[] bytesOf(LedgerTerms terms) {
+        var out = new WireWriter();
+        LedgerTerms.write(out, terms);
+        return out.toBytes();
     }
 
     private LedgerTerms terms() {

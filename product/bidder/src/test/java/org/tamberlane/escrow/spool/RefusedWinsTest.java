@@ -132,6 +132,7 @@ class RefusedWinsTest {
                 new BooksTime(wallMillis, 0),
                 KeyPins.NONE,
                 RateTable.NONE,
+                0,
                 0);
     }
 }

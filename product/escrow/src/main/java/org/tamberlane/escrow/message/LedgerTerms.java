@@ -18,6 +18,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param withoutWins the sources that have long had no new win here
  * @param keyPins the fingerprint that each signing key's id had first
  * @param modelSequence that of the newest {@link ModelPiece}, or zero
+ * @param revision the shard's, or zero before revision 2 of {@link Format#REVISED}
  */
 public record LedgerTerms(
         int format,
@@ -31,7 +32,8 @@ public record LedgerTerms(
         BooksTime time,
         KeyPins keyPins,
         RateTable rates,
-        long modelSequence) {
+        long modelSequence,
+        int revision) {
     /** Before the first reply. */
     public static final LedgerTerms UNKNOWN =
             new LedgerTerms(Format.OLDEST_LIVE, 0, 0, 0, Bid.UNTAGGED, 0, 0, List.of());
@@ -57,6 +59,7 @@ public record LedgerTerms(
                 BooksTime.UNKNOWN,
                 KeyPins.NONE,
                 RateTable.NONE,
+                0,
                 0);
     }
 
@@ -73,6 +76,7 @@ public record LedgerTerms(
     /** A node must stop if it is too old or too new for the shard, or wrong about the shards: it would leave out fields, or campaigns and wins. */
     public void requireFit(int shardsInFleetFile) {
         Format.requireKnown("the ledger's", format);
+        Format.knownRevision(revision);
         if (format < Format.OLDEST_LIVE && isFromLedger()) {
             throw new IllegalStateException("the ledger is at format " + format + ", and this release needs "
                     + Format.OLDEST_LIVE + "; " + Format.HOW_TO_REACH_OLDEST_LIVE);
@@ -84,7 +88,7 @@ public record LedgerTerms(
     }
 
     public static void write(WireWriter out, LedgerTerms terms) {
-        out.number(terms.format())
+        out.number(Format.header(terms.format(), terms.revision()))
                 .number(terms.shards())
                 .number(terms.winWindowMillis())
                 .number(terms.openFromMillis())
@@ -99,7 +103,7 @@ public record LedgerTerms(
     }
 
     public static LedgerTerms read(WireReader in) {
-        int format = in.index();
+        int header = in.index();
         int shards = in.index();
         long winWindowMillis = in.amount();
         long openFromMillis = in.amount();
@@ -113,7 +117,7 @@ public record LedgerTerms(
         long modelSequence = in.more() ? in.amount() : 0;
         var time = new BooksTime(wallMillis, in.more() ? in.index() : 0);
         return new LedgerTerms(
-                format,
+                Format.formatIn(header),
                 shards,
                 winWindowMillis,
                 openFromMillis,
@@ -124,6 +128,7 @@ public record LedgerTerms(
                 time,
                 keyPins,
                 rates,
-                modelSequence);
+                modelSequence,
+                Format.revisionIn(header));
     }
 }

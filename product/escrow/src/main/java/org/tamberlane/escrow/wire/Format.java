@@ -329,15 +329,6 @@ public final class Format {
     /** A bidder's status names the limit of its heap. */
     public static final int REPORTED_HEAPS = 9;
 
-    // Format 10: fees
-
-    /** A campaign may have fees, which its bids, notices and win rows carry, and which its budgets bind. */
-    public static final int FEES = 10;
-
-    // Format 10: leaders
-
-    // Format 10: pacing and leases
-
     // The range of formats, and their revisions
 
     /**
@@ -351,7 +342,7 @@ public final class Format {
             "if 0.3.0-beta.3 leads it, run that release's `ledger upgrade`, and if an older one does, stop the whole fleet to upgrade it";
 
     /** The newest that this build knows. */
-    public static final int NEWEST = 10;
+    public static final int NEWEST = 9;
 
     /** A step of ledger time names a revision, which switches on rules that the format's earlier logs did not have. */
     public static final int REVISIONS = 8;
@@ -365,8 +356,23 @@ public final class Format {
     /** The horizon stands still for its own length after a restore. */
     public static final int RENEWED_HORIZON_REVISION = 1;
 
+    // Revision 2, of format 9: fees
+
+    /** A campaign may have fees, which its bids, notices and win rows carry, and which its budgets bind. */
+    public static final int FEES_REVISION = 2;
+
+    // Revision 2: leaders
+
+    // Revision 2: pacing and leases
+
     /** The newest that this build knows. */
-    public static final int REVISION = 1;
+    public static final int REVISION = 2;
+
+    /** The format to which revisions from 2 on belong. None of their rules holds before it. */
+    public static final int REVISED = 9;
+
+    private static final int FIRST_NAMED_REVISION = 2;
+    private static final int REVISIONS_PER_FORMAT = 10;
 
     private Format() {}
 
@@ -375,6 +381,27 @@ public final class Format {
         if (format > NEWEST) {
             throw new NewerFormatException(what + " format", format, NEWEST);
         }
+    }
+
+    /**
+     * The number with which a token, a message or the ledger's terms start if their reader must know a revision, such as 92.
+     * Builds before revision 2 take it for a later format, and so treat it as they would that.
+     */
+    public static int header(int format, int revision) {
+        return format < REVISED || revision < FIRST_NAMED_REVISION ? format : format * REVISIONS_PER_FORMAT + revision;
+    }
+
+    public static int formatIn(int header) {
+        return namesRevision(header) ? header / REVISIONS_PER_FORMAT : header;
+    }
+
+    /** Zero if it names none. */
+    public static int revisionIn(int header) {
+        return namesRevision(header) ? header % REVISIONS_PER_FORMAT : 0;
+    }
+
+    private static boolean namesRevision(int header) {
+        return header >= REVISED * REVISIONS_PER_FORMAT;
     }
 
     /** Returns it, or throws a {@link NewerFormatException} if it has rules that only a later version can follow. */
