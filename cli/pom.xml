@@ -73,6 +73,26 @@
               <overWriteReleases>true</overWriteReleases>
             </configuration>
           </execution>
+          <!-- Otherwise a node unpacks these into a temporary folder, which may be read-only or forbid execution. -->
+          <execution>
+            <id>native-libraries</id>
+            <phase>package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
+              <includeArtifactIds>jlibdeflate,netty-tcnative-boringssl-static,ratis-thirdparty-misc</includeArtifactIds>
+              <includes>**/*.so</includes>
+              <overWriteReleases>true</overWriteReleases>
+              <fileMappers>
+                <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.RegExpFileMapper">
+                  <pattern>^(META-INF/)?native/</pattern>
+                  <replacement>./</replacement>
+                </fileMapper>
+              </fileMappers>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A bidder that can't unpack its native libraries names the setting, and shows no stack trace.
 
-Its temporary folder is a file. With --control it is a folder.
+It runs from the jars alone, without lib/native, and its temporary folder is a file. With --control it is a folder.
 """
 
 from lib.check import eventually, require, run
@@ -13,6 +13,7 @@ def check() -> str:
         fleet.lay_out(ledgers=1)
         (bidder,) = fleet.bidders
         bidder.env = {"TAMBERLANE_JAVA_OPTS": f"{SMALL_JVM} -Djava.io.tmpdir={fleet.dir if CONTROL else fleet.file}"}
+        bidder.env["TAMBERLANE_CLASSPATH"] = "cli/target/lib/*"
         fleet.launch(bidder)
         eventually(lambda: not bidder.is_running() or "Started bidder" in fleet.log(bidder), 60)
         log = fleet.log(bidder)

@@ -27,5 +27,9 @@
         <exclude>deploy/secrets/**</exclude>
       </excludes>
     </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/lib/native</directory>
+      <outputDirectory>lib/native</outputDirectory>
+    </fileSet>
   </fileSets>
 </component>

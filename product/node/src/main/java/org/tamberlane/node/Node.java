@@ -131,22 +131,39 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         }
     }
 
-    /** It will hold campaigns and wins. So a new folder is for this user alone, and an old one is closed to others. */
+    /**
+     * It will hold campaigns and wins. So a new folder is for this user alone, and an old one is closed to others. One that
+     * is another user's, as a mounted volume is root's, has its entries closed instead.
+     */
     public static Path createDataDir(Path dataDir) throws IOException {
         Files.createDirectories(
                 dataDir, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        Set<PosixFilePermission> mode = Files.getPosixFilePermissions(dataDir);
-        if (mode.removeAll(PosixFilePermissions.fromString("------rwx"))) {
-            try {
-                Files.setPosixFilePermissions(dataDir, mode);
-            } catch (FileSystemException e) {
-                throw new UserError(
-                        "data_dir: other users can open " + dataDir
-                                + ", and this one can't change that; run chmod o= on it",
-                        e);
+        if (closeToOthers(dataDir)) {
+            return dataDir;
+        }
+        try (var entries = Files.newDirectoryStream(dataDir)) {
+            for (Path entry : entries) {
+                // Anyone may have put a link there, and a volume's lost+found is root's.
+                if (Files.isSymbolicLink(entry) || (!entry.endsWith("lost+found") && !closeToOthers(entry))) {
+                    throw new UserError("data_dir: other users can open " + entry
+                            + ", and this one can't change that; run chmod o= on " + dataDir);
+                }
             }
         }
         return dataDir;
+    }
+
+    /** False if it stays open. */
+    private static boolean closeToOthers(Path file) throws IOException {
+        Set<PosixFilePermission> mode = Files.getPosixFilePermissions(file);
+        try {
+            if (mode.removeAll(PosixFilePermissions.fromString("------rwx"))) {
+                Files.setPosixFilePermissions(file, mode);
+            }
+            return true;
+        } catch (FileSystemException _) {
+            return false;
+        }
     }
 
     /** Takes the HTTP port, and returns it. Any sooner, a caller would wait for the node to start when it could try another. */

@@ -1,5 +1,7 @@
 package org.tamberlane.node;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.command.UserError;
@@ -11,10 +13,16 @@ import picocli.CommandLine.Option;
  * also demand them before each subcommand.
  */
 public final class NodeOptions {
+    /** The JDK's way to it needs the name to resolve, which a new container's may not yet. */
+    private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
+
     @Option(names = "--config", paramLabel = "FILE", description = "The fleet file.")
     private @Nullable Path configFile;
 
-    @Option(names = "--name", paramLabel = "NAME", description = "This node's name.")
+    @Option(
+            names = "--name",
+            paramLabel = "NAME",
+            description = "This node's name. Default: the host's name, up to its first dot.")
     private @Nullable String name;
 
     public Path configFile() {
@@ -25,10 +33,14 @@ public final class NodeOptions {
     }
 
     public String name() {
-        if (name == null) {
-            throw new UserError("--name NAME is required");
+        if (name != null) {
+            return name;
         }
-        return name;
+        try {
+            return Files.readString(HOST_NAME).strip().split("\\.", -1)[0];
+        } catch (IOException e) {
+            throw new UserError("--name NAME is required, as this host's name can't be read", e);
+        }
     }
 
     public FleetConfig readConfig() {

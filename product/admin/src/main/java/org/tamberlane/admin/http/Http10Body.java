@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,7 +16,7 @@ import org.tamberlane.node.web.WebRequest;
 /**
  * An answer of unknown length to an HTTP/1.0 request, which is how nginx asks by default. HTTP/1.0 would end it by
  * closing the connection, just as a crash does. So it is gathered in a temporary file and sent with its length. One that
- * is too large or slow for that is sent in chunks, which nginx and curl read whichever version they asked in.
+ * is too large or slow for that, or finds no room for its file, is sent in chunks, which nginx and curl read whichever version they asked in.
  */
 final class Http10Body extends OutputStream {
     static final long MAX_GATHERED_BYTES = 128 << 20;
@@ -32,17 +31,12 @@ final class Http10Body extends OutputStream {
 
     private final Head head;
     private final long startNanos = System.nanoTime();
-    private final FileChannel gathered;
+    private @Nullable FileChannel gathered;
+    private long gatheredBytes;
     private @Nullable OutputStream chunks;
 
     Http10Body(Head head) {
         this.head = head;
-        try {
-            // The file loses its name as it is opened, so a crash leaves nothing behind.
-            gathered = FileChannel.open(Files.createTempFile("tamberlane-", ""), READ, WRITE, DELETE_ON_CLOSE);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     @Override
@@ -52,14 +46,29 @@ final class Http10Body extends OutputStream {
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
-        if (chunks != null) {
-            chunks.write(bytes, offset, length);
-            return;
-        }
-        Channels.newOutputStream(gathered).write(bytes, offset, length);
-        if (gathered.position() > MAX_GATHERED_BYTES || System.nanoTime() - startNanos > MAX_GATHERING.toNanos()) {
+        if (chunks == null && !gather(bytes, offset, length)) {
             chunks = head.send(WebRequest.UNKNOWN_LENGTH);
             sendGathered(chunks);
+        }
+        if (chunks != null) {
+            chunks.write(bytes, offset, length);
+        }
+    }
+
+    private boolean gather(byte[] bytes, int offset, int length) {
+        if (gatheredBytes + length > MAX_GATHERED_BYTES || System.nanoTime() - startNanos > MAX_GATHERING.toNanos()) {
+            return false;
+        }
+        try {
+            if (gathered == null) {
+                // The file loses its name as it is opened, so a crash leaves nothing behind.
+                gathered = FileChannel.open(Files.createTempFile("tamberlane-", ""), READ, WRITE, DELETE_ON_CLOSE);
+            }
+            Channels.newOutputStream(gathered).write(bytes, offset, length);
+            gatheredBytes += length;
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 
@@ -73,17 +82,23 @@ final class Http10Body extends OutputStream {
     /** Once the answer is whole. */
     void finish() throws IOException {
         if (chunks == null) {
-            sendGathered(head.send(gathered.position()));
+            sendGathered(head.send(gatheredBytes));
         }
     }
 
     /** Frees the file, whether or not the answer was finished. */
     void discard() throws IOException {
-        gathered.close();
+        if (gathered != null) {
+            gathered.close();
+        }
     }
 
     private void sendGathered(OutputStream out) throws IOException {
-        Channels.newInputStream(gathered.position(0)).transferTo(out);
+        if (gathered != null) {
+            // A write that failed may have left a part.
+            Channels.newInputStream(gathered.truncate(gatheredBytes).position(0))
+                    .transferTo(out);
+        }
         discard();
     }
 }

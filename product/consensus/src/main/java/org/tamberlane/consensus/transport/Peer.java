@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Level;
 import org.apache.ratis.proto.RaftProtos.ReadIndexReplyProto;
 import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -39,6 +40,14 @@ final class Peer {
 
     /** A new dial loses what is on its way, so a transfer is worth waiting out a stall for. */
     private static final Duration TRANSFER_STALL = Duration.ofSeconds(30);
+
+    /** gRPC logs a stack trace at each failed look-up of a name, where the {@link Prober} says so once. */
+    private static final java.util.logging.Logger CHANNEL_LOG =
+            java.util.logging.Logger.getLogger("org.apache.ratis.thirdparty.io.grpc.internal.ManagedChannelImpl");
+
+    static {
+        CHANNEL_LOG.setLevel(Level.SEVERE);
+    }
 
     private final Strain strain;
     private final Set<Object> transfers = ConcurrentHashMap.newKeySet();

@@ -61,7 +61,11 @@ public record DataDir(Path root) {
         requireLayout(shards);
         Files.createDirectories(log());
         Durable.sync(root);
-        Durable.sync(root.resolve(".."));
+        // Otherwise this user has not made the folder, which may be a volume on a read-only root.
+        Path above = root.resolve("..");
+        if (Files.isReadable(above) && Files.isWritable(above)) {
+            Durable.sync(above);
+        }
     }
 
     /** Passes a folder that is missing or unused, and changes nothing. */
