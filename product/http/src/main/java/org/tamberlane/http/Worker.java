@@ -141,6 +141,7 @@ final class Worker implements Postponed {
         nextReady = 0;
         long startNanos = System.nanoTime();
         rations.startTurn(handler.hasRoom() || stopping);
+        shedding.startTurn(ready);
         unread = false;
 
         for (Connection setAside; (setAside = rations.next()) != null; ) {
@@ -167,10 +168,10 @@ final class Worker implements Postponed {
     }
 
     private void sendWithheld() {
-        long untilNanos = System.nanoTime() + shedding.releaseNanos();
+        int left = shedding.releases();
         for (Connection oldest; (oldest = withheld.peek()) != null; withheld.remove()) {
             if (oldest.answers.withholds()) {
-                if (System.nanoTime() - untilNanos >= 0) {
+                if (left-- == 0) {
                     return;
                 }
                 oldest.answers.sendWithheld();
@@ -235,7 +236,7 @@ final class Worker implements Postponed {
 
     private void rest(long startNanos) {
         long nowNanos = System.nanoTime();
-        shedding.endTurn(nowNanos, withheld.size(), connectionCount.get());
+        shedding.endTurn(nowNanos, !withheld.isEmpty());
         Balance.Move move = busy.endTurn(startNanos - napWorkNanos, nowNanos, rations.requests());
         napWorkNanos = 0;
         if (move != null && !draining && connectionCount.get() > 0) {

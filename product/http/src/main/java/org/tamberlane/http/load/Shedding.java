@@ -3,11 +3,10 @@ package org.tamberlane.http.load;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides what becomes of one thread's queued requests. A turn serves its quota, refuses others for as long again, and
- * withholds the rest. So at least half of the thread's time goes to bids. See journal/overload-slope.md.
+ * Decides what becomes of one thread's queued requests. A turn serves its quota and refuses the rest. Refusals may take under
+ * three fifths of any second, and when they have, the rest is withheld for a while. See journal/overload-slope.md.
  *
- * <p>Spare time is saved, and lets later turns serve and refuse for longer, so a pause or a swell is worked off. An overload
- * leaves no debt, and nothing of it lasts past {@link #SHORT_FOR_NANOS}, whatever the load does next.
+ * <p>A quota depends only on its turn's queue, so a load that can be served in full is, whatever came before it.
  */
 public final class Shedding {
     public enum Verdict {
@@ -18,90 +17,97 @@ public final class Shedding {
         WITHHOLD
     }
 
-    /** A turn's quota. More are a crowd. */
+    /** A turn's whole quota. Each queued request beyond it takes one off, which keeps a lasting queue near this length. */
     private static final int TURN_REQUESTS = 256;
 
-    /** After a crowd was shed, a quota also ends after this. So few sockets are then in use that they stay in the caches. */
-    private static final long SHORT_QUOTA_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    /** Spare time is saved, and lets later turns serve past their quota. That works off a pause or a swell. */
+    private static final long MOST_SAVED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** Only a crowd renews it, and shedding can't make one of a load that the whole quota serves. */
-    private static final long SHORT_FOR_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long MOST_REFUSING_NANOS = TimeUnit.MILLISECONDS.toNanos(564);
 
-    private static final long MOST_SAVED_TO_SERVE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long MOST_SAVED_TO_REFUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    /** No refusal takes so long, and a pause must not pass for one. */
+    private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    // Each withheld no-bid that is sent brings a request, so they go slowly unless there is time to refuse those.
-    private static final long LEAST_RELEASE_NANOS = TimeUnit.MICROSECONDS.toNanos(125);
-    private static final int SAVED_PER_RELEASE = 128;
+    /** A client that is held back hides its load, so after this long the thread tries again to answer all. */
+    private static final long HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private long savedToServeNanos = MOST_SAVED_TO_SERVE_NANOS;
-    private long savedToRefuseNanos = MOST_SAVED_TO_REFUSE_NANOS;
-    private long shortUntilNanos;
+    /** So much of a hold counts as refusing. That leaves little for the next try, which is wasted if it fails. */
+    private static final double HOLD_COUNTS = 0.54;
+
+    /** Each withheld no-bid that is sent brings a request, so a turn sends few. */
+    private static final int MOST_RELEASED = 32;
+
+    private final LastSecond refusing;
+    private long savedNanos = MOST_SAVED_NANOS;
+    private long holdUntilNanos;
 
     // Of this turn, which begins where the last ended.
     private long startNanos;
-    private double freeShare = 1;
-    private int judged;
+    private int queued;
     private int served;
-    private long firstJudgedNanos;
     private long quotaEndNanos;
     private long servedUntilNanos;
     private long sheddingNanos;
     private long judgedNanos;
     private boolean lastWasShed;
     private boolean isPastQuota;
+    private boolean holds;
 
     public Shedding(long nowNanos) {
-        startNanos = shortUntilNanos = nowNanos;
+        startNanos = nowNanos;
+        refusing = new LastSecond(nowNanos);
+    }
+
+    /** The turn has found so many sockets with something to read. */
+    public void startTurn(int ready) {
+        queued = ready;
     }
 
     /** A request that is {@code tooOld} for a bid is never served. */
     public Verdict judge(long nowNanos, boolean tooOld) {
-        sheddingNanos += lastWasShed ? nowNanos - judgedNanos : 0;
+        sheddingNanos += lastWasShed ? Math.min(nowNanos - judgedNanos, PAUSE_NANOS) : 0;
         judgedNanos = nowNanos;
-        firstJudgedNanos = judged++ == 0 ? nowNanos : firstJudgedNanos;
-        boolean isShort = nowNanos - shortUntilNanos < 0;
-        if (!isPastQuota && (served >= TURN_REQUESTS || (isShort && nowNanos - firstJudgedNanos > SHORT_QUOTA_NANOS))) {
+        if (!isPastQuota && served >= quota()) {
             isPastQuota = true;
             quotaEndNanos = servedUntilNanos = nowNanos;
         }
-        boolean isExcess = isPastQuota && nowNanos - quotaEndNanos >= savedToServeNanos;
-        if (isExcess && judged > TURN_REQUESTS) {
-            shortUntilNanos = nowNanos + SHORT_FOR_NANOS;
+        lastWasShed = tooOld || (isPastQuota && nowNanos - quotaEndNanos >= savedNanos);
+        if (!lastWasShed) {
+            servedUntilNanos = nowNanos;
+            served++;
+            return Verdict.SERVE;
         }
-        lastWasShed = tooOld || isExcess;
-        if (lastWasShed) {
-            return leftToRefuseNanos(nowNanos) > 0 ? Verdict.REFUSE : Verdict.WITHHOLD;
+        if (!holds && refusing.nanos() + sheddingNanos >= MOST_REFUSING_NANOS) {
+            holds = true;
+            holdUntilNanos = nowNanos + HOLD_NANOS;
         }
-        servedUntilNanos = nowNanos;
-        served++;
-        return Verdict.SERVE;
+        return holds ? Verdict.WITHHOLD : Verdict.REFUSE;
     }
 
-    /** For how long this turn may send no-bids that were withheld. */
-    public long releaseNanos() {
-        return Math.max(LEAST_RELEASE_NANOS, savedToRefuseNanos / SAVED_PER_RELEASE);
+    /** How many withheld no-bids this turn may send. In a hold, that is only as far as it has room for their next requests. */
+    public int releases() {
+        return holds ? MOST_RELEASED * room() / TURN_REQUESTS : MOST_RELEASED;
     }
 
-    /** {@code withheld} of the thread's {@code connections} now await a no-bid. */
-    public void endTurn(long nowNanos, int withheld, int connections) {
-        long spareNanos = isPastQuota
-                ? quotaEndNanos - servedUntilNanos
-                : otherNanos(nowNanos) * Math.max(0, TURN_REQUESTS - judged) / TURN_REQUESTS;
-        savedToServeNanos = Math.clamp(savedToServeNanos + spareNanos, 0, MOST_SAVED_TO_SERVE_NANOS);
-        savedToRefuseNanos = Math.clamp(leftToRefuseNanos(nowNanos), 0, MOST_SAVED_TO_REFUSE_NANOS);
-        freeShare = 1 - (double) withheld / Math.max(1, Math.max(withheld, connections));
+    /** If it {@code withholds} no more no-bids, any hold is over. */
+    public void endTurn(long nowNanos, boolean withholds) {
+        long turnNanos = nowNanos - startNanos;
+        long spareNanos =
+                isPastQuota ? quotaEndNanos - servedUntilNanos : (turnNanos - sheddingNanos) * room() / TURN_REQUESTS;
+        savedNanos = Math.clamp(savedNanos + spareNanos, 0, MOST_SAVED_NANOS);
+        refusing.add(holds ? (long) (HOLD_COUNTS * turnNanos) : sheddingNanos, nowNanos);
+        holds &= withholds && nowNanos - holdUntilNanos < 0;
         startNanos = nowNanos;
-        sheddingNanos = judged = served = 0;
+        sheddingNanos = queued = served = 0;
         lastWasShed = isPastQuota = false;
     }
 
-    /** Once clients are short of free connections a refusal only brings another request, so it gets less time. */
-    private long leftToRefuseNanos(long nowNanos) {
-        return savedToRefuseNanos + (long) (freeShare * otherNanos(nowNanos)) - sheddingNanos;
+    /** Withholding shortens the queue by itself. */
+    private int quota() {
+        return TURN_REQUESTS - (holds ? 0 : Math.max(0, queued - TURN_REQUESTS));
     }
 
-    private long otherNanos(long nowNanos) {
-        return nowNanos - startNanos - sheddingNanos;
+    private int room() {
+        return Math.max(0, TURN_REQUESTS - queued);
     }
 }

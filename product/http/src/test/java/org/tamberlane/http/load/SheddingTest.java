@@ -3,46 +3,69 @@ package org.tamberlane.http.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A model of one thread, and of a client that sends at a steady rate on whichever of its connections are idle. */
+@ParameterizedClass(name = "an answer takes {0} ns")
+@CsvSource({"16000, 2000, 4000", "24000, 4000, 5000"})
 class SheddingTest {
     private static final long MILLIS = 1_000_000;
-    private static final long SERVE_NANOS = 24_000;
-    private static final long READ_NANOS = 4_000;
-    private static final long LONGEST_WAIT_NANOS = 45 * MILLIS;
 
     private final Shedding shedding = new Shedding(0);
-    private long sendNanos = 5_000;
+    private final long serveNanos;
+    private final long readNanos;
+    private long sendNanos;
+    private long mostAgeNanos = 45 * MILLIS;
+    private long roundTripNanos;
     private int connections = 9_000;
     private long now;
     private long polled;
     private double due;
     private int withheld;
 
+    /** When each answer that is on its way frees its connection. */
+    private final ArrayDeque<Long> answers = new ArrayDeque<>();
+
     // Of the last run.
     private int served;
     private int shed;
+    private int late;
     private int mostWithheld;
     private long longestWaitNanos;
 
+    SheddingTest(long serveNanos, long readNanos, long sendNanos) {
+        this.serveNanos = serveNanos;
+        this.readNanos = readNanos;
+        this.sendNanos = sendNanos;
+    }
+
+    /** A refusal costs 0.375 of an answer, so at twice capacity the refusals would leave only two fifths for bids. */
     @ParameterizedTest
-    @ValueSource(doubles = {1.05, 1.3, 1.6})
+    @ValueSource(doubles = {1.05, 1.3, 1.6, 1.9})
     void anExcessCostsOnlyWhatRefusingItTakes(double load) {
         run(load, 3_000);
-        double refusal = (double) (READ_NANOS + sendNanos) / SERVE_NANOS;
+        double refusal = (double) (readNanos + sendNanos) / serveNanos;
         assertThat(run(load, 5_000)).isCloseTo((1 - load * refusal) / (1 - refusal), within(0.01));
-        assertThat(longestWaitNanos).isLessThan(20 * MILLIS);
+        assertThat(longestWaitNanos).isLessThan(10 * MILLIS);
         assertThat(mostWithheld).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {2, 2.3})
+    void cheaperRefusalsAnswerMore(double load) {
+        sendNanos = serveNanos * 28 / 100 - readNanos;
+        anExcessCostsOnlyWhatRefusingItTakes(load);
     }
 
     @ParameterizedTest
     @CsvSource({"5000, 9000", "10000, 9000", "14000, 9000", "10000, 1000"})
     void atAnyLoadItServesForTwoFifthsOfEachSecond(long sendNanos, int connections) {
-        this.sendNanos = sendNanos;
+        this.sendNanos = sendNanos * serveNanos / 24_000;
         this.connections = connections;
         for (double load = 1; load < 3.05; load += 0.1) {
             for (int second = 0; second < 3; second++) {
@@ -52,9 +75,31 @@ class SheddingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(doubles = {2.7, 3, 10})
-    void aThreadThatHoldsItsClientsBackWastesLittleOnRefusals(double load) {
-        assertThat(run(load, 20_000)).isGreaterThan(0.8);
+    @ValueSource(doubles = {2, 2.2, 2.5, 3})
+    void soItDoesInTheFirstSecondOfASuddenLoad(double load) {
+        run(0.5, 2_000);
+        assertThat(run(load, 1_000)).isGreaterThan(0.4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2.7, 0, 0.8", "3, 0, 0.8", "10, 0, 0.8", "2.7, 30, 0.7", "10, 30, 0.7"})
+    void aThreadThatCannotRefuseAllGoesOnServingAndAnswersAllOnceItCan(
+            double load, long roundTripMillis, double leastServing) {
+        roundTripNanos = roundTripMillis * MILLIS;
+        assertThat(run(load, 20_000)).isGreaterThan(leastServing);
+
+        run(1.6, 3_000);
+        run(1.6, 5_000);
+        assertThat(mostWithheld).isZero();
+        assertThat(withheld).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {2.3, 3})
+    void fewAnswersAreLateWhileClientsAreHeldBack(double load) {
+        run(load, 3_000);
+        run(load, 10_000);
+        assertThat(late / (load * 10_000 * MILLIS / serveNanos)).isLessThan(0.02);
     }
 
     @Test
@@ -65,6 +110,18 @@ class SheddingTest {
         assertThat(withheld).isZero();
         run(0.6, 1_000);
         assertThat(shed).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.6, 0.9})
+    void serviceIsNormalWithinASecondWheneverAnOverloadEnds(double load) {
+        for (int millis = 100; millis < 3_000; millis += 130) {
+            run(3, millis);
+            run(load, 1_000);
+            assertThat(withheld).isZero();
+            run(load, 200);
+            assertThat(shed).isZero();
+        }
     }
 
     @Test
@@ -78,15 +135,17 @@ class SheddingTest {
         assertThat(shed).isPositive();
 
         connections = 240;
-        run(10, 500);
         run(10, 1_000);
         assertThat(shed).isZero();
     }
 
-    @Test
-    void pausesThatPassShedNothing() {
+    /** The queue of the longer pause is over 45 ms old before it is worked off, so only a patient exchange gets it all. */
+    @ParameterizedTest
+    @CsvSource({"25, 45", "40, 100"})
+    void pausesThatPassShedNothing(long pauseMillis, long mostAgeMillis) {
+        mostAgeNanos = mostAgeMillis * MILLIS;
         for (int i = 0; i < 20; i++) {
-            now += 25 * MILLIS;
+            now += pauseMillis * MILLIS;
             run(0.7, 500);
             assertThat(shed).isZero();
         }
@@ -102,53 +161,71 @@ class SheddingTest {
     }
 
     @Test
+    void aPauseAmongRefusalsWithholdsNothing() {
+        shedding.startTurn(100);
+        assertThat(shedding.judge(0, true)).isEqualTo(Shedding.Verdict.REFUSE);
+        assertThat(shedding.judge(2_000 * MILLIS, true)).isEqualTo(Shedding.Verdict.REFUSE);
+    }
+
+    @Test
     void slowTurnsOfFewRequestsAreNoExcess() {
         for (; now < 2_000 * MILLIS; now += 20 * MILLIS) {
+            shedding.startTurn(100);
             for (int i = 0; i < 100; i++) {
                 assertThat(shedding.judge(now + i * MILLIS / 5, false)).isEqualTo(Shedding.Verdict.SERVE);
             }
-            shedding.endTurn(now + 20 * MILLIS, 0, 100);
+            shedding.endTurn(now + 20 * MILLIS, false);
         }
     }
 
     /** Returns the share of the time in which it served. */
     private double run(double load, long millis) {
-        longestWaitNanos = served = shed = mostWithheld = 0;
+        longestWaitNanos = served = shed = late = mostWithheld = 0;
         long began = now;
         while (now - began < millis * MILLIS) {
             turn(load);
         }
-        return (double) served * SERVE_NANOS / (now - began);
+        return (double) served * serveNanos / (now - began);
     }
 
     private void turn(double load) {
-        now += READ_NANOS;
+        now += readNanos;
         long gathered = now - polled;
-        due += load * gathered / SERVE_NANOS;
-        int ready = Math.clamp(connections - withheld, 0, (int) due);
+        due += load * gathered / serveNanos;
+        while (!answers.isEmpty() && answers.peek() <= now) {
+            answers.remove();
+        }
+        int ready = Math.clamp(connections - withheld - answers.size(), 0, (int) due);
         due %= 1;
+        shedding.startTurn(ready);
         for (int i = 0; i < ready; i++) {
-            switch (shedding.judge(now, now - polled > LONGEST_WAIT_NANOS)) {
+            switch (shedding.judge(now, now - polled > mostAgeNanos)) {
                 case SERVE -> {
                     served++;
-                    now += SERVE_NANOS;
+                    answerAfter(serveNanos);
                 }
                 case REFUSE -> {
                     shed++;
-                    now += READ_NANOS + sendNanos;
+                    answerAfter(readNanos + sendNanos);
                 }
                 case WITHHOLD -> {
                     shed++;
                     mostWithheld = Math.max(mostWithheld, ++withheld);
-                    now += READ_NANOS;
+                    now += readNanos;
                 }
             }
             longestWaitNanos = Math.max(longestWaitNanos, now - polled - gathered * i / ready);
         }
         polled += gathered;
-        for (long until = now + shedding.releaseNanos(); withheld > 0 && now < until; withheld--) {
-            now += sendNanos;
+        for (int left = shedding.releases(); withheld > 0 && left > 0; withheld--, left--) {
+            late++;
+            answerAfter(sendNanos);
         }
-        shedding.endTurn(now, withheld, connections);
+        shedding.endTurn(now, withheld > 0);
+    }
+
+    private void answerAfter(long workNanos) {
+        now += workNanos;
+        answers.add(now + roundTripNanos);
     }
 }
