@@ -8,6 +8,7 @@ result does not depend on this machine's speed.
 import threading
 import time
 from collections import Counter
+from contextlib import closing
 from dataclasses import replace
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -15,7 +16,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from lib.check import eventually, require, run, run_parts
 from lib.cluster import Node
 from lib.fixtures import campaign
-from wire_network import BIDS, Network, leave_the_machines_network, network, shell
+from wire_network import BIDS, NEAR, Network, inside, leave_the_machines_network, network, shell
 from wire_tools import Wire, bid_request, get_bids, port_of
 
 WEIGHT, ADVICE = "X-Load-Balancing-Endpoint-Weight", "Tamberlane-Give-Up-Percent"
@@ -23,7 +24,7 @@ CONNECTIONS = 120
 
 
 class Relay:
-    def __init__(self, bidder: Node) -> None:
+    def __init__(self, bidder: Node, balancer: int) -> None:
         self.weight: int | None = 500
         self.own_weights: list[int] = []
         self.advice: str | None = None
@@ -35,8 +36,9 @@ class Relay:
 
             def do_GET(self) -> None:
                 relay.advice = self.headers[ADVICE]
-                link = HTTPConnection("127.0.0.1", port_of(bidder.url))
-                link.request("GET", self.path, headers=dict(self.headers))
+                link = HTTPConnection(NEAR, port_of(bidder.url))
+                with inside(balancer):
+                    link.request("GET", self.path, headers=dict(self.headers))
                 answer = link.getresponse()
                 body = answer.read()
                 link.close()
@@ -134,6 +136,16 @@ class Trial:
         require(not ended[0], "the bidder with room ended connections too")
         require(time.monotonic() - began > 3, "they all went at once")
 
+    def advice_from_another_address_ends_nothing(self) -> None:
+        self.weigh([500, 500], [1, 1], ["0", "0"])
+        self.open_pool()
+        with closing(HTTPConnection("127.0.0.1", port_of(self.net.cluster.bidders[0].url))) as link:
+            for _ in range(60):
+                link.request("GET", "/readyz", headers={ADVICE: "100"})
+                link.getresponse().read()
+                time.sleep(0.05)
+        require(not self.use_pool(), "a connection was ended")
+
     def own_weights_are_in_range(self) -> None:
         for relay in self.relays:
             require(all(1 <= each <= 1000 for each in relay.own_weights), f"a bidder said {set(relay.own_weights)}")
@@ -145,7 +157,7 @@ def check() -> str:
         net.cluster.create([campaign("c")])
         for bidder in net.cluster.bidders:
             get_bids(bidder, "c", 20)
-        relays = [Relay(each) for each in net.cluster.bidders]
+        relays = [Relay(each, net.balancer) for each in net.cluster.bidders]
         trial = Trial(net, relays)
         with net.steering([each.node for each in relays], []):
             return run_parts(
@@ -154,6 +166,7 @@ def check() -> str:
                     "an older bidder": trial.a_bidder_with_no_weight_gets_its_turn,
                     "all are full": trial.nothing_moves_while_all_are_full,
                     "one is full": trial.a_full_bidder_gives_up_its_connections,
+                    "another address": trial.advice_from_another_address_ends_nothing,
                     "their own weights": trial.own_weights_are_in_range,
                 }
             )

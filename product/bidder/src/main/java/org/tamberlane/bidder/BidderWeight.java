@@ -1,5 +1,6 @@
 package org.tamberlane.bidder;
 
+import java.net.InetAddress;
 import org.tamberlane.http.HttpListener;
 import org.tamberlane.node.Balanced;
 import org.tamberlane.node.config.BidderTemplate;
@@ -12,11 +13,11 @@ record BidderWeight(HttpListener listener, BidderTemplate settings) implements B
     }
 
     @Override
-    public void advise(double share) {
+    public void advise(InetAddress balancer, double share) {
         if (share > 0) {
-            listener.giveUpConnections(share);
+            listener.giveUpConnections(balancer, share);
         } else if (!settings.namesConnectionAge()) {
-            listener.keepConnections();
+            listener.keepConnections(balancer);
         }
     }
 }

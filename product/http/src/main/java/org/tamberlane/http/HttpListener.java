@@ -1,6 +1,7 @@
 package org.tamberlane.http;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Collections;
 import java.util.Comparator;
@@ -132,12 +133,19 @@ public final class HttpListener implements AutoCloseable {
 
     /** Asks this share of its clients a second to open new connections, for as long as the calls keep coming. */
     public void giveUpConnections(double share) {
-        retirement.giveUp(share, System.nanoTime());
+        retirement.own.giveUp(share, System.nanoTime());
     }
 
-    /** Has its connections age slowly, for as long as the calls keep coming. */
-    public void keepConnections() {
-        retirement.keep(System.nanoTime());
+    /** The same, for the connections that come through this balancer alone. */
+    public void giveUpConnections(InetAddress balancer, double share) {
+        long nowNanos = System.nanoTime();
+        retirement.adviceOf(balancer, nowNanos).giveUp(share, nowNanos);
+    }
+
+    /** Has the connections that come through this balancer age slowly, for as long as the calls keep coming. */
+    public void keepConnections(InetAddress balancer) {
+        long nowNanos = System.nanoTime();
+        retirement.adviceOf(balancer, nowNanos).keep(nowNanos);
     }
 
     /** Stops accepting, and asks each client to go elsewhere with its next answer. */

@@ -1,8 +1,13 @@
 package org.tamberlane.http;
 
+import java.lang.ref.WeakReference;
+import java.net.InetAddress;
 import java.time.Duration;
+import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says when a client is to be sent back to the load balancer, which chooses a server only for a new connection. Any thread may
@@ -15,43 +20,38 @@ final class Retirement {
      */
     private static final int UNREADY_SPEED_UP = 10;
 
-    /** Connections still age while the load is even, since a client looks up our address only when it dials. */
-    private static final int EVEN_SLOW_DOWN = 10;
-
-    /** Each brings another server a handshake. */
-    private static final double MOST_GIVEN_UP_A_SECOND = 0.15;
-
-    /** Advice counts for the time since the last, up to this. So it ends when its balancer does. */
-    private static final long ADVICE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
     /** A client with a longer round trip may have come from a region that had no server, and has one again. */
     static final long FAR_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** The server's own, which holds for every connection. */
+    final Advice own;
+
+    /** Each lasts as long as a connection from its address does. */
+    private final Map<InetAddress, WeakReference<Advice>> byAdviser = new WeakHashMap<>();
+
     private final long maxAgeNanos;
-    private long advisedNanos;
     private volatile long unreadySinceNanos;
     private volatile boolean ready = true;
 
-    // Running totals: the time that has not counted as age, and the shares of connections that were to go.
-    private volatile long sparedNanos;
-    private volatile double givenUp;
-
     Retirement(Duration maxAge, long nowNanos) {
         maxAgeNanos = maxAge.toNanos();
-        advisedNanos = nowNanos;
+        own = new Advice(null, nowNanos);
     }
 
     /** One connection's stay. It is drawn at random, so that connections that came together do not leave together. */
     final class Stay {
+        private final Advice advice;
         private final long openedNanos;
         private final long lifeNanos;
-        private final long sparedBeforeNanos = sparedNanos;
+        private final long sparedBeforeNanos;
         private final double goesAtGivenUp;
 
-        Stay(long nowNanos, RandomGenerator random) {
+        Stay(@Nullable InetAddress peer, long nowNanos, RandomGenerator random) {
+            advice = peer == null ? new Advice(null, nowNanos) : adviceOf(peer, nowNanos);
             openedNanos = nowNanos;
             lifeNanos = maxAgeNanos - random.nextLong(maxAgeNanos / 3);
-            goesAtGivenUp = givenUp + random.nextExponential();
+            sparedBeforeNanos = advice.sparedNanos();
+            goesAtGivenUp = givenUp() + random.nextExponential();
         }
 
         boolean isOver(long nowNanos) {
@@ -59,12 +59,16 @@ final class Retirement {
             if (!ready) {
                 return openedNanos - unreadySinceNanos < 0 || ageNanos > lifeNanos / UNREADY_SPEED_UP;
             }
-            return ageNanos - (sparedNanos - sparedBeforeNanos) > lifeNanos || givenUp > goesAtGivenUp;
+            return ageNanos - (advice.sparedNanos() - sparedBeforeNanos) > lifeNanos || givenUp() > goesAtGivenUp;
         }
 
         /** A far client's connection ages as usual, however even the load is here. */
         boolean isOverIfFar(long nowNanos) {
             return nowNanos - openedNanos > lifeNanos;
+        }
+
+        private double givenUp() {
+            return own.givenUp() + advice.givenUp();
         }
     }
 
@@ -75,19 +79,15 @@ final class Retirement {
         ready = isReady;
     }
 
-    /** Hears that other servers have room for this share of the connections each second. */
-    synchronized void giveUp(double share, long nowNanos) {
-        givenUp += Math.min(share, MOST_GIVEN_UP_A_SECOND) * takeAdvisedNanos(nowNanos) / 1e9;
-    }
-
-    /** Hears that no other server has much more room. */
-    synchronized void keep(long nowNanos) {
-        sparedNanos += takeAdvisedNanos(nowNanos) / EVEN_SLOW_DOWN * (EVEN_SLOW_DOWN - 1);
-    }
-
-    private long takeAdvisedNanos(long nowNanos) {
-        long sinceNanos = Math.clamp(nowNanos - advisedNanos, 0, ADVICE_NANOS);
-        advisedNanos = nowNanos;
-        return sinceNanos;
+    /** It holds only for the connections that come from the adviser's address, which it could as well end itself. */
+    synchronized Advice adviceOf(InetAddress adviser, long nowNanos) {
+        WeakReference<Advice> known = byAdviser.get(adviser);
+        Advice advice = known == null ? null : known.get();
+        if (advice == null) {
+            advice = new Advice(adviser, nowNanos);
+            byAdviser.remove(adviser); // Or the entry would keep its old key, which nothing holds.
+            byAdviser.put(adviser, new WeakReference<>(advice));
+        }
+        return advice;
     }
 }

@@ -2,6 +2,7 @@ package org.tamberlane.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -11,8 +12,10 @@ import org.junit.jupiter.api.Test;
 
 class RetirementTest {
     private static final long CHECK_NANOS = 200_000_000;
+    private static final InetAddress BALANCER = InetAddress.ofLiteral("192.0.2.1");
 
     private final Retirement retirement = new Retirement(Duration.ofSeconds(45), 0);
+    private final Advice advice = retirement.adviceOf(BALANCER, 0);
     private final Random random = new Random(1);
     private long now;
     private List<Retirement.Stay> stays = open();
@@ -25,45 +28,61 @@ class RetirementTest {
 
     @Test
     void whileTheLoadIsEvenOnlyFarConnectionsAgeAsUsual() {
-        assertThat(percentGoneAfter(46, retirement::keep)).isZero();
+        assertThat(percentGoneAfter(46, advice::keep)).isZero();
         assertThat(stays).allMatch(each -> each.isOverIfFar(now));
-        assertThat(percentGoneAfter(250, retirement::keep)).isZero();
-        assertThat(percentGoneAfter(160, retirement::keep)).isEqualTo(100);
+        assertThat(percentGoneAfter(250, advice::keep)).isZero();
+        assertThat(percentGoneAfter(160, advice::keep)).isEqualTo(100);
     }
 
     @Test
     void theyDoNotLeaveTogetherWhenTheAdviceEnds() {
-        percentGoneAfter(290, retirement::keep);
+        percentGoneAfter(290, advice::keep);
         assertThat(percentGoneAfter(3, _ -> {})).isBetween(10.0, 17.0);
     }
 
     @Test
     void givesUpTheShareThatItIsToldAndNoMoreThanFifteenPercentASecond() {
-        assertThat(percentGoneAfter(1, at -> retirement.giveUp(0.05, at))).isBetween(4.0, 6.0);
+        assertThat(percentGoneAfter(1, at -> advice.giveUp(0.05, at))).isBetween(4.0, 6.0);
         stays = open();
         assertThat(percentGoneAfter(5, _ -> {})).isZero();
-        retirement.keep(now);
-        assertThat(percentGoneAfter(1, at -> retirement.giveUp(1, at))).isBetween(13.0, 15.0);
+        advice.keep(now);
+        assertThat(percentGoneAfter(1, at -> advice.giveUp(1, at))).isBetween(13.0, 15.0);
     }
 
     @Test
-    void twoBalancersAreNoFasterThanOne() {
+    void twoBalancersAtOneAddressAreNoFasterThanOne() {
         LongConsumer both = at -> {
-            retirement.giveUp(0.05, at - 1_000_000);
-            retirement.giveUp(0.05, at);
+            advice.giveUp(0.05, at - 1_000_000);
+            advice.giveUp(0.05, at);
         };
         assertThat(percentGoneAfter(1, both)).isBetween(4.0, 6.0);
     }
 
     @Test
+    void adviceFromAnotherAddressNeitherEndsNorKeepsThem() {
+        Advice other = retirement.adviceOf(InetAddress.ofLiteral("192.0.2.2"), now);
+        assertThat(percentGoneAfter(10, at -> other.giveUp(1, at))).isZero();
+        assertThat(percentGoneAfter(36, other::keep)).isEqualTo(100);
+    }
+
+    @Test
+    void theServerItselfGivesUpAnyAtFullPaceWhileItsBalancerSaysToKeepThem() {
+        LongConsumer both = at -> {
+            advice.keep(at - 1_000_000);
+            retirement.own.giveUp(0.1, at);
+        };
+        assertThat(percentGoneAfter(1, both)).isBetween(8.5, 10.5);
+    }
+
+    @Test
     void anUnreadyServerSendsAllAwayHoweverEvenTheLoad() {
-        percentGoneAfter(1, retirement::keep);
+        percentGoneAfter(1, advice::keep);
         retirement.setReady(false, now);
-        assertThat(percentGoneAfter(1, retirement::keep)).isEqualTo(100);
+        assertThat(percentGoneAfter(1, advice::keep)).isEqualTo(100);
     }
 
     private List<Retirement.Stay> open() {
-        return Stream.generate(() -> retirement.new Stay(now, random))
+        return Stream.generate(() -> retirement.new Stay(BALANCER, now, random))
                 .limit(10_000)
                 .toList();
     }

@@ -44,7 +44,7 @@ final class StatusPages {
                 request.answerText(400, ADVICE + " must be a whole number from 0 to 100\n");
                 return;
             }
-            advice.ifPresent(percent -> node.advise(Integer.parseInt(percent) / 100.0));
+            advice.ifPresent(percent -> node.advise(request.clientAddress(), Integer.parseInt(percent) / 100.0));
             request.setAnswerHeader(WEIGHT, String.valueOf(node.weight()));
         }
         StringBuilder body = new StringBuilder();

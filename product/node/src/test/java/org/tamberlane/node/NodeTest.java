@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -105,7 +106,8 @@ class NodeTest {
                 }
 
                 @Override
-                public void advise(double share) {
+                public void advise(InetAddress balancer, double share) {
+                    assertThat(balancer.getHostAddress()).isEqualTo("127.0.0.1");
                     advice.add(share);
                 }
             });

@@ -1,7 +1,9 @@
 package org.tamberlane.http.linux;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -9,8 +11,10 @@ import java.lang.foreign.MemorySegment;
 import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A TCP socket that listens without blocking. The sockets that it accepts inherit its options.
@@ -40,6 +44,7 @@ public record ListeningSocket(int fd, InetSocketAddress address, MemorySegment p
     private static final long BPF_RETURN_ZERO = 0x06;
 
     private static final MemorySegment POLL = Libc.find("poll");
+    private static final MemorySegment GETPEERNAME = Libc.find("getpeername");
 
     /** A wildcard address takes both IPv4 and IPv6, where the machine has both. */
     public static ListeningSocket open(InetSocketAddress wanted) throws IOException {
@@ -79,6 +84,21 @@ public record ListeningSocket(int fd, InetSocketAddress address, MemorySegment p
             out.put(8, host.getAddress()).putInt(24, host.getScopeId());
         } else {
             out.put(4, address.getAddress().getAddress());
+        }
+    }
+
+    /** The address of an accepted socket's client, or null if that has gone. One of IPv4 is such on either kind of socket. */
+    public static @Nullable InetAddress peerOf(int accepted) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment name = arena.allocate(SOCKADDR_BYTES, Integer.BYTES);
+            MemorySegment length = arena.allocateFrom(JAVA_INT, SOCKADDR_BYTES);
+            if (Libc.call(GETPEERNAME, accepted, name.address(), length.address(), 0, 0) < 0) {
+                return null;
+            }
+            MemorySegment host = name.get(JAVA_SHORT, 0) == AF_INET6 ? name.asSlice(8, 16) : name.asSlice(4, 4);
+            return InetAddress.getByAddress(host.toArray(JAVA_BYTE));
+        } catch (UnknownHostException e) {
+            throw new IllegalStateException("an address of 4 or 16 bytes was refused", e);
         }
     }
 

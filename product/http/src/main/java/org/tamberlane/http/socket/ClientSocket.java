@@ -2,12 +2,14 @@ package org.tamberlane.http.socket;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.http.arrival.SenderLag;
 import org.tamberlane.http.arrival.SocketClock;
 import org.tamberlane.http.linux.DeadlineGuard;
 import org.tamberlane.http.linux.Libc;
+import org.tamberlane.http.linux.ListeningSocket;
 import org.tamberlane.http.linux.Poller;
 import org.tamberlane.http.linux.TcpInfo;
 import org.tamberlane.http.tls.Records;
@@ -75,6 +77,11 @@ public final class ClientSocket {
         clock = new SocketClock(emptyAtNanos);
         lag = new SenderLag(emptyAtNanos);
         roundTripDueNanos = emptyAtNanos;
+    }
+
+    /** The client's address, or null if it has already gone. */
+    public @Nullable InetAddress peer() {
+        return ListeningSocket.peerOf(fd);
     }
 
     /** Call it on that thread, after the one before has called {@link #unwatch}. */

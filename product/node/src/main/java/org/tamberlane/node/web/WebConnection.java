@@ -27,6 +27,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
@@ -290,6 +292,10 @@ final class WebConnection extends SimpleChannelInboundHandler<HttpObject> implem
     @Override
     public void hangUp() {
         Port.closeAtOnce(channel);
+    }
+
+    InetAddress clientAddress() {
+        return ((InetSocketAddress) channel.remoteAddress()).getAddress();
     }
 
     boolean hasClientLeft() {

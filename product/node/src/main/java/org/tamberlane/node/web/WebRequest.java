@@ -18,6 +18,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.URI;
 import java.time.Instant;
 import java.util.Date;
@@ -65,6 +66,10 @@ public final class WebRequest {
 
     public URI uri() {
         return uri;
+    }
+
+    public InetAddress clientAddress() {
+        return connection.clientAddress();
     }
 
     public boolean isHttp10() {
