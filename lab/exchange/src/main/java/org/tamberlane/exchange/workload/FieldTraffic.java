@@ -12,7 +12,7 @@ final class FieldTraffic {
 
     /**
      * The best rival bid is log-logistic with this shape, which was fitted to the prices that iPinYou paid (Liao, Peng,
-     * Liu and Shen, ADKDD 2014; counted by Cai et al., WSDM 2017). See docs/load-testing.md.
+     * Liu and Shen, ADKDD 2014; counted by Cai et al., WSDM 2017). See lab/exchange/README.md.
      */
     private static final double RIVAL_SHAPE = 1.8;
 
