@@ -254,6 +254,7 @@ Read these first. The rest of the design follows from them.
 | Entry | Tells of | Replaced |
 |---|---|---|
 | [mechanisms](mechanisms.md) | The timers, sizes and smaller mechanisms that the manual had until 0.4.0-beta.1 | |
+| [formats-7-and-8](formats-7-and-8.md) | The fields and rules that those formats added | |
 | [earlier-releases](earlier-releases.md) | The changelog and upgrade steps up to 0.3.0-beta.3 | |
 | [figures-at-0.4.0-beta.1](figures-at-0.4.0-beta.1.md) | The published figures of that release | By [benchmarks](../docs/benchmarks.md) |
 | [figures-at-8187283](figures-at-8187283.md) | The published figures of that commit | By [benchmarks](../docs/benchmarks.md) |

@@ -13,7 +13,7 @@ The fleet rolls while it bids, in any order. Change no ledger members until step
 1. Run `tamberlane ledger backup FILE`.
 2. Run the new `tamberlane config check FLEET` on each machine. It now refuses a price key that is not 32 bytes, a `price_macro` that can't be read, two admin tokens with one secret, and a store's unreadable files. Check that every ledger node has `signing.fingerprints`, and the same `user_key_file`, and that no `profile_store` has an `allkeys` eviction policy.
 3. Switch and restart the nodes as the [runbook](../docs/runbook.md#an-upgrade) describes. Include the machine that takes your backups, and do the profiles nodes before the bidders. Copy the bidder's systemd unit again. Load `deploy/monitoring/alerts.yaml` again.
-4. Run `tamberlane ledger upgrade`. Do so soon, since [many fixes](../docs/formats.md#what-format-8-changes) begin only then.
+4. Run `tamberlane ledger upgrade`. Do so soon, since [many fixes](formats-7-and-8.md#what-format-8-changes) begin only then.
 
 A fleet file is refused if it has a YAML alias, which 0.3.0-beta.2 read as its own name, or settings after a line of `---`. Write each value out. For a `data_dir` or a key file, write the name that is in use.
 
@@ -127,7 +127,7 @@ The fleet rolls while it bids, in any order. From anything older, [upgrade to 0.
 2. Where you keep the authority's key, run the new `tamberlane config keygen FLEET`. It writes `signing.fingerprints` beside the fleet file, which old nodes ignore. Copy that to every bidder's and ledger node's machine. Until it is there, `config check` fails, and a new bidder starts only on a data folder that 0.2.0-beta.2 has run on.
 3. Check your programs against [what has changed](#changed), and your exchanges' `network_allowance` against their real round trips.
 4. Switch and restart the nodes as the [runbook](../docs/runbook.md#an-upgrade) describes. Take the new systemd units, and load `deploy/monitoring/alerts.yaml` again.
-5. Check the ledger nodes' clocks, and run `tamberlane ledger upgrade`, which takes their time. Do so soon after the roll, since fences and [the other fixes that need format 7](../docs/formats.md#what-format-7-changes) begin only then. Afterwards you may add the new settings to the fleet file.
+5. Check the ledger nodes' clocks, and run `tamberlane ledger upgrade`, which takes their time. Do so soon after the roll, since fences and [the other fixes that need format 7](formats-7-and-8.md#what-format-7-changes) begin only then. Afterwards you may add the new settings to the fleet file.
 6. Run `tamberlane campaigns export --flagged`, and mend the creatives that it lists.
 7. Replace HAProxy or nginx by [a balancer of connections](../docs/load-balancing.md). If the proxy ended TLS, first give the bidders its certificate as `bid_https`, and keep the old `notice_url` reachable for the horizon.
    Your proxy keeps working meanwhile, with `Tamberlane-Received` and `Tamberlane-Deadline`. If it loads `haproxy.lua` or `no-tickets.cnf` from the old release's folder, copy them out.
