@@ -259,7 +259,7 @@ Read these first. The rest of the design follows from them.
 | [figures-at-0.4.0-beta.1](figures-at-0.4.0-beta.1.md) | The published figures of that release | By [benchmarks](../docs/benchmarks.md) |
 | [figures-at-8187283](figures-at-8187283.md) | The published figures of that commit | By [benchmarks](../docs/benchmarks.md) |
 | [figures-up-to-346d2d1](figures-up-to-346d2d1.md) | The published figures of that commit | By [benchmarks](../docs/benchmarks.md) |
-| [the-manual](the-manual.md) | A manual that can be learnt from, and why it grew | |
+| [the-manual](the-manual.md) | Why the manual grew, and how it was halved | |
 | [unreleased-features](unreleased-features.md) | Features and speed work that were never released | |
 | [withheld-fixes](withheld-fixes.md) | Fixes that were taken out, and brought back | |
 | [figures-before-0.4](figures-before-0.4.md) | Figures that the manual no longer has | |

@@ -679,3 +679,156 @@ The decoder then enters only the objects that it needs, and decodes a page's hos
 **Why matching is fast.** A campaign's rules and templates are one *row* of a large array, so a match reads a few adjacent cache lines. The index files each campaign under the values of its narrowest list, dearest first.
 Each entry has a summary of the campaign's formats, countries, devices and price factors, so most campaigns are passed over without a look at their rows.
 An edit files a new row in a small layer above the others, and layers are merged a second after the last edit. One bidder's rows can take 16 GiB at most.
+
+## Transport
+
+The bid address speaks HTTP/1.1, over TLS if the fleet file has `bid_https`. It takes keep-alive, pipelining, chunked
+bodies, `Expect: 100-continue` and gzip, even if no header names it, and compresses bids of 2 KiB or more for a client that sends
+`Accept-Encoding: gzip`. Smaller ones stay plain, as compressing them costs more than it saves. An HTTP/1.0 request gets its answer and the connection closes. There is no HTTP/2.
+TLS 1.2 and 1.3 are done by BoringSSL, with AES-GCM or ChaCha20 and no CBC suite, and gunzip by libdeflate. Both come inside jars for x86-64 and ARM, and are unpacked into `java.io.tmpdir`, so that folder must be writable and allow execution. If it is not, the bidder exits and says so; name another with `TAMBERLANE_JAVA_OPTS=-Djava.io.tmpdir=FOLDER`.
+TLS handshakes run on threads of their own, one for every two request threads, and must finish within 10 s. In a crowd the newest goes first, since the oldest clients may have given up.
+A client may close its side of a TCP connection and still get its answers, and the same goes for a TLS `close_notify`.
+
+Answers keep the order of their requests. Pipelined notices are committed together, but a bid request behind a notice
+waits for that notice's trip to the ledger. Give notices their own connections.
+
+Errors have no body. The `Tamberlane-Error` header names the cause.
+
+| Status | Cause |
+|---|---|
+| 400 | Malformed HTTP, gzip or OpenRTB |
+| 401 | The key is missing or wrong |
+| 404, 405 | No such path or exchange; the wrong method |
+| 413, 431 | Over a size limit |
+| 415, 501 | A content encoding other than gzip, though `identity`, a charset or a content type in that header is passed over; a transfer encoding other than chunked |
+
+| Limit | Value | Past it |
+|---|---|---|
+| Body, before and after decompression | 1 MiB | 413, as soon as the length is known |
+| Deflate blocks in a gzip body of over 16 KiB | 1,024, where a usual megabyte has under 100 | 413 |
+| Request line and headers | 64 KiB | 431 |
+| Unfinished requests and unread answers, over all connections | 64 MiB, or 4 MiB a thread if that is more | The largest holders get 503 and are closed, first of all those that have shown no key |
+| Connections | 50,000, or three quarters of the limit on open files | The oldest that has shown no key is closed, which may be the new one |
+| TLS handshakes that have had our reply | 4,096, or 512 for every two threads if that is more | Other hellos wait unread. To make room, a client that has not finished 2 s after our reply is closed. That falls to 0.5 s while more stall than finish |
+| TLS handshakes that have sent part of a message, or over 4 KiB | 512, or 64 for every two threads if that is more | The oldest is closed |
+| Notices awaiting an answer on one connection | About 1,024, or more while its thread has under 262,144 in all | The connection is not read until some are answered |
+| Time without a complete request | `bidders.idle_timeout`, 3 minutes | The connection is closed |
+
+A connection has shown a key once the head of one of its requests holds an exchange's key or one of our tokens. Since anyone who sees an ad has a token, those that have sent no whole bid request keep at most three quarters of the connections' places. Further ones give way like those with no key.
+
+A notice's request line says all, so a fault in the rest of its request does not lose it. If the line is a whole `GET` or `POST`, the notice is taken and gets its usual answer, in spite of an oversized head or body, a malformed header or a body that never comes.
+Otherwise it is refused, and counted as `malformed`. After a request whose end is in doubt, such as one with a malformed length, nothing more is answered, but each later line that is a notice's is still taken.
+
+### How a connection ends
+
+A load balancer chooses a bidder only for a new connection. So the bidder sends its clients back to it, with `Connection: close` on an answer.
+
+| When | Which answer is the last |
+|---|---|
+| The connection is 30 to 45 s old, by default (`bidders.max_connection_age`). Without that setting it ages a tenth as fast while [`steer.py` says](../docs/load-balancing.md#weights) that the load is even, unless its round trip is over 10 ms | The next |
+| `steer.py` says that other bidders have room for this one's load, or the region is [drained](../docs/admin-api.md#the-stop-switch) | The next, on up to 15% of the connections each second, or 10% in a drained region |
+| The bidder has just begun to fail `/readyz/bids` or `/readyz/notices` | The next |
+| The connection was opened while the bidder was unready, and it still is | The next after a tenth of that age, so that a fleet that is unready as a whole is not swamped with handshakes |
+| The bidder has stopped accepting, in a drain | The next that has no request waiting behind it |
+
+In all but the last case the bidder leaves the client a second or two to close, and answers any request that comes all the same. Such a client is not asked again, except by a drain. Nor is one that has pipelined, since it would not read the answers that follow a last one.
+
+However a connection ends, the bidder first reads all that has arrived on it and takes every notice, even if it can no longer answer.
+When it ends a connection itself, even an idle one, it reads on for 2 s or until the client closes, so that it takes the wins that were on their way.
+
+## The JVM
+
+`bin/tamberlane` chooses a bidder's JVM options, and those in `TAMBERLANE_JAVA_OPTS` override them.
+
+| Collector | Choose it with | Pauses | Heap |
+|---|---|---|---|
+| G1 | The default | A few milliseconds now and then, since usual requests leave no garbage, and longer ones during a bulk edit | About twice the size of the campaigns |
+| ZGC | `-XX:+UseZGC`, or a `-XX:SoftMaxHeapSize` | Under a millisecond, for up to an eighth more CPU | That size, or else the campaigns and about 128 MiB |
+
+A bidder reads JSON with the JDK's Vector API, so the JVM warns of an incubator module at each start. It reads by tables until the vector code is compiled,
+which takes a few seconds, and for good if the processor lacks the instructions or the options hold `-XX:TieredStopAtLevel`. The answers are the same.
+
+The JDK's ahead-of-time cache shortens a start by about a second. Making it logs an error about the module graph, which the incubator module keeps out of the cache, and
+still succeeds. Make it again whenever Tamberlane or the JDK changes:
+
+```sh
+# Run a bidder under load, and stop it with SIGTERM.
+TAMBERLANE_JAVA_OPTS='-XX:AOTMode=record -XX:AOTConfiguration=bidder.conf' tamberlane bidder --config fleet.yaml --name NAME
+TAMBERLANE_JAVA_OPTS='-XX:AOTMode=create -XX:AOTConfiguration=bidder.conf -XX:AOTCache=bidder.aot' tamberlane bidder
+# From then on:
+TAMBERLANE_JAVA_OPTS='-XX:AOTCache=bidder.aot' tamberlane bidder --config fleet.yaml --name NAME
+```
+
+## Running the store
+
+For up to a few million users, a profiles node in each region is all that you need, and you can leave out `profile_store`. For more, give each region a Valkey or Redis too.
+
+```yaml
+user_key_file: secrets/user-key
+profiles:
+  - {name: us-east-profiles-1, region: us-east, host: profiles-1.us-east.internal}
+regions:
+  - name: us-east
+    notice_url: https://us-east.bid.example
+    profile_store: {address: "valkey.us-east.internal:6379", password_file: secrets/valkey, tls: true}
+```
+
+Run `config keygen`, which makes the key and the role's certificate. Copy the key and `signing.fingerprints` to ledger nodes and bidders, and then the fleet file to all nodes. Then start
+`tamberlane profiles --config FILE --name NAME`. No other node needs a restart.
+**Keep the user key with your backups.** Under another key every count starts from zero, and each list must be uploaded again.
+So `config keygen` pins it in `signing.fingerprints`, and never makes it again. `config check`, ledger nodes and bidders refuse another value.
+If the key is lost or has leaked, delete or replace its file, and run `config keygen --revoke user-key FILE`. The old value is then refused for good, as it would bring back the users who were erased meanwhile.
+The fleet's key is the one that most ledger nodes have. A node with another answers uploads and erasures with 503, and feeds no store.
+
+A region has one profiles node. While it is down, the campaigns that need it do not bid there. While the ledger is whole, it can start again on an empty disk, and is ready once it has copied the [erasures](../docs/privacy.md#erasing-a-user) again. After a restore of the ledger only those disks have the later erasures, so keep them.
+
+Without a `profile_store` the node is the store. It keeps profiles in memory, and rebuilds them at each start. For more than a few million users, name a Valkey or Redis 7, single or clustered, which is then fed from where it stood.
+
+| `profile_store` | Default | Meaning |
+|---|---|---|
+| `address` | required | `host:port`, or a list of some of a cluster's nodes. It may stand alone as the value of `profile_store`. |
+| `password_file`, `user` | none, `default` | Bidders and the profiles node of that region read the file. |
+| `tls`, `ca_file` | `false`, the JDK's authorities | A `ca_file` turns `tls` on. The certificate must name the host. |
+
+A missing profile would look like a user who has seen no ad. So these rules keep the store whole, and let the node notice when it is not. A *seal* is [its proof](../docs/users.md#how-it-works) to bidders that the store is up to date.
+
+- Each region needs a store of its own. Its keys start with `tl`. A node is unready, and leaves the store alone, while another has fed it in the last 10 s.
+- A store belongs to the fleet that has fed it, which is known by the name and address of any of its ledger or profiles nodes, or by the profiles node's data folder. No other fleet feeds or believes it. To hand it over, flush it and restart the new fleet's node.
+- A store that is full takes no wins or lists, so the campaigns that need it stop. They go on once you raise its `maxmemory` or delete an audience, or old wins have run out.
+- Its `maxmemory-policy` must not be one of `allkeys-*`, since an evicted profile would lift a cap. The node refuses to feed such a store, and rebuilds one that has evicted keys.
+- The node counts the store's keys before each seal. If even one profile is gone, it deletes the others too and rebuilds the store, so that no erased win is left under another id.
+- Keep no other keys there, since each could hide one such loss. While there is one, the node is unready and neither feeds nor seals the store. It goes on from where it stood once the key is gone. In a cluster, only the 256 slots that have its own keys matter.
+- Its address may move to another server. The node dials it anew every 5 s, and goes to the server that answers. A bidder that has seen no seal for 4 to 8 s logs that, and dials again.
+- It needs no disk and no replica, but they spare it a rebuild, which reads the win log as far back as the longest cap.
+- It must answer within 3 ms, so keep it beside the bidders.
+
+`cluster up --profile-store HOST:PORT,...` gives a local cluster's regions the stores that you have started.
+
+## When the markup and the fields disagree
+
+A spot that says `"duration": 15` and plays for 30 s would break a publisher's rule. So a request's rules are held both against what a creative declares and against what its markup plainly shows.
+Where the two differ, it bids only where both are allowed, and has a warning.
+
+| The markup shows | The creative then needs |
+|---|---|
+| Another `Duration` | A slot that allows both lengths. Its bids state the longer one |
+| A later version of VAST, or a wrapper | A player that lists its real protocol |
+| Media files | A player that takes one of them whole: its type, delivery and bitrate, and VPAID if it is such a file |
+| A `skipoffset` | A slot that allows skipping. Its bids have attribute 16 |
+| Only overlays, or only linear ads | A player of that `linearity` |
+| Ads with a `sequence` | A slot for their total length, whose `maxseq` allows as many, and a player for each. Of ads without one, any one will do, though the slot must allow each one's length |
+| `CompanionAds` that are `required` | A slot with a `companionad` |
+| A script `mraid.js`, in a banner | A version of MRAID in `api` |
+
+What stands in a comment, an extension or `AdParameters` does not count, except towards the duration and protocol of a VAST that is not well formed. A wrapper's files can't be seen, so its declarations stand for them.
+
+In the same way, a creative whose markup loads anything over `http://` is not secure, whatever its `secure` says. Any such URL in a script counts, however it is escaped, but where a click leads does not.
+Tamberlane can't see what a remote script or VAST wrapper goes on to load, or an address that a script builds from pieces, so set `secure: false` if that is not secure.
+
+## The tests of each promise
+
+1. Checked by `FreezeFaultsTest` and every other fault run, and by `DeadlineGuardTest`, `HttpListenerTest`, `SocketClockTest`, `SenderLagTest` and the scripts `wire_kernel_balancer`, `wire_large_bid_arrives_late` and `wire_no_kernel_timer`.
+2. Checked by every fault run, after each event in the simulator, and by `OverdueWinsTest`.
+3. Checked by every fault run, against each replica's own win log. `DiskFaultsTest` covers empty, old, corrupt and full disks; `RegionFaultsTest` and `CrashFaultsTest` cover notices that are late or never retried. `NoticeRulingsTest` covers each kind of write-off, unreadable prices, corrections, the horizon and a partition that outlasts it. `ConnectionEndTest` and the script `wire_kernel_balancer` cover senders that leave, `wire_crash_under_load` a loss of power, and `SickDiskTest` a bidder's failing disk.
+4. Checked by `CrashFaultsTest`, `FreezeFaultsTest` and `RegionFaultsTest`. They stop a campaign just after each fault, and time its `held` money down to zero. Every fault run ends by pausing its 2,000 other campaigns, which must all come to hold nothing.
+5. Checked by every fault run: each cuts or pauses a busy campaign during each fault, and ends with a bulk pause.

@@ -1,4 +1,4 @@
-# A manual that can be learnt from, and why it grew
+# A manual that can be learnt from: why it grew, and how it was halved
 
 ## The problem
 
@@ -27,7 +27,60 @@ Only the protocol's internal timers and sizes were dropped, since they stand bes
 - The class names in the architecture were checked against the tree. Reading `BidEndpoint` showed that the first draft had two steps in the wrong order: a request is read before it is admitted.
 - The steps for approvals, the monthly report, a backup to a folder and the Prebid profile were run on a local cluster.
 
-## What is left
+## What was left after the first pass
 
 To reach 40,000 words, rare cases must leave the manual or the product. The largest candidates are the lab's pages (12,000 words), the old formats' tables, and the rules for restores, wrong clocks, unfenced writes and approvals.
 The lab's pages and `formats.md` were not rewritten, and the result has not yet had such a trial.
+
+## The second pass
+
+The first pass kept every fact on its page, so it could only add words. This one asked of each fact who would act on it, and where else they would find it.
+
+| A fact that | Went |
+|---|---|
+| A user sets, sees or relies on | Stayed, once, with its reason |
+| `--help`, `openapi.yaml`, `/metrics` or an error already gives | Was dropped |
+| Is a timer or a size that nobody sets | To [mechanisms](mechanisms.md) |
+| Describes a tool that only a checkout has | To a `README.md` beside that tool |
+| Is of an earlier release | To [earlier-releases](earlier-releases.md), [formats-7-and-8](formats-7-and-8.md) and [figures-at-0.4.0-beta.1](figures-at-0.4.0-beta.1.md) |
+
+The README, the changelog and the pages that `docs/` had at e0de861b went from 107,205 words by `wc -w` to 53,575. **That still misses 40,000,** and much of the saving is text that moved and was not cut: 12,500 words of changelog, 5,400 of figures, and about 7,000 of the lab's references.
+The promises and their assumptions were left word for word, but for the lists of tests and one correction. A script listed the names and numbers that each rewritten page had lost, and a few were put back. Examples of refused input, and rare cases of a rule, are now stated only as the rule, and `git show e0de861b:docs/PAGE.md` has them.
+
+What stands in the way is that the rest is mostly settings, limits, steps and promises. Formats, finance, users, the runbook and the changelog were only trimmed, and would give perhaps 3,000 words more. No newcomer has tried the result, and nobody has checked it against the running product.
+
+| Page | Before | After |
+|---|---|---|
+| CHANGELOG | 14,971 | 2,431 |
+| benchmarks | 6,781 | 1,415 |
+| ledger | 6,168 | 3,050 |
+| load-testing | 5,352 | 850 |
+| bidder | 5,140 | 2,094 |
+| formats | 4,863 | 3,413 |
+| admin-api | 4,510 | 2,442 |
+| campaigns | 4,139 | 2,279 |
+| exchanges | 3,968 | 2,514 |
+| protocol | 3,764 | 1,110 |
+| finance | 3,481 | 2,959 |
+| guarantees | 3,309 | 2,843 |
+| simulator | 2,926 | `lab/simulator/README.md` |
+| runbook | 2,875 | 2,476 |
+| users | 2,797 | 2,149 |
+| configuration | 2,528 | 1,531 |
+| architecture | 2,255 | 1,848 |
+| pacing | 2,053 | 1,097 |
+| operations | 1,983 | 1,075 |
+| privacy | 1,765 | 1,236 |
+| audit | 1,583 | 849 |
+| lists | 1,525 | 844 |
+| promise-check | 1,434 | `lab/promise-check/README.md` |
+| load-balancing | 1,354 | 869 |
+| sizing | 1,305 | 826 |
+| billing-windows | 1,260 | 676 |
+| orders | 1,188 | 628 |
+| known-issues | 1,090 | 1,011 |
+| fleet-runs | 845 | `lab/fleet/README.md` |
+| currencies | 621 | 326 |
+| models | 550 | Part of prices |
+| testing | 471 | 729 |
+| protobuf | 369 | Part of exchanges |
