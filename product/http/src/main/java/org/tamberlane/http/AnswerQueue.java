@@ -223,7 +223,7 @@ final class AnswerQueue implements Responder {
     }
 
     @Override
-    public boolean shedIfOverloaded(long longestWaitNanos) {
+    public boolean shedIfOverloaded(long longestWaitNanos, double chance) {
         if (!worker().rations.hasQueue()) {
             return false;
         }
@@ -234,7 +234,7 @@ final class AnswerQueue implements Responder {
         // A pipeline's requests are cheap to refuse, and no dearer for a long queue.
         Verdict verdict = connection.traffic.pipelines()
                 ? (tooOld ? Verdict.REFUSE : Verdict.SERVE)
-                : worker().shedding.judge(nowNanos, tooOld);
+                : worker().shedding.judge(nowNanos, tooOld, chance);
         if (verdict == Verdict.SERVE) {
             return false;
         }

@@ -23,9 +23,9 @@ public interface Responder {
 
     /**
      * Answers 204, now or later, and returns true if the worker has no time for this request. So it does if the request may have
-     * waited longer than this in a queue of others.
+     * waited longer than this in a queue of others. Those with the least {@code chance} of a bid go first.
      */
-    boolean shedIfOverloaded(long longestWaitNanos);
+    boolean shedIfOverloaded(long longestWaitNanos, double chance);
 
     void send(Answer answer);
 

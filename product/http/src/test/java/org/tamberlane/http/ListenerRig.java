@@ -149,7 +149,7 @@ abstract class ListenerRig {
                 }
                 case "/shed" -> {
                     sleep(Duration.ofMillis(SHED_MILLIS));
-                    if (responder.shedIfOverloaded(TimeUnit.MILLISECONDS.toNanos(SHORT_DEADLINE_MILLIS))) {
+                    if (responder.shedIfOverloaded(TimeUnit.MILLISECONDS.toNanos(SHORT_DEADLINE_MILLIS), 1)) {
                         shed.incrementAndGet();
                     } else {
                         served.incrementAndGet();

@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.tamberlane.auction.NoBidReason;
 
-/** One exchange's counters, looked up ahead of its requests. */
+/** One exchange's counters in one thread, looked up ahead of its requests. */
 public final class ExchangeMeters {
+    private static final double LATEST_WEIGHT = 1.0 / 1024;
+
     private final CounterDataPoint answeredWithBids;
     private final CounterDataPoint answeredNoBid;
     private final CounterDataPoint malformed;
@@ -17,6 +19,7 @@ public final class ExchangeMeters {
     private final List<CounterDataPoint> byNoBidReason;
     private final List<CounterDataPoint> byDecline;
     private final LatencyHistogram latency;
+    private double bidShare;
 
     ExchangeMeters(Meters all, String exchange) {
         answeredWithBids = all.requests.labelValues(exchange, "bid");
@@ -49,16 +52,31 @@ public final class ExchangeMeters {
     public void countBids(int count) {
         answeredWithBids.inc();
         bids.inc(count);
+        bidShare += LATEST_WEIGHT * (1 - bidShare);
     }
 
     public void countNoBid(NoBidReason reason) {
         answeredNoBid.inc();
         byNoBidReason.get(reason.ordinal()).inc();
+        countMiss();
     }
 
     public void countNoBid(Decline reason) {
         answeredNoBid.inc();
         byDecline.get(reason.ordinal()).inc();
+        if (reason != Decline.OVERLOAD) {
+            countMiss();
+        }
+    }
+
+    /** The share stops short of the tiniest doubles, which are slow. */
+    private void countMiss() {
+        bidShare = Math.max(Float.MIN_NORMAL, bidShare * (1 - LATEST_WEIGHT));
+    }
+
+    /** Of about the last thousand requests that this thread did not shed. */
+    public double bidShare() {
+        return bidShare;
     }
 
     public void countMalformed() {

@@ -290,6 +290,18 @@ class RouterTest {
         assertThat(post(URL, "", "not JSON", queued).status).isEqualTo(400);
     }
 
+    @Test
+    void theChanceOfABidFollowsTheExchangesAnswersButNotItsShedRequests() throws Exception {
+        double first = post(URL, "", BODY, new Client()).chance;
+        var queued = new Client();
+        queued.backlogNanos = 46 * MILLIS;
+        double afterBid = post(URL, "", BODY, queued).chance;
+        double afterShed = post(URL, "", BODY.replace("\"w\": 1", "\"w\": 2"), new Client()).chance;
+        double afterNoBid = post(URL, "", BODY, new Client()).chance;
+
+        assertThat(afterBid).isGreaterThan(first).isEqualTo(afterShed).isGreaterThan(afterNoBid);
+    }
+
     @ParameterizedTest
     @CsvSource({"46, 204", "0, 400"})
     void hearsTheFeedbackOfAShedOrMalformedRequest(long backlogMillis, int status) throws Exception {
@@ -383,6 +395,7 @@ class RouterTest {
     private final class Client implements Responder {
         long arrivalNanos = System.nanoTime();
         long backlogNanos;
+        double chance;
         boolean sent;
         long roundTripNanos;
         boolean takesBids = true;
@@ -419,7 +432,8 @@ class RouterTest {
         public void allow(long nanos) {}
 
         @Override
-        public boolean shedIfOverloaded(long longestWaitNanos) {
+        public boolean shedIfOverloaded(long longestWaitNanos, double chance) {
+            this.chance = chance;
             if (backlogNanos > longestWaitNanos) {
                 send(Answer.NO_CONTENT);
             }

@@ -276,7 +276,7 @@ class WaitingBidsTest implements StoreReader, Postponed {
         public void allow(long nanos) {}
 
         @Override
-        public boolean shedIfOverloaded(long longestWaitNanos) {
+        public boolean shedIfOverloaded(long longestWaitNanos, double chance) {
             return false;
         }
 

@@ -23,6 +23,12 @@ public final class Shedding {
     /** Spare time is saved, and lets later turns serve past their quota. That works off a pause or a swell. */
     private static final long MOST_SAVED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** A request with a lesser chance of a bid loses its quota sooner, by up to this factor. */
+    private static final double MOST_HASTE = 8;
+
+    /** The best chance is forgotten by so much with each request. */
+    private static final double FORGETTING = 1.0 / 4096;
+
     private static final long MOST_REFUSING_NANOS = TimeUnit.MILLISECONDS.toNanos(564);
 
     /** No refusal takes so long, and a pause must not pass for one. */
@@ -40,13 +46,13 @@ public final class Shedding {
     private final LastSecond refusing;
     private long savedNanos = MOST_SAVED_NANOS;
     private long holdUntilNanos;
+    private double bestChance = Double.MIN_NORMAL;
 
     // Of this turn, which begins where the last ended.
     private long startNanos;
     private int queued;
     private int served;
     private long quotaEndNanos;
-    private long servedUntilNanos;
     private long sheddingNanos;
     private long judgedNanos;
     private boolean lastWasShed;
@@ -63,17 +69,21 @@ public final class Shedding {
         queued = ready;
     }
 
-    /** A request that is {@code tooOld} for a bid is never served. */
-    public Verdict judge(long nowNanos, boolean tooOld) {
+    /**
+     * A request that is {@code tooOld} for a bid is never served.
+     *
+     * @param chance of a bid, by what is known of the request so far
+     */
+    public Verdict judge(long nowNanos, boolean tooOld, double chance) {
         sheddingNanos += lastWasShed ? Math.min(nowNanos - judgedNanos, PAUSE_NANOS) : 0;
         judgedNanos = nowNanos;
-        if (!isPastQuota && served >= quota()) {
+        bestChance = Math.max(Math.max(chance, Double.MIN_NORMAL), bestChance * (1 - FORGETTING));
+        if (!isPastQuota && served >= TURN_REQUESTS - excess()) {
             isPastQuota = true;
-            quotaEndNanos = servedUntilNanos = nowNanos;
+            quotaEndNanos = nowNanos;
         }
-        lastWasShed = tooOld || (isPastQuota && nowNanos - quotaEndNanos >= savedNanos);
+        lastWasShed = tooOld || (isPastQuota ? nowNanos - quotaEndNanos >= savedNanos : yieldsToBetter(chance));
         if (!lastWasShed) {
-            servedUntilNanos = nowNanos;
             served++;
             return Verdict.SERVE;
         }
@@ -92,8 +102,7 @@ public final class Shedding {
     /** If it {@code withholds} no more no-bids, any hold is over. */
     public void endTurn(long nowNanos, boolean withholds) {
         long turnNanos = nowNanos - startNanos;
-        long spareNanos =
-                isPastQuota ? quotaEndNanos - servedUntilNanos : (turnNanos - sheddingNanos) * room() / TURN_REQUESTS;
+        long spareNanos = isPastQuota ? quotaEndNanos - nowNanos : (turnNanos - sheddingNanos) * room() / TURN_REQUESTS;
         savedNanos = Math.clamp(savedNanos + spareNanos, 0, MOST_SAVED_NANOS);
         refusing.add(holds ? (long) (HOLD_COUNTS * turnNanos) : sheddingNanos, nowNanos);
         holds &= withholds && nowNanos - holdUntilNanos < 0;
@@ -103,8 +112,12 @@ public final class Shedding {
     }
 
     /** Withholding shortens the queue by itself. */
-    private int quota() {
-        return TURN_REQUESTS - (holds ? 0 : Math.max(0, queued - TURN_REQUESTS));
+    private int excess() {
+        return holds ? 0 : Math.max(0, queued - TURN_REQUESTS);
+    }
+
+    private boolean yieldsToBetter(double chance) {
+        return savedNanos == 0 && served >= TURN_REQUESTS - excess() * Math.min(MOST_HASTE, bestChance / chance);
     }
 
     private int room() {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,12 +19,14 @@ class SheddingTest {
     private static final long MILLIS = 1_000_000;
 
     private final Shedding shedding = new Shedding(0);
+    private final SplittableRandom random = new SplittableRandom(1);
     private final long serveNanos;
     private final long readNanos;
     private long sendNanos;
     private long mostAgeNanos = 45 * MILLIS;
     private long roundTripNanos;
     private int connections = 9_000;
+    private double[] chances = {0.4};
     private long now;
     private long polled;
     private double due;
@@ -32,6 +36,7 @@ class SheddingTest {
     private final ArrayDeque<Long> answers = new ArrayDeque<>();
 
     // Of the last run.
+    private double bids;
     private int served;
     private int shed;
     private int late;
@@ -60,6 +65,24 @@ class SheddingTest {
     void cheaperRefusalsAnswerMore(double load) {
         sendNanos = serveNanos * 28 / 100 - readNanos;
         anExcessCostsOnlyWhatRefusingItTakes(load);
+    }
+
+    /** Refusing blindly would leave a bid for 0.225 of those served. */
+    @ParameterizedTest
+    @CsvSource({"1.3, 0.3", "1.6, 0.34"})
+    void itRefusesFirstWhereABidIsLeastLikely(double load, double leastBidShare) {
+        chances = new double[] {0.4, 0.05};
+        anExcessCostsOnlyWhatRefusingItTakes(load);
+        assertThat(bids / served).isGreaterThan(leastBidShare);
+    }
+
+    @Test
+    void aRareRequestWithAGoodChanceCostsTheOthersNothing() {
+        chances = IntStream.range(0, 1_000).mapToDouble(i -> i == 0 ? 1 : 0).toArray();
+        anExcessCostsOnlyWhatRefusingItTakes(1.3);
+        run(0.9, 1_000);
+        run(0.9, 1_000);
+        assertThat(shed).isZero();
     }
 
     @ParameterizedTest
@@ -163,8 +186,8 @@ class SheddingTest {
     @Test
     void aPauseAmongRefusalsWithholdsNothing() {
         shedding.startTurn(100);
-        assertThat(shedding.judge(0, true)).isEqualTo(Shedding.Verdict.REFUSE);
-        assertThat(shedding.judge(2_000 * MILLIS, true)).isEqualTo(Shedding.Verdict.REFUSE);
+        assertThat(shedding.judge(0, true, 1)).isEqualTo(Shedding.Verdict.REFUSE);
+        assertThat(shedding.judge(2_000 * MILLIS, true, 1)).isEqualTo(Shedding.Verdict.REFUSE);
     }
 
     @Test
@@ -172,7 +195,7 @@ class SheddingTest {
         for (; now < 2_000 * MILLIS; now += 20 * MILLIS) {
             shedding.startTurn(100);
             for (int i = 0; i < 100; i++) {
-                assertThat(shedding.judge(now + i * MILLIS / 5, false)).isEqualTo(Shedding.Verdict.SERVE);
+                assertThat(shedding.judge(now + i * MILLIS / 5, false, 1)).isEqualTo(Shedding.Verdict.SERVE);
             }
             shedding.endTurn(now + 20 * MILLIS, false);
         }
@@ -181,6 +204,7 @@ class SheddingTest {
     /** Returns the share of the time in which it served. */
     private double run(double load, long millis) {
         longestWaitNanos = served = shed = late = mostWithheld = 0;
+        bids = 0;
         long began = now;
         while (now - began < millis * MILLIS) {
             turn(load);
@@ -199,9 +223,11 @@ class SheddingTest {
         due %= 1;
         shedding.startTurn(ready);
         for (int i = 0; i < ready; i++) {
-            switch (shedding.judge(now, now - polled > mostAgeNanos)) {
+            double chance = chances[random.nextInt(chances.length)];
+            switch (shedding.judge(now, now - polled > mostAgeNanos, chance)) {
                 case SERVE -> {
                     served++;
+                    bids += chance;
                     answerAfter(serveNanos);
                 }
                 case REFUSE -> {
