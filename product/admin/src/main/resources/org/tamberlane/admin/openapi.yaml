@@ -677,6 +677,17 @@ paths:
           description: What was and is written off, and the days that still have such write-offs
           content: {application/json: {schema: {type: object}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/ledger/lead:
+    post:
+      summary: Prefer a region for every shard's leader, or none; safe to repeat
+      description: Answers once the preference is saved, and the leaders move within seconds if that region's nodes keep up. Answers 409 before `ledger upgrade`.
+      x-role: operate
+      parameters:
+        - {name: region, in: query, description: A region with a member of the ledger, schema: {type: string}}
+        - {name: any, in: query, description: "In place of region, ends the preference", schema: {type: boolean, default: false}}
+      responses:
+        "200": {$ref: "#/components/responses/Members"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/ledger/confirm-time:
     post:
       summary: Set the ledger's time by its nodes' clocks; safe to repeat
@@ -838,6 +849,8 @@ components:
               start: {type: string, description: "A random name of this run of the node, which a call to vouch for it sends back"}
               newest_format: {type: integer, description: The newest format that this node knows}
               reachable: {type: array, description: The other ledger nodes that answer this one, items: {type: string}}
+              regions: {type: object, description: The region of each listed ledger node, additionalProperties: {type: string}}
+              leader_region: {type: string, description: "Where `ledger lead` wants the leaders. Absent if anywhere"}
               shards:
                 type: array
                 items:
@@ -853,6 +866,7 @@ components:
                     time: {type: string, format: date-time, description: "The time by which the shard's days turn"}
                     clocks: {type: string, format: date-time, description: "What a majority of the ledger nodes' wall clocks show, if they agree"}
                     members: {type: array, items: {type: string}}
+                    refilling: {type: array, description: "The nodes in reach, this one included, that are catching up or still fetch old wins", items: {type: string}}
     Problem:
       description: 400 invalid, 401 no valid token, 403 too low a role, 404 unknown, 412 stale, 413 too large, 415 wrong type, 503 try again
       content:

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -202,6 +203,15 @@ public final class ReplicatedLog<R> {
 
     public Gate.Stage stage() {
         return guard.stage();
+    }
+
+    /** The replicas in reach, and this one, that don't count as a copy of the shard yet. A peer's word may be 2 s old. */
+    public List<String> refilling() {
+        return Stream.concat(
+                        Stream.of(self).filter(_ -> !guard.isWhole()),
+                        roster.namesWhere(peer -> peer.isReachable() && peer.lacksPartOf(guard)).stream())
+                .sorted()
+                .toList();
     }
 
     /** Whether the stage is the first. This never waits for the disk. */

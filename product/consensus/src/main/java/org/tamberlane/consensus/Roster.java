@@ -54,8 +54,12 @@ final class Roster implements AutoCloseable {
     }
 
     List<String> reachable() {
+        return namesWhere(Prober::isReachable);
+    }
+
+    List<String> namesWhere(Predicate<Prober> test) {
         return knownByName.entrySet().stream()
-                .filter(peer -> peer.getValue().prober.isReachable())
+                .filter(peer -> test.test(peer.getValue().prober))
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -119,6 +119,9 @@ public final class Ledger implements Service {
                 },
                 this::answer);
 
+        Supplier<List<String>> peersInReach = () -> replica.reachablePeers().stream()
+                .filter(peers.connected()::contains)
+                .toList();
         LedgerMetrics metrics = new LedgerMetrics(node.metrics());
         for (ShardBooks state : states) {
             var log = replica.log(state.shard());
@@ -130,7 +133,7 @@ public final class Ledger implements Service {
             shards.add(shard);
             handOvers.add(new LeaderHandOver(node, replica, state.shard(), leader));
             watches.add(new LeaderWatch(node, state.shard(), log, peers));
-            preferredLeaders.add(new PreferredLeader(node, shard));
+            preferredLeaders.add(new PreferredLeader(node, shard, shards.getFirst(), peersInReach));
             clocks.add(new ClockReporter(
                     self.name(),
                     () -> booksSettings(node.fleet()),
@@ -156,7 +159,9 @@ public final class Ledger implements Service {
                         self.name(),
                         users.before(StatusFrame.divert(admin::hear, inbound)));
         node.http().mount("/", admin);
-        var routes = new LedgerRoutes(self.name(), shards, replica::reachablePeers, upgrade::run).routes();
+        var routes = new LedgerRoutes(
+                        self.name(), shards, () -> node.fleet().ledgers(), replica::reachablePeers, upgrade::run)
+                .routes();
         node.http().mount(LedgerRoutes.PATH, admin.serve(routes));
         AdminWarmUp.run(admin, node.fleet().adminTokens());
     }

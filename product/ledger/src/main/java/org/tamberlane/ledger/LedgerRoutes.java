@@ -20,6 +20,7 @@ import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.state.Timeline;
 import org.tamberlane.consensus.LogStatus;
 import org.tamberlane.consensus.gate.Gate;
@@ -27,6 +28,7 @@ import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.ledger.backup.Backup;
 import org.tamberlane.ledger.shard.HostedShard;
 import org.tamberlane.node.config.AdminToken.Role;
+import org.tamberlane.node.config.LedgerConfig;
 
 /**
  * The calls behind the {@code ledger} commands.
@@ -34,7 +36,12 @@ import org.tamberlane.node.config.AdminToken.Role;
  * @param start a random name of this run of the node
  */
 record LedgerRoutes(
-        String self, List<HostedShard> shards, Supplier<List<String>> reachablePeers, Runnable upgrade, String start) {
+        String self,
+        List<HostedShard> shards,
+        Supplier<List<LedgerConfig>> listed,
+        Supplier<List<String>> reachablePeers,
+        Runnable upgrade,
+        String start) {
     static final String PATH = "/v1/ledger/";
 
     private static final Logger LOG = LoggerFactory.getLogger(LedgerRoutes.class);
@@ -43,8 +50,13 @@ record LedgerRoutes(
         void make(Call call, Membership membership) throws IOException;
     }
 
-    LedgerRoutes(String self, List<HostedShard> shards, Supplier<List<String>> reachablePeers, Runnable upgrade) {
-        this(self, shards, reachablePeers, upgrade, UUID.randomUUID().toString());
+    LedgerRoutes(
+            String self,
+            List<HostedShard> shards,
+            Supplier<List<LedgerConfig>> listed,
+            Supplier<List<String>> reachablePeers,
+            Runnable upgrade) {
+        this(self, shards, listed, reachablePeers, upgrade, UUID.randomUUID().toString());
     }
 
     List<Route> routes() {
@@ -60,6 +72,7 @@ record LedgerRoutes(
                         Role.OPERATE,
                         List.of("back"),
                         once((call, _) -> confirmTime(call))),
+                new Route("POST", PATH + "lead", Role.OPERATE, List.of("region", "any"), this::lead),
                 new Route("POST", PATH + "upgrade", Role.OPERATE, List.of(), this::upgrade),
                 new Route(
                         "POST",
@@ -90,6 +103,13 @@ record LedgerRoutes(
                 .put("start", start)
                 .put("newest_format", Format.NEWEST);
         reachablePeers.get().forEach(view.putArray("reachable")::add);
+        ObjectNode regions = view.putObject("regions");
+        listed.get().forEach(node -> regions.put(node.name(), node.region()));
+        String chosen =
+                shards.getFirst().read(books -> books.state().leaderRegion().region());
+        if (!chosen.isEmpty()) {
+            view.put("leader_region", chosen);
+        }
         ArrayNode rows = view.putArray("shards");
         for (HostedShard shard : shards) {
             LogStatus status = shard.log().status();
@@ -101,6 +121,7 @@ record LedgerRoutes(
                     .put("applied_index", status.appliedIndex())
                     .put("state", shard.whyNotReady().orElse("ready"));
             status.members().forEach(row.putArray("members")::add);
+            shard.log().refilling().forEach(row.putArray("refilling")::add);
             shard.read(books -> putTimes(row, books.state().timeline()));
         }
         call.reply().json(200, view);
@@ -229,6 +250,30 @@ record LedgerRoutes(
             Thread.currentThread().interrupt();
             throw new UnavailableException("this node is stopping", e);
         }
+    }
+
+    private void lead(Call call) throws IOException {
+        String region = call.query().text("region").orElse("");
+        if (region.isEmpty() != call.query().flag("any")) {
+            throw Problem.invalid("region", "or any=true is required, and not both");
+        }
+        HostedShard first = shards.getFirst();
+        first.catchUp();
+        List<String> regions = listed.get().stream()
+                .filter(node -> first.log().members().contains(node.name()))
+                .map(LedgerConfig::region)
+                .distinct()
+                .toList();
+        if (!region.isEmpty() && !regions.contains(region)) {
+            throw Problem.invalid("region", "has no member of the ledger; those are in " + String.join(", ", regions));
+        }
+        if (!first.read(books -> books.state().timeline().hasRevision(Format.LEADER_REGION_REVISION))) {
+            throw new Problem(Problem.Status.CONFLICT, "that needs `ledger upgrade` first");
+        }
+        var _ = first.submit(new EpochCommand.PreferLeaders(region, call.write().key(PATH + "lead " + region)));
+        first.catchUp();
+        LOG.info("{} wants the leaders in {}", call.actor(), region.isEmpty() ? "any region" : region);
+        members(call);
     }
 
     private void upgrade(Call call) throws IOException {

@@ -36,7 +36,7 @@ class LedgerRoutesTest {
             }
         });
 
-        assertThat(new LedgerRoutes("a", List.of(), List::of, () -> {}).routes())
+        assertThat(new LedgerRoutes("a", List.of(), List::of, List::of, () -> {}).routes())
                 .map(route -> signature(route.method(), route.path(), String.valueOf(route.role()), route.parameters()))
                 .containsExactlyInAnyOrderElementsOf(documented);
     }
@@ -44,7 +44,7 @@ class LedgerRoutesTest {
     /** One that comes to honour any needs a test like the admin API's {@code WriteConditionsTest}. */
     @Test
     void noneClaimsToHonourAVersionOrAFence() {
-        assertThat(new LedgerRoutes("a", List.of(), List::of, () -> {}).routes())
+        assertThat(new LedgerRoutes("a", List.of(), List::of, List::of, () -> {}).routes())
                 .allMatch(route -> route.conditions().isEmpty());
     }
 }

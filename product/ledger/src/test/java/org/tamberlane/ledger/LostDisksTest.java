@@ -61,6 +61,12 @@ class LostDisksTest {
                                 .asInt())
                         .isEqualTo(3_200);
             }
+            await().atMost(TestFleet.PATIENCE)
+                    .untilAsserted(() -> assertThat(fleet.through("a", "members")
+                                    .lines()
+                                    .filter(line -> line.endsWith("refilling or catching up"))
+                                    .map(line -> line.strip().substring(0, 1)))
+                            .containsExactly("d", "e"));
             // Only two of the four that would stay have the wins, even if the leader is one of the others.
             await().atMost(TestFleet.PATIENCE).ignoreExceptions().untilAsserted(() -> {
                 if (fleet.shard("e", SHARD).log().leadingTerm().isEmpty()) {

@@ -57,29 +57,35 @@ final class TestFleet implements AutoCloseable {
         Credentials.createMissing(config());
     }
 
-    /** Writes the fleet file with these ledger nodes. */
+    /** Writes the fleet file with these ledger nodes. Those named so are in the region "far". */
     void describe(String... names) throws IOException {
         String ledgers = Stream.of(names)
-                .map(name -> "{name: %s, region: r, host: 127.0.0.1, %s}"
+                .map(name -> "{name: %s, region: %s, host: 127.0.0.1, %s}"
                         .formatted(
                                 name,
+                                name.startsWith("far-") ? "far" : "r",
                                 portsByName.computeIfAbsent(
                                         name,
                                         _ -> "http_port: %d, link_port: %d, raft_port: %d"
                                                 .formatted(PORTS.take(), PORTS.take(), PORTS.take()))))
                 .collect(Collectors.joining(", "));
+        boolean hasFar = ledgers.contains("region: far");
         Files.writeString(file, """
                 version: 1
                 shards: %d
                 data_dir: data
                 tls: {ca_file: ca.pem, cert_file: node.pem, key_file: node.key}
-                regions: [{name: r, notice_url: "http://127.0.0.1"}]
+                regions: [{name: r, notice_url: "http://127.0.0.1"}%s]
                 ledgers: [%s]
-                brokers: [{name: broker, region: r, host: 127.0.0.1}]
+                brokers: [{name: broker, region: r, host: 127.0.0.1}%s]
                 exchanges: [{name: default, key_files: [exchange.key]}]
                 signing: {sign_with: 1, keys: [{id: 1, file: signing.key}]}
                 admin_tokens: [{name: operator, role: operate, file: admin.token}]
-                """.formatted(SHARDS, ledgers));
+                """.formatted(
+                        SHARDS,
+                        hasFar ? ", {name: far, notice_url: \"http://127.0.0.1\"}" : "",
+                        ledgers,
+                        hasFar ? ", {name: far-broker, region: far, host: 127.0.0.2}" : ""));
     }
 
     FleetConfig config() {

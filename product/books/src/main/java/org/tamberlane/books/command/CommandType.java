@@ -44,7 +44,8 @@ public enum CommandType {
     ERASE,
     ERASURES_COPIED,
     CONCLUDE_ROUND,
-    GUARD_MODEL;
+    GUARD_MODEL,
+    PREFER_LEADERS;
 
     Command read(WireReader in, int format) {
         return switch (this) {
@@ -72,6 +73,7 @@ public enum CommandType {
             case STATE_BUDGETS -> EpochCommand.StateBudgets.read(in);
             case CHARGE_WRITE_OFFS -> EpochCommand.ChargeWriteOffs.read(in);
             case UPGRADE -> EpochCommand.Upgrade.read(in);
+            case PREFER_LEADERS -> new EpochCommand.PreferLeaders(in.text(), in.number());
             case KEEP -> NoticeCommand.Keep.read(in);
             case SET_STANDING -> PacerCommand.SetStanding.read(in);
             case SET_PRICE -> PacerCommand.SetPrice.read(in);

@@ -7,7 +7,7 @@ import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
-/** Starts a new epoch or a new format, or settles what a restore left unpaid. */
+/** Starts a new epoch or a new format, settles what a restore left unpaid, or says where leaders belong. */
 public sealed interface EpochCommand extends Command {
     /**
      * Starts a new epoch on books that were read from a backup: ends every lease, stops bidding, and moves lease ids,
@@ -168,6 +168,19 @@ public sealed interface EpochCommand extends Command {
 
         static Upgrade read(WireReader in) {
             return new Upgrade(in.header("the upgrade's"), in.more() ? in.amount() : 0);
+        }
+    }
+
+    /** @param region empty for no preference */
+    record PreferLeaders(String region, long key) implements EpochCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.PREFER_LEADERS;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.text(region).number(key);
         }
     }
 }

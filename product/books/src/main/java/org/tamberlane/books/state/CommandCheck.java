@@ -47,6 +47,9 @@ public final class CommandCheck {
         }
         return switch (command) {
             case TimeCommand.WallTime time -> whyNoTime(time.wallMillis());
+            case EpochCommand.PreferLeaders _
+            when !state.timeline().hasRevision(Format.LEADER_REGION_REVISION) ->
+                Optional.of("that needs `ledger upgrade` first");
             case EpochCommand.Restore restore -> whyNoTime(restore.wallMillis());
             case EditCommand.Edit edit when !edit.rows().fits(edit.writes().size()) -> Optional.of(WRONG_ROWS);
             case EditCommand.Reaffirm same

@@ -34,6 +34,7 @@ final class EpochHandler {
     private final TimeHandler time;
     private final UserBook users;
     private final UserEdits userEdits;
+    private final LeaderRegion leaderRegion;
 
     EpochHandler(ShardState state) {
         timeline = state.timeline;
@@ -48,6 +49,7 @@ final class EpochHandler {
         time = state.time;
         users = state.users;
         userEdits = state.userEdits;
+        leaderRegion = state.leaderRegion;
     }
 
     Result apply(EpochCommand command, WinSink winLog) {
@@ -64,6 +66,7 @@ final class EpochHandler {
                 yield Result.DONE;
             }
             case EpochCommand.ChargeWriteOffs wins -> outcomes.restoreWriteOffs.apply(wins, winLog);
+            case EpochCommand.PreferLeaders choice -> leaderRegion.apply(choice);
             case EpochCommand.Upgrade upgrade -> {
                 raiseFormat(upgrade.format());
                 if (epochs.upgradeMark == 0 && timeline.format() >= Format.RANDOM_EPOCHS) {

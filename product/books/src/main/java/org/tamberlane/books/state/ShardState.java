@@ -65,6 +65,7 @@ public final class ShardState {
     final Epochs epochs = timeline.epochs;
     final EditOrder editOrder = new EditOrder(timeline);
     final RecentFiles recentFiles = new RecentFiles(timeline);
+    final LeaderRegion leaderRegion = new LeaderRegion(recentEdits);
     final Marks campaignMarks = new Marks(editOrder);
     final Marks groupMarks = new Marks(editOrder);
     final UserBook users = new UserBook();
@@ -244,6 +245,10 @@ public final class ShardState {
 
     public Usage usage() {
         return campaigns.usage();
+    }
+
+    public LeaderRegion.Choice leaderRegion() {
+        return leaderRegion.choice();
     }
 
     public Stops stops() {

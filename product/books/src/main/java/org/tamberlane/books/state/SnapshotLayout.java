@@ -26,7 +26,8 @@ public final class SnapshotLayout {
             new TreeMap<>(Map.<Integer, Function<ShardState, SnapshotPart>>ofEntries(
                     Map.entry(1, state -> state.recentFiles),
                     Map.entry(2, state -> state.outcomes.events),
-                    Map.entry(3, state -> state.campaigns.unpaid)));
+                    Map.entry(3, state -> state.campaigns.unpaid),
+                    Map.entry(4, state -> state.leaderRegion)));
 
     private SnapshotLayout() {}
 

@@ -38,6 +38,7 @@ public final class Prober implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Prober.class);
     private static final Duration WHILE_POLLING = Duration.ofMillis(150);
     private static final Duration WHILE_UNREACHABLE = Duration.ofMillis(500);
+    private static final Duration WHILE_LACKING = Duration.ofSeconds(2);
     private static final Duration AT_REST = Duration.ofSeconds(10);
 
     /** Several round trips to the furthest replica. */
@@ -55,6 +56,7 @@ public final class Prober implements AutoCloseable {
     private final Semaphore doubts = new Semaphore(0);
     private final Map<ShardGuard, CompletableFuture<Boolean>> inquiries = new ConcurrentHashMap<>();
     private final Map<ShardGuard, Replacement> news = new ConcurrentHashMap<>();
+    private final Set<ShardGuard> lacking = ConcurrentHashMap.newKeySet();
     private final Thread thread;
     private final Set<Class<?>> loggedCauses = new HashSet<>();
     private int timeouts;
@@ -76,6 +78,11 @@ public final class Prober implements AutoCloseable {
 
     public boolean isReachable() {
         return reachable;
+    }
+
+    /** Whether its last answer said that it is no copy of all of a shard, as while it refills. */
+    public boolean lacksPartOf(ShardGuard shard) {
+        return lacking.contains(shard);
     }
 
     /** Whether it has left a question unanswered. It is asked often while any shard is without a leader. */
@@ -155,7 +162,10 @@ public final class Prober implements AutoCloseable {
             return WHILE_POLLING;
         }
         boolean open = guards.stream().allMatch(guard -> guard.stage() == Gate.Stage.OPEN);
-        return open && reachable && !lacksALeader() ? AT_REST : WHILE_UNREACHABLE;
+        if (!open || !reachable || lacksALeader()) {
+            return WHILE_UNREACHABLE;
+        }
+        return lacking.isEmpty() ? AT_REST : WHILE_LACKING;
     }
 
     private void probeShards() throws InterruptedException {
@@ -229,6 +239,11 @@ public final class Prober implements AutoCloseable {
                 connections.call().requestVote(begun == null ? probe : Messages.withReplacement(probe, begun));
         if (begun != null) {
             news.remove(guard, begun);
+        }
+        if (Messages.isFromWholeReplica(answer)) {
+            lacking.remove(guard);
+        } else {
+            lacking.add(guard);
         }
         if (inquiry != null) {
             inquiries.remove(guard);

@@ -363,6 +363,9 @@ public final class Format {
 
     // Revision 2: leaders
 
+    /** The first shard keeps the region in which an operator wants the leaders. */
+    public static final int LEADER_REGION_REVISION = 2;
+
     // Revision 2: pacing and leases
 
     /** The newest that this build knows. */

@@ -20,6 +20,7 @@ import picocli.CommandLine.Option;
         subcommands = {
             InitCommand.class,
             MembersCommand.class,
+            LeadCommand.class,
             AddCommand.class,
             RemoveCommand.class,
             ReplaceCommand.class,

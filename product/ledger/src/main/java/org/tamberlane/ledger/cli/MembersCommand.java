@@ -13,6 +13,10 @@ public final class MembersCommand extends AdminCommand {
         JsonNode view = client.getRows("/v1/ledger/members").getFirst();
         PrintWriter out = out();
         out.println("As " + view.path("node").asText() + " sees it:");
+        if (view.has("leader_region")) {
+            out.println(
+                    "Leaders are preferred in " + view.path("leader_region").asText() + ", until `ledger lead --any`.");
+        }
         for (JsonNode shard : view.path("shards")) {
             out.printf(
                     "shard %s, term %s: %s%n  format %s; this node knows up to %s%n",
@@ -28,6 +32,9 @@ public final class MembersCommand extends AdminCommand {
                 boolean answers = member.equals(view.path("node"))
                         || view.path("reachable").valueStream().anyMatch(member::equals);
                 String role = member.equals(shard.path("leader")) ? "leader" : "follower";
+                if (shard.path("refilling").valueStream().anyMatch(member::equals)) {
+                    role += ", refilling or catching up";
+                }
                 out.printf("  %-24s %s%n", member.asText(), answers ? role : "unreachable");
             }
         }
