@@ -57,3 +57,11 @@ What is left to try: the mutants without the optimising compiler; the console's 
 Making a job of each method that starts a cluster was not built, since the longest job takes 11 minutes and does not bound the run.
 
 A skip in CI must now give a reason from a list, where whole classes used to be excused. `OverloadFaultsTest` fails at its 60 s again, and it and the two jobs of the promise check that an open bug can fail are reported as expected failures, each under its reason.
+
+## The scripts
+
+There were 468 Python files in one folder, and no list named 141 of them. A sort by words called 150 "no fault, and a Java test". For 105 of those the journal names the test's method, and we read each beside its script.
+**Only 58 were checked by that test,** and are deleted: approvals, keyed repeats, prices, pods, the fleet file's aliases and most of pacing. The sort was wrong about the rest in two ways. Ten or so do inject a fault, such as a slow disk or a cut link, under a word that it did not know. And an entry that covers several bugs names tests of the others. The 45 whose entries name no method were not read, and stay.
+
+The rest are now in folders by subject, under their old names, so that the journal's entries still find them. The folder decides what `run` runs, and a script's options and expected symptom are in its own header, which ends the list that everyone edited. Shared code is in `lib`, and the recorders are beside the promise check.
+**The rigs are not merged.** One drives `cluster up`, and the other starts nodes by hand from a fleet file, as an operator does. Over 300 scripts depend on their details and take about 20 processor-hours to run, so a merge could not be checked cheaply.
