@@ -3,10 +3,12 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import threading
 import time
+from collections.abc import Container
 from pathlib import Path
 
 import servers
@@ -14,7 +16,7 @@ from load import SECONDS_PER_CUT
 from network import Network
 from plan import Plan
 
-# For the generators to start.
+# For generators to start, or nodes to start again.
 START_SECONDS = 20
 
 
@@ -48,10 +50,10 @@ def rehearse(source: Path, folder: Path, share: float, launcher: Path) -> None:
     for host in network.holders:
         shutil.copytree(plan.folder, folder / "runs" / host)
 
-    def everywhere(step: str, *options: str) -> None:
+    def everywhere(step: str, *options: str, among: Container[str] = network.holders) -> None:
         print(f"{time.strftime('%X')} {step}", flush=True)
         running = []
-        for host in network.holders:
+        for host in filter(among.__contains__, network.holders):
             run, data, out = (str(folder / kind / host) for kind in ("runs", "data", "outs"))
             line = [sys.argv[0], step, run, "--data", data, "--out", out, "--tamberlane", str(launcher), *options]
             running.append(subprocess.Popen([*network.on(host), sys.executable, *line]))
@@ -66,6 +68,15 @@ def rehearse(source: Path, folder: Path, share: float, launcher: Path) -> None:
         for moment, region in (began, outage.region), (ended, ""):
             threading.Timer(moment - time.time(), setattr, (network, "lost_region", region)).start()
         faults = [f"--fault=partition:{outage.region}@{began}..{ended}"]
+    if loss := plan.power_loss:  # Only a kill here, which keeps what was not synced.
+        began, ended = start + loss.second, start + loss.second + loss.seconds
+        lost = [node for node in plan.nodes() if node.host in loss.machines]
+        for node in lost:
+            pid = int((folder / "data" / node.host / f"{node.name}.pid").read_text())
+            threading.Timer(began - time.time(), os.kill, (pid, signal.SIGKILL)).start()
+        threading.Timer(ended - time.time(), everywhere, ["restart"], {"among": loss.machines}).start()
+        names = ",".join(node.name for node in lost)
+        faults.append(f"--fault=kill:{names}@{began}..{ended + START_SECONDS}")
     everywhere("play", "--start", str(start))
     everywhere("audit", *faults)
     everywhere("down")

@@ -76,11 +76,9 @@ def up(machine: Machine) -> None:
     # A ledger node's folder is named in the fleet file, relative to it.
     (plan.folder / "data").symlink_to(machine.data)
     for node in machine.nodes("ledger") + machine.nodes("broker"):
-        options = ["--config", str(plan.fleet_file), "--name", node.name]
         if node.role == "ledger":
-            machine.run_tamberlane("init", "ledger", "init", *options)
-            options.append("--admin-plain-http")
-        machine.start_tamberlane(node.name, node.role, *options)
+            machine.run_tamberlane("init", "ledger", "init", "--config", str(plan.fleet_file), "--name", node.name)
+        start(machine, node)
     if machine.host == plan.auditor:
         load_campaigns(machine)
         (machine.served / "loaded").touch()
@@ -90,14 +88,32 @@ def up(machine: Machine) -> None:
         start_bidders(machine)
 
 
+def restart(machine: Machine) -> None:
+    """Starts this machine's nodes on the data that they left, and returns once they are ready."""
+    started = time.monotonic()
+    for node in machine.nodes():
+        start(machine, node)
+    for node in machine.nodes():
+        get_when_ready(f"http://127.0.0.1:{node.status_port}/readyz")
+        print(f"{node.name} was ready after {time.monotonic() - started:.1f} s.")
+
+
+def start(machine: Machine, node: Node) -> None:
+    options = ["--config", str(machine.plan.fleet_file), "--name", node.name]
+    if node.role == "ledger":
+        options.append("--admin-plain-http")
+    if node.role == "bidder":
+        options += ["--bid-port", str(node.port), "--http-port", str(node.status_port)]
+    machine.start_tamberlane(node.name, node.role, *options)
+
+
 def start_bidders(machine: Machine) -> None:
     """All machines start theirs together, once the campaigns are loaded."""
     plan = machine.plan
     get_when_ready(f"http://{plan.auditor}:{FILES_PORT}/loaded")
     started, before = time.monotonic(), machine_times()
     for node in machine.nodes("bidder"):
-        ports = ["--bid-port", str(node.port), "--http-port", str(node.status_port)]
-        machine.start_tamberlane(node.name, "bidder", "--config", str(plan.fleet_file), "--name", node.name, *ports)
+        start(machine, node)
 
     def seconds_until_ready(node: Node) -> float:
         get_when_ready(f"http://127.0.0.1:{node.status_port}/readyz")
