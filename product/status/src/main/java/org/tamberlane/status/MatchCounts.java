@@ -32,7 +32,7 @@ public final class MatchCounts {
 
     /** A campaign that this fleet cannot have is ignored. */
     public void add(int shard, int campaign, End end, long impressions) {
-        if (shard >= shards || campaign / PAGE_CAMPAIGNS >= PAGES_A_SHARD) {
+        if (impressions == 0 || shard >= shards || campaign / PAGE_CAMPAIGNS >= PAGES_A_SHARD) {
             return;
         }
         int index = shard * PAGES_A_SHARD + campaign / PAGE_CAMPAIGNS;

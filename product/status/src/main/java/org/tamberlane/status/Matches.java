@@ -1,6 +1,5 @@
 package org.tamberlane.status;
 
-import java.util.stream.LongStream;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -17,9 +16,7 @@ public record Matches(
     }
 
     long largest() {
-        return LongStream.of(bid, outbid, unfunded, capped, unknownUser, noProfile)
-                .max()
-                .orElseThrow();
+        return Math.max(Math.max(bid, Math.max(outbid, unfunded)), Math.max(capped, Math.max(unknownUser, noProfile)));
     }
 
     void write(WireWriter out) {

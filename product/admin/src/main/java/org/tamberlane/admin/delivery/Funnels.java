@@ -5,9 +5,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.state.CampaignBook;
+import org.tamberlane.books.state.Preloader;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.status.MatchCounts;
@@ -67,6 +69,7 @@ public final class Funnels {
     /** Each shard's rows, by campaign number. They change in place, which leaves the collector nothing to copy. */
     private final long[][] rowsByShard;
 
+    private final Preloader preloader = new Preloader();
     private final int[] campaignsBySecond = new int[20];
     private final AtomicLong seconds = new AtomicLong();
     private volatile int growingSeconds;
@@ -97,7 +100,12 @@ public final class Funnels {
         growingSeconds = SLACK_SECONDS + 2 * Math.max(1, Reporter.secondsBetweenReports(busiest));
         heard.stream()
                 .collect(Collectors.groupingBy(Matches::shard))
-                .forEach((shard, all) -> Shards.readEach(shards.all().get(shard), all.iterator(), this::add));
+                .forEach((shard, all) -> Shards.readEach(
+                        shards.all().get(shard),
+                        all.stream()
+                                .gather(Gatherers.windowFixed(Preloader.MOST))
+                                .iterator(),
+                        this::add));
     }
 
     synchronized Funnel of(String id, int number, int epochDay) {
@@ -143,7 +151,18 @@ public final class Funnels {
         return gapMillis >= millis;
     }
 
-    private synchronized void add(Books books, Matches matches) {
+    /** They are all of one shard. */
+    private synchronized void add(Books books, List<Matches> some) {
+        int[] campaigns = new int[some.size()];
+        Arrays.setAll(campaigns, i -> some.get(i).campaign());
+        preloader.load(books.state(), campaigns, campaigns.length);
+        long minute = clock.millis() / MINUTE_MILLIS;
+        for (Matches matches : some) {
+            add(books, matches, minute);
+        }
+    }
+
+    private void add(Books books, Matches matches, long minute) {
         CampaignBook book = books.state().campaign(matches.campaign());
         if (book == null) {
             return;
@@ -154,7 +173,7 @@ public final class Funnels {
             rows = Arrays.copyOf(rows, ROW * (matches.campaign() * 5 / 4 + 1));
             rowsByShard[matches.shard()] = rows;
         }
-        advance(rows, row, book.today().epochDay(), clock.millis() / MINUTE_MILLIS);
+        advance(rows, row, book.today().epochDay(), minute);
         if (rows[row + SETTINGS_KEY] != settingsKey(book)) {
             // Counts of the old settings can still be on their way only if it has been matching until now.
             long matchedAt = Arrays.stream(rows, row + GREW_AT, row + GREW_AT + STAGES)

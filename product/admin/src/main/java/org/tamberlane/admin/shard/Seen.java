@@ -2,7 +2,6 @@ package org.tamberlane.admin.shard;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.EditPosition;
 
@@ -50,8 +49,8 @@ public final class Seen {
 
     /** Null while a replica of this node is still empty, or replays a format that has no fences. */
     public synchronized @Nullable Position position() {
-        List<EditPosition> all = Arrays.stream(byShard).filter(Objects::nonNull).toList();
-        return all.size() == byShard.length ? new Position(all) : null;
+        List<EditPosition> all = Arrays.asList(byShard);
+        return all.contains(null) ? null : new Position(List.copyOf(all));
     }
 
     public int shardCount() {

@@ -13,6 +13,7 @@ import org.tamberlane.books.command.PacerCommand;
 import org.tamberlane.books.state.BrokerLease;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.LedgerAccount;
+import org.tamberlane.books.state.Preloader;
 import org.tamberlane.books.state.ShardState;
 import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.LargeWant;
@@ -68,23 +69,31 @@ public final class DemandPacer implements Pacer {
         long watchedUntilMillis;
         long lastShortageMillis;
         long restsUntilMillis;
+
+        /** Whether nothing has happened that a turn could find. */
+        boolean rests(CampaignBook book, long now) {
+            return book.changeCount() == changeCount
+                    && (need == Need.MONEY || (need == Need.ON_CHANGE && now < restsUntilMillis));
+        }
     }
 
     /**
      * A campaign's urgent wants, or its others.
      *
+     * @param wanting all its accounts that have a want of either kind
      * @param allowedLong the part of those in long billing windows that may be met
      */
-    private record Wants(boolean urgent, long prompt, long longer, long allowedLong) {
-        static Wants of(CampaignBook book, boolean urgent, LongSupplier longRoomNanoUsd) {
+    private record Wants(List<LedgerAccount> wanting, boolean urgent, long prompt, long longer, long allowedLong) {
+        static Wants of(CampaignBook book, List<LedgerAccount> wanting, boolean urgent, LongSupplier longRoomNanoUsd) {
             long prompt = 0;
             long longer = 0;
-            for (LedgerAccount account : book.accounts()) {
+            for (LedgerAccount account : wanting) {
                 prompt += unmetNanoUsd(account, urgent, false);
                 longer += unmetNanoUsd(account, urgent, true);
             }
             long room = longer == 0 ? 0 : longRoomNanoUsd.getAsLong();
             return new Wants(
+                    wanting,
                     urgent,
                     prompt,
                     longer,
@@ -113,6 +122,8 @@ public final class DemandPacer implements Pacer {
     private final Long2ObjectOpenHashMap<Long2ObjectLinkedOpenHashMap<Allotment>> sharesByLease =
             new Long2ObjectOpenHashMap<>();
     private final SplittableRandom random = new SplittableRandom(0);
+    private final Preloader preloader = new Preloader();
+    private final int[] preloaded = new int[Preloader.MOST];
     private long reviewedMillis;
     private int turn;
 
@@ -136,7 +147,17 @@ public final class DemandPacer implements Pacer {
         fleet.hear(lease, renewal);
         var shares = sharesByLease.remove(lease.id());
         List<Allotment> allotments = shares == null ? new ArrayList<>() : new ArrayList<>(shares.values());
-        for (Report report : renewal.reports()) {
+        List<Report> reports = renewal.reports();
+        for (int from = 0; from < reports.size(); from += Preloader.MOST) {
+            List<Report> some = reports.subList(from, Math.min(from + Preloader.MOST, reports.size()));
+            preloader.loadReported(state, lease, some);
+            meet(state, lease, some, allotments);
+        }
+        return allotments;
+    }
+
+    private void meet(ShardState state, BrokerLease lease, List<Report> reports, List<Allotment> allotments) {
+        for (Report report : reports) {
             CampaignBook book = state.campaign(report.campaign());
             LedgerAccount account = lease.account(report.campaign(), report.generation());
             if (book != null && report.usedNanoUsd() != (account == null ? 0 : account.usedNanoUsd())) {
@@ -168,7 +189,6 @@ public final class DemandPacer implements Pacer {
                         roomNanoUsd));
             }
         }
-        return allotments;
     }
 
     @Override
@@ -230,9 +250,11 @@ public final class DemandPacer implements Pacer {
     private void sweep(List<CampaignBook> books, long millis, long now) {
         for (long left = Math.ceilDiv(millis * books.size(), SWEEP_MILLIS); left > 0; left--) {
             swept = (swept + 1) % books.size();
-            CampaignBook book = books.get(swept);
-            if (!watched.contains(swept) && (book.isWanted() || book.listing().scarce())) {
-                watch(book, now);
+            if (!watched.contains(swept)) {
+                CampaignBook book = books.get(swept);
+                if (book.isWanted() || book.listing().scarce()) {
+                    watch(book, now);
+                }
             }
         }
     }
@@ -256,27 +278,55 @@ public final class DemandPacer implements Pacer {
         List<CampaignBook> books = state.campaigns();
         turnsDue += millis * books.size();
         int divisions = 0;
+        int preloadedEnd = 0;
         while (turnsDue >= DIVIDE_MILLIS && divisions < MOST_DIVISIONS_PER_REVIEW) {
             int end = (int) Math.min(books.size(), turn + turnsDue / DIVIDE_MILLIS);
             int next = watched.next(turn);
             boolean isDue = next != RowSet.NONE && next < end;
-            if (isDue && takeTurn(books.get(next), notes.get(next), state, marks)) {
+            if (isDue && next >= preloadedEnd) {
+                preloadedEnd = preloadTurns(state, next, end);
+            }
+            if (isDue && takeTurn(next, state, marks)) {
                 divisions++;
             }
             end = isDue ? next + 1 : end;
             turnsDue -= (end - turn) * DIVIDE_MILLIS;
             turn = end % books.size();
+            preloadedEnd = turn == 0 ? 0 : preloadedEnd;
         }
         turnsDue %= DIVIDE_MILLIS;
     }
 
-    /** Says whether the campaign needed a division. */
-    private boolean takeTurn(CampaignBook book, Note note, ShardState state, List<Command> marks) {
+    /** Reads ahead for the next turns in a range of numbers, and returns how far. */
+    private int preloadTurns(ShardState state, int from, int end) {
         long now = state.timeline().ledgerMillis();
-        boolean unchanged = book.changeCount() == note.changeCount;
-        if (now < note.notBeforeMillis
-                || (unchanged && note.need == Need.MONEY)
-                || (unchanged && note.need == Need.ON_CHANGE && now < note.restsUntilMillis)) {
+        int count = 0;
+        int next = from;
+        for (; next != RowSet.NONE && next < end && count < preloaded.length; next = watched.next(next + 1)) {
+            preloaded[count] = next;
+            count += now < notes.get(next).notBeforeMillis ? 0 : 1;
+        }
+        preloader.loadChangeCounts(state, preloaded, count);
+        List<CampaignBook> books = state.campaigns();
+        int awake = 0;
+        for (int i = 0; i < count; i++) {
+            int number = preloaded[i];
+            preloaded[awake] = number;
+            awake += notes.get(number).rests(books.get(number), now) ? 0 : 1;
+        }
+        preloader.loadWithAccounts(state, preloaded, awake);
+        return next == RowSet.NONE ? end : Math.min(next, end);
+    }
+
+    /** Says whether the campaign needed a division. */
+    private boolean takeTurn(int number, ShardState state, List<Command> marks) {
+        long now = state.timeline().ledgerMillis();
+        Note note = notes.get(number);
+        if (now < note.notBeforeMillis) {
+            return false;
+        }
+        CampaignBook book = state.campaigns().get(number);
+        if (note.rests(book, now)) {
             return false;
         }
         if (!book.listing().open() || !(book.isWanted() || book.listing().scarce())) {
@@ -308,8 +358,9 @@ public final class DemandPacer implements Pacer {
             return Need.LATER;
         }
         LongSupplier longRoom = () -> longHolds.roomNanoUsd(book, state.timeline());
-        Wants urgentWants = Wants.of(book, true, longRoom);
-        Wants otherWants = Wants.of(book, false, () -> longRoom.getAsLong() - urgentWants.allowedLong);
+        List<LedgerAccount> wanting = book.wantingAccounts();
+        Wants urgentWants = Wants.of(book, wanting, true, longRoom);
+        Wants otherWants = Wants.of(book, wanting, false, () -> longRoom.getAsLong() - urgentWants.allowedLong);
         long urgent = urgentWants.nanoUsd();
         long standing = otherWants.nanoUsd();
         long needed = urgent > 0 && room >= bid ? bid : large <= largeRoom ? large : 0;
@@ -366,21 +417,16 @@ public final class DemandPacer implements Pacer {
                     forLong,
                     bid * (long) ((double) bids * (double) forLong / (double) wants.nanoUsd() + random.nextDouble()));
         }
-        share(book, wants.urgent, false, wants.prompt, amountNanoUsd - forLong, roomNanoUsd);
-        share(book, wants.urgent, true, wants.longer, forLong, roomNanoUsd);
+        share(book, wants, false, amountNanoUsd - forLong, roomNanoUsd);
+        share(book, wants, true, forLong, roomNanoUsd);
     }
 
     /**
      * Divides an amount among one kind of want, in proportion and in lumps of whole bids. The
      * rounding starts at a random point, so that single lumps too go to each broker in proportion.
      */
-    private void share(
-            CampaignBook book,
-            boolean urgent,
-            boolean isLong,
-            long wantedNanoUsd,
-            long amountNanoUsd,
-            long roomNanoUsd) {
+    private void share(CampaignBook book, Wants wants, boolean isLong, long amountNanoUsd, long roomNanoUsd) {
+        long wantedNanoUsd = isLong ? wants.longer : wants.prompt;
         long bid = Math.max(1, book.terms().bidNanoUsd());
         if (wantedNanoUsd == 0 || amountNanoUsd < Math.min(bid, wantedNanoUsd)) {
             return;
@@ -388,8 +434,8 @@ public final class DemandPacer implements Pacer {
         long lump = Math.clamp(amountNanoUsd / bid, 1, LUMP_BIDS) * bid;
         long lumps = amountNanoUsd / lump;
         double position = random.nextDouble();
-        for (LedgerAccount account : book.accounts()) {
-            long more = unmetNanoUsd(account, urgent, isLong);
+        for (LedgerAccount account : wants.wanting) {
+            long more = unmetNanoUsd(account, wants.urgent, isLong);
             if (amountNanoUsd < wantedNanoUsd) {
                 double next = position + (double) lumps * (double) more / (double) wantedNanoUsd;
                 more = Math.min(more, ((long) next - (long) position) * lump);
@@ -434,12 +480,11 @@ public final class DemandPacer implements Pacer {
 
     /** Capped at the budget, and so that the sum over a campaign's accounts can't overflow. */
     private static long unmetNanoUsd(LedgerAccount account, boolean urgent, boolean isLong) {
-        if (!account.isCurrent() || account.isUrgent() != urgent || Windows.isLong(account.generation()) != isLong) {
+        if (account.isUrgent() != urgent || Windows.isLong(account.generation()) != isLong) {
             return 0;
         }
         long most = Math.min(
-                account.day().budgetNanoUsd(),
-                Long.MAX_VALUE / account.book().accounts().size());
+                account.day().budgetNanoUsd(), Long.MAX_VALUE / account.book().accountCount());
         return Math.min(account.unmetNanoUsd(), most);
     }
 

@@ -49,6 +49,9 @@ public final class LongHolds {
 
     /** In how many billing windows a campaign's holders keep money ready. */
     static int windowsInUse(CampaignBook book) {
+        if (!book.mayHaveLongAccounts()) {
+            return 1;
+        }
         return 1
                 + (int) book.accounts().stream()
                         .filter(account -> account.window() != Windows.ORDINARY && account.isCurrent())

@@ -1,7 +1,6 @@
 package org.tamberlane.books.pacing;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,7 +36,7 @@ final class Throttles {
 
     private final FleetSize fleet;
     private final WinEstimator estimator;
-    private final Int2ObjectOpenHashMap<Latest> byCampaign = new Int2ObjectOpenHashMap<>();
+    private final ByCampaign<Latest> byCampaign = new ByCampaign<>();
     private final Map<BiddingHours.Schedule, BiddingHours> hoursBySchedule = new HashMap<>();
     private final List<Command> commands = new ArrayList<>();
     private final Int2IntOpenHashMap delaySecondsByCampaign = new Int2IntOpenHashMap();
@@ -136,17 +135,19 @@ final class Throttles {
     private Throttle throttle(CampaignBook book, DayMoney money, boolean forGrant) {
         Latest latest = byCampaign.get(book.number());
         int epochDay = book.today().epochDay();
-        boolean sameDay = latest != null && latest.epochDay == epochDay;
-        boolean sameTerms = sameDay && latest.isFor(book);
-        if (sameTerms && (!forGrant || !latest.throttle.isOver(money))) {
-            return latest.throttle;
+        Latest sameTerms = latest != null && latest.isFor(book) ? latest : null;
+        if (sameTerms != null && (!forGrant || !sameTerms.throttle.isOver(money))) {
+            return sameTerms.throttle;
         }
-        PlanMark last = sameDay ? latest.throttle.mark() : book.today().planMark();
+        PlanMark last = latest != null && latest.epochDay == epochDay
+                ? latest.throttle.mark()
+                : book.today().planMark();
         int delaySeconds = delaySecondsByCampaign.getOrDefault(book.number(), last == null ? 0 : last.delaySeconds());
-        BiddingHours.Schedule undelayed = sameTerms ? latest.undelayed : BiddingHours.Schedule.of(book);
+        BiddingHours.Schedule undelayed = sameTerms != null ? sameTerms.undelayed : BiddingHours.Schedule.of(book);
         BiddingHours.Schedule delayed =
                 undelayed.delayedBy(delaySeconds, book.terms().endMillis());
-        BiddingHours hours = sameTerms && delayed.equals(latest.hours.schedule()) ? latest.hours : hoursOf(delayed);
+        BiddingHours hours =
+                sameTerms != null && delayed.equals(sameTerms.hours.schedule()) ? sameTerms.hours : hoursOf(delayed);
         if (hours.millisLeftAt(money.wallMillis()) <= 0) {
             // Its usual traffic allows no more bids, so what is left is for any that is shown sooner.
             hours = hoursOf(undelayed);

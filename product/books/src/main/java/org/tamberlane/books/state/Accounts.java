@@ -132,6 +132,7 @@ final class Accounts {
         rows.setInt(account, LEASE_PLACE, lease.place);
         moveTo(account, day);
         book.accounts.add(account);
+        book.hadLongAccounts |= Windows.isLong(generation);
         lease.opened(account);
         return account;
     }
@@ -168,7 +169,11 @@ final class Accounts {
     }
 
     Day day(int account) {
-        return book(account).openDay(rows.getInt(account, EPOCH_DAY));
+        return book(account).openDay(epochDay(account));
+    }
+
+    int epochDay(int account) {
+        return rows.getInt(account, EPOCH_DAY);
     }
 
     boolean has(int account, int flags) {
@@ -193,6 +198,10 @@ final class Accounts {
     long unmetNanoUsd(int account) {
         long unmet = rows.get(account, WANTED) - rows.get(account, GRANTED);
         return Math.max(0, Math.min(unmet, MOST_UNSPENT_NANO_USD - unspentNanoUsd(account)));
+    }
+
+    boolean hasLargeWants() {
+        return !largeWants.isEmpty();
     }
 
     /** As it was last reported. */

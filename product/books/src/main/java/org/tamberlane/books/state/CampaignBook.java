@@ -54,6 +54,9 @@ public final class CampaignBook extends Page {
     /** The rows of its unsettled accounts. */
     final IntArrayList accounts = new IntArrayList();
 
+    /** Whether any of them was ever for a long billing window. It only saves looking, and is no part of the state. */
+    boolean hadLongAccounts;
+
     final CampaignRecords records = new CampaignRecords();
     final Membership membership = new Membership(this);
 
@@ -252,6 +255,27 @@ public final class CampaignBook extends Page {
         return all;
     }
 
+    /** Those that can still be granted money, and have less than they want. */
+    public List<LedgerAccount> wantingAccounts() {
+        List<LedgerAccount> wanting = new ArrayList<>();
+        for (int i = 0; i < accounts.size(); i++) {
+            int account = accounts.getInt(i);
+            if (table.unmetNanoUsd(account) > 0 && table.isCurrent(account)) {
+                wanting.add(new LedgerAccount(table, account));
+            }
+        }
+        return wanting;
+    }
+
+    public int accountCount() {
+        return accounts.size();
+    }
+
+    /** False only if none of its accounts is for a long billing window. */
+    public boolean mayHaveLongAccounts() {
+        return hadLongAccounts;
+    }
+
     @Override
     public int changeCount() {
         return super.changeCount() + sums.rows.getInt(row, Sums.CHANGES);
@@ -268,7 +292,7 @@ public final class CampaignBook extends Page {
         long kept = today.heldNanoUsd() - today.sharedNanoUsd;
         for (int i = 0; i < accounts.size(); i++) {
             int account = accounts.getInt(i);
-            kept -= table.day(account).equals(today) ? heldNanoUsd(account) : 0;
+            kept -= table.epochDay(account) == today.epochDay() ? heldNanoUsd(account) : 0;
         }
         return Math.max(0, kept);
     }
@@ -291,7 +315,7 @@ public final class CampaignBook extends Page {
     /** The least that would let a broker meet a large want, or zero if none waits. */
     public long leastLargeWantNanoUsd() {
         LargeWant all = LargeWant.NONE;
-        for (int i = 0; i < accounts.size(); i++) {
+        for (int i = 0; table.hasLargeWants() && i < accounts.size(); i++) {
             LargeWant want = table.unmetLargeWant(accounts.getInt(i));
             all = !want.isNone() && table.isCurrent(accounts.getInt(i)) ? all.and(want) : all;
         }

@@ -23,6 +23,9 @@ record ClosedPeriods(long firstOpen, LongSortedSet ahead) {
 
     /** For each unbroken run of periods that have closed ahead, the period that follows it. */
     LongList endsOfRunsAhead() {
+        if (ahead.isEmpty()) {
+            return new LongArrayList();
+        }
         return LongArrayList.toList(ahead.longStream().map(period -> period + 1).filter(end -> !contains(end)));
     }
 

@@ -180,9 +180,11 @@ public final class GuardedTransport implements ServerFactory, AutoCloseable {
     }
 
     private int shardsWithALeader() {
-        return (int) guardsByGroup.values().stream()
-                .filter(guard -> !guard.lacksLeader())
-                .count();
+        int count = 0;
+        for (ShardGuard guard : guardsByGroup.values()) {
+            count += guard.lacksLeader() ? 0 : 1;
+        }
+        return count;
     }
 
     private void addPeer(RaftPeerId id, String address) {

@@ -2,7 +2,6 @@ package org.tamberlane.consensus.transport;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
 
 /**
@@ -54,13 +53,13 @@ public final class Strain {
             delays.add(new Delay(excessNanos, nowNanos));
         }
         // The longest is left out, as one pause says nothing of the next second.
-        slackNanos = FACTOR
-                * delays.stream()
-                        .map(Delay::nanos)
-                        .sorted(Comparator.reverseOrder())
-                        .skip(1)
-                        .findFirst()
-                        .orElse(0L);
+        long longestNanos = 0;
+        long secondNanos = 0;
+        for (Delay delay : delays) {
+            secondNanos = Math.max(secondNanos, Math.min(longestNanos, delay.nanos));
+            longestNanos = Math.max(longestNanos, delay.nanos);
+        }
+        slackNanos = FACTOR * secondNanos;
         crowdNanos = Math.max(0, leaderlessShards - FEW_SHARDS) * EACH_FURTHER_SHARD.toNanos();
     }
 

@@ -1,16 +1,16 @@
 package org.tamberlane.escrow.quorum;
 
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.FeedPosition;
@@ -47,6 +47,21 @@ public final class PermitPoll {
     public record Ballot(String replica, PermitVote vote, long askedNanos, long heardNanos) {
         long untilNanos() {
             return askedNanos + Math.min(vote.permitNanos(), PERMIT_NANOS);
+        }
+
+        boolean leads() {
+            return vote.route() == PermitVote.Route.LEADS;
+        }
+
+        boolean isBetterWayThan(Ballot other, @Nullable String present) {
+            if (vote.term() != other.vote.term()) {
+                return vote.term() > other.vote.term();
+            }
+            if (leads() != other.leads()) {
+                return leads();
+            }
+            boolean isNearer = heardNanos - askedNanos < other.heardNanos - other.askedNanos;
+            return replica.equals(present) || (isNearer && !other.replica.equals(present));
         }
 
         boolean isFresh(long nowNanos) {
@@ -131,11 +146,13 @@ public final class PermitPoll {
     }
 
     private long agreedUntilNanos(long loggedNanos, ToLongFunction<Ballot> untilNanos) {
+        List<List<String>> memberLists = memberLists();
         long best = loggedNanos;
         for (Ballot candidate : ballotByReplica.values()) {
             long until = untilNanos.applyAsLong(candidate);
             if (until - best > 0
                     && isMajority(
+                            memberLists,
                             ballot -> ballot.covers(loggedNanos) && untilNanos.applyAsLong(ballot) - until >= 0)) {
                 best = until;
             }
@@ -145,20 +162,23 @@ public final class PermitPoll {
 
     /** One replica's word is enough to stop a campaign, and the nearest one's comes soonest. */
     public List<Integer> embargoed(int campaignCount) {
-        return ballotByReplica.values().stream()
-                .flatMap(ballot -> Stream.concat(
-                        ballot.vote.embargoed().stream(),
-                        IntStream.range(ballot.vote.embargoedFrom(), campaignCount)
-                                .boxed()))
-                .distinct()
-                .toList();
+        Set<Integer> all = new LinkedHashSet<>();
+        for (Ballot ballot : ballotByReplica.values()) {
+            all.addAll(ballot.vote.embargoed());
+            for (int campaign = ballot.vote.embargoedFrom(); campaign < campaignCount; campaign++) {
+                all.add(campaign);
+            }
+        }
+        return List.copyOf(all);
     }
 
     /** The same for regions and exchanges. */
     public Stops stops() {
-        return ballotByReplica.values().stream()
-                .map(ballot -> ballot.vote.stops())
-                .reduce(Stops.NONE, Stops::and);
+        Stops all = Stops.NONE;
+        for (Ballot ballot : ballotByReplica.values()) {
+            all = all.and(ballot.vote.stops());
+        }
+        return all;
     }
 
     public boolean hears(String replica, long nowNanos) {
@@ -168,15 +188,20 @@ public final class PermitPoll {
 
     /** The newest term's leader if it answers. Otherwise a replica that reaches it: the present one, or the nearest. */
     public Optional<Ballot> wayToLeader(@Nullable String present, long nowNanos) {
-        return ballotByReplica.values().stream()
-                .filter(ballot -> ballot.isFresh(nowNanos) && ballot.vote.route() != PermitVote.Route.NONE)
-                .filter(ballot -> !isOutnumbered(ballot))
-                .filter(ballot ->
-                        ballot.vote.route() != PermitVote.Route.LEADS || !members.hasSuperseded(ballot.vote.logged()))
-                .max(Comparator.comparingLong((Ballot ballot) -> ballot.vote.term())
-                        .thenComparing(ballot -> ballot.vote.route() == PermitVote.Route.LEADS)
-                        .thenComparing(ballot -> ballot.replica.equals(present))
-                        .thenComparingLong(ballot -> ballot.askedNanos - ballot.heardNanos));
+        Ballot best = null;
+        for (Ballot ballot : ballotByReplica.values()) {
+            if (isWay(ballot, nowNanos) && (best == null || ballot.isBetterWayThan(best, present))) {
+                best = ballot;
+            }
+        }
+        return Optional.ofNullable(best);
+    }
+
+    private boolean isWay(Ballot ballot, long nowNanos) {
+        return ballot.isFresh(nowNanos)
+                && ballot.vote.route() != PermitVote.Route.NONE
+                && !isOutnumbered(ballot)
+                && !(ballot.leads() && members.hasSuperseded(ballot.vote.logged()));
     }
 
     /** Whether more voters belong to another ledger than to this one's. Its leader's reply would end the broker. */
@@ -206,11 +231,19 @@ public final class PermitPoll {
         return !ballotByReplica.isEmpty();
     }
 
-    private boolean isMajority(Predicate<Ballot> agrees) {
-        List<List<String>> memberLists = ballotByReplica.values().stream()
-                .flatMap(ballot -> members.required(ballot.vote.memberLists(), ballot.vote.logged()).stream())
-                .distinct()
-                .toList();
+    private List<List<String>> memberLists() {
+        List<List<String>> all = new ArrayList<>();
+        for (Ballot ballot : ballotByReplica.values()) {
+            for (List<String> required : members.required(ballot.vote.memberLists(), ballot.vote.logged())) {
+                if (!all.contains(required)) {
+                    all.add(required);
+                }
+            }
+        }
+        return all;
+    }
+
+    private boolean isMajority(List<List<String>> memberLists, Predicate<Ballot> agrees) {
         return Majorities.agree(memberLists, replica -> {
             Ballot ballot = ballotByReplica.get(replica);
             return ballot != null && agrees.test(ballot);

@@ -37,8 +37,11 @@ public record Block(byte[] bytes, int start) {
 
     /** A block for each payload, side by side in one array. */
     static List<Block> of(int owner, long offset, long timeMillis, List<byte[]> payloads) {
-        ByteBuffer bytes = ByteBuffer.allocate(
-                payloads.stream().mapToInt(rows -> HEADER_BYTES + rows.length).sum());
+        int allBytes = 0;
+        for (byte[] rows : payloads) {
+            allBytes += HEADER_BYTES + rows.length;
+        }
+        ByteBuffer bytes = ByteBuffer.allocate(allBytes);
         List<Block> blocks = new ArrayList<>(payloads.size());
         for (byte[] rows : payloads) {
             int start = bytes.position();

@@ -49,6 +49,7 @@ public final class Segments implements Closeable {
     private final NavigableSet<Long> starts = new ConcurrentSkipListSet<>();
     private final Set<Long> unsyncedStarts = new HashSet<>();
     private @Nullable RandomAccessFile writing;
+    private @Nullable Path writingPath;
     private @Nullable Object writingKey;
     private long writingStart = -1;
     private long writingSinceMillis;
@@ -271,8 +272,9 @@ public final class Segments implements Closeable {
     private RandomAccessFile open(long start, Block next) throws IOException {
         if (writing == null || writingStart != start) {
             close();
-            writing = new RandomAccessFile(path(start).toFile(), "rw");
-            writingKey = keyOf(path(start));
+            writingPath = path(start);
+            writing = new RandomAccessFile(writingPath.toFile(), "rw");
+            writingKey = keyOf(writingPath);
             writingStart = start;
             writingSinceMillis = next.timeMillis();
             starts.add(start);
@@ -282,8 +284,11 @@ public final class Segments implements Closeable {
 
     /** If the file being written has been deleted or replaced, it still has all its blocks, and is copied back. */
     private void keepNamed() throws IOException {
-        Path named = path(writingStart);
-        if (writing == null || !starts.contains(writingStart) || Objects.equals(writingKey, keyOf(named))) {
+        Path named = writingPath;
+        if (writing == null
+                || named == null
+                || !starts.contains(writingStart)
+                || Objects.equals(writingKey, keyOf(named))) {
             return;
         }
         Path draft = Files.createDirectories(folder).resolve("unfinished");
