@@ -11,6 +11,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.tamberlane</groupId>
+      <artifactId>tamberlane-campaign</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>

@@ -15,10 +15,12 @@ import org.tamberlane.auction.response.AdView;
 import org.tamberlane.auction.rules.Ad;
 import org.tamberlane.auction.rules.Fit;
 import org.tamberlane.auction.rules.Opportunity;
+import org.tamberlane.auction.rules.Pricer;
 import org.tamberlane.auction.rules.Seats;
 import org.tamberlane.auction.rules.ServingRules;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.auction.text.Text;
+import org.tamberlane.campaign.Fees;
 
 /**
  * One bid of a response. The object is reused, so it is valid only until the next request is read. It holds numbers
@@ -44,6 +46,7 @@ public final class Bid {
     private @Nullable User user;
     private long multiplierMillionths;
     private long costNanoUsd;
+    private long fees;
     private int winWindowSeconds;
     private int windowSeconds;
 
@@ -58,7 +61,11 @@ public final class Bid {
     void workOutCost(int impPlace) {
         imp = impPlace;
         multiplierMillionths = request.multiplierMillionths(imp(), fit.durationSeconds);
-        costNanoUsd = opportunity.conversion.mostCostNanoUsd(fit.cpmNanoUsd, multiplierMillionths);
+        fees = Pricer.fees(page(), row());
+        costNanoUsd = Fees.grossNanoUsd(
+                fees,
+                opportunity.conversion.mostCostNanoUsd(fit.cpmNanoUsd, multiplierMillionths),
+                multiplierMillionths);
     }
 
     void workOutWindow(BillingWindows windows) {
@@ -183,7 +190,12 @@ public final class Bid {
                 && !context().privacy.dsa.publisherWillRender();
     }
 
-    /** The most that a win can cost. */
+    /** Its campaign's {@link Fees}, packed. */
+    public long fees() {
+        return fees;
+    }
+
+    /** The most that a win can cost its campaign, with fees. */
     public long costNanoUsd() {
         return costNanoUsd;
     }

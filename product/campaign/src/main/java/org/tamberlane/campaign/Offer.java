@@ -99,6 +99,15 @@ public record Offer(
         return bidCpm.nanoUsd() / 1000;
     }
 
+    /** The most that one impression can take of a budget. */
+    public long bidGrossNanoUsd() {
+        return Fees.grossNanoUsd(pricing.fees().packed(), bidCostNanoUsd(), Fees.ONE_IMPRESSION);
+    }
+
+    public Offer withFees(Fees fees) {
+        return withPricing(pricing.withFees(fees));
+    }
+
     public Offer withBidCpm(Money newCpm) {
         return new Offer(id, newCpm, zoneName, startTime, endTime, targeting, creatives, pricing, seats);
     }

@@ -1,6 +1,7 @@
 package org.tamberlane.simulator.check;
 
 import java.time.LocalDate;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -24,6 +25,7 @@ final class CampaignModel {
         /** The same by the day that pays. */
         long chargedLaterNanoUsd;
 
+        long feesNanoUsd;
         long writtenOffNanoUsd;
         long lateWriteOffsNanoUsd;
         long wins;
@@ -76,6 +78,9 @@ final class CampaignModel {
     /** 1 while the campaign may bid, and 0 while it is paused. */
     final Limit active = new Limit();
 
+    /** For each of the fees that it has had, 1 while those are in force. */
+    final Map<Long, Limit> fees = new HashMap<>();
+
     final NavigableMap<Long, DayModel> days = new TreeMap<>();
     Campaign campaign;
     long ledgerCommittedNanoUsd;
@@ -102,6 +107,9 @@ final class CampaignModel {
     void edit(Campaign edited, long nowMillis) {
         campaign = edited;
         price.set(edited.offer().bidCostNanoUsd(), nowMillis);
+        long inForce = edited.offer().pricing().fees().packed();
+        fees.computeIfAbsent(inForce, _ -> new Limit());
+        fees.forEach((terms, limit) -> limit.set(terms == inForce ? 1 : 0, nowMillis));
         total.set(
                 edited.totalBudget() == null
                         ? Long.MAX_VALUE

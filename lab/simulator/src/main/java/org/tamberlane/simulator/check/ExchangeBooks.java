@@ -78,7 +78,11 @@ public final class ExchangeBooks implements Observer {
         cuts.checkBid(campaign, day);
         checkRecent(day.budget.millisSinceItAllowed(day.chargedNanoUsd + day.atRiskNanoUsd, now), id, "daily budget");
         checkRecent(campaign.total.millisSinceItAllowed(campaign.lifetimeExposureNanoUsd(), now), id, "total budget");
-        long priceNanoUsd = bid.reservedNanoUsd() / (bid.quantityMillionths() / 1_000_000);
+        checkRecent(campaign.fees.getOrDefault(bid.fees(), new Limit()).millisSinceItAllowed(1, now), id, "fees");
+        if (ExactFees.grossNanoUsd(bid, bid.mediaNanoUsd(), bid.quantityMillionths()) != bid.reservedNanoUsd()) {
+            throw new Violation("%s did not reserve just its price and its fees", bid);
+        }
+        long priceNanoUsd = bid.mediaNanoUsd() / (bid.quantityMillionths() / 1_000_000);
         checkRecent(campaign.price.millisSinceItAllowed(priceNanoUsd, now), id, "price");
         checkRecent(campaign.active.millisSinceItAllowed(1, now), id, "status");
         checkRecent(bidding.get(bid.shard()).millisSinceItAllowed(1, now), id, "stop switch");
@@ -203,6 +207,7 @@ public final class ExchangeBooks implements Observer {
                 if (totals.chargedNanoUsd() != day.shownNanoUsd()
                         || spend.chargedEarlierNanoUsd() != day.chargedEarlierNanoUsd
                         || totals.writtenOffNanoUsd().longValueExact() != day.writtenOffNanoUsd
+                        || totals.feesNanoUsd().longValueExact() != day.feesNanoUsd
                         || totals.wins() != day.wins
                         || spend.budgetNanoUsd() != day.budget.nanoUsd()) {
                     throw new Violation("the report does not sum to the win log: %s", spend);

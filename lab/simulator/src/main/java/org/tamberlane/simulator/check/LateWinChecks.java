@@ -109,7 +109,12 @@ public final class LateWinChecks implements Observer {
         if (!wasRestored
                 && row.recorded().day() == row.bid().day()
                 && uncovered > 0
-                && uncovered <= surelyFreeNanoUsd) {
+                && ExactFees.grossNanoUsd(
+                                        row.bid(),
+                                        row.recorded().priceNanoUsd(),
+                                        row.bid().quantityMillionths())
+                                - row.recorded().chargedNanoUsd()
+                        <= surelyFreeNanoUsd) {
             throw new Violation(
                     "%d of the late win of %s was written off, though its budgets had %d free",
                     uncovered, row.bid().id(), surelyFreeNanoUsd);

@@ -118,7 +118,9 @@ public final class RestoreChecks implements Observer {
     /** As its entry left the day. */
     private static boolean hadRoomFor(WinRow row, Books books) {
         DaySpend day = books.reports().spend(row.campaign(), row.day()).orElseThrow();
-        return day.budgetNanoUsd() - day.totals().chargedNanoUsd() - day.heldNanoUsd() >= row.costNanoUsd();
+        return day.budgetNanoUsd() - day.totals().chargedNanoUsd() - day.heldNanoUsd()
+                >= ExactFees.grossNanoUsd(
+                        row.bid(), row.costNanoUsd(), row.bid().quantityMillionths());
     }
 
     /** No win is on record twice, and each campaign's rows sum to its spend. Returns the ids of the bids on record. */

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.wins.RecordedWin;
@@ -77,7 +78,7 @@ final class SentBid {
     }
 
     boolean isChargedInFull() {
-        return recorded != null && recorded.chargedNanoUsd() == priceNanoUsd(recorded.basis(), recorded.costNanoUsd());
+        return recorded != null && recorded.chargedNanoUsd() == grossNanoUsd(recorded.basis(), recorded.costNanoUsd());
     }
 
     /** Each price that came without a multiplier, with each multiplier of another notice, rounded up once. */
@@ -98,11 +99,30 @@ final class SentBid {
 
     /** A notice's cost, up to the bid for the impressions that it states. */
     long priceNanoUsd(Notice.Kind kind, long costNanoUsd) {
+        return statedMillionths(kind, costNanoUsd)
+                .map(stated -> Math.ceilDiv(Math.multiplyExact(bid.mediaNanoUsd(), stated), bid.quantityMillionths()))
+                .reduce(Math.min(costNanoUsd, bid.mediaNanoUsd()), Math::min);
+    }
+
+    /** The same with its fees. */
+    long grossNanoUsd(Notice.Kind kind, long costNanoUsd) {
+        return withFees(priceNanoUsd(kind, costNanoUsd), kind, costNanoUsd);
+    }
+
+    /** Some media with the fees for the impressions that a notice states, up to those of the bid. */
+    long withFees(long mediaNanoUsd, Notice.Kind kind, long costNanoUsd) {
+        return bid.fees() == 0
+                ? mediaNanoUsd
+                : ExactFees.grossNanoUsd(
+                        bid,
+                        mediaNanoUsd,
+                        statedMillionths(kind, costNanoUsd).reduce(bid.quantityMillionths(), Math::min));
+    }
+
+    private LongStream statedMillionths(Notice.Kind kind, long costNanoUsd) {
         return Stream.concat(wins.stream(), joinedWins())
                 .filter(win -> win.kind() == kind && win.costNanoUsd() == costNanoUsd && win.statedMillionths() > 0)
-                .mapToLong(win -> Math.ceilDiv(
-                        Math.multiplyExact(bid.reservedNanoUsd(), win.statedMillionths()), bid.quantityMillionths()))
-                .reduce(Math.min(costNanoUsd, bid.reservedNanoUsd()), Math::min);
+                .mapToLong(Notice::statedMillionths);
     }
 
     /** Counts its price among what the ledger must hold, for as long as the exchange could bill it in time, or raise it. */

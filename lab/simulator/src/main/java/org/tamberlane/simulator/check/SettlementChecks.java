@@ -43,6 +43,11 @@ public final class SettlementChecks {
         return wins.stream().mapToLong(WinRow::costNanoUsd).sum();
     }
 
+    /** What it takes to charge all of that, with fees. */
+    public long grossNanoUsd() {
+        return wins.size() * wins.getFirst().bid().reservedNanoUsd();
+    }
+
     public void checkNothingIsGranted() {
         if (spend().heldNanoUsd() > 0) {
             throw new Violation("money that the exchange has billed was granted again: %s", spend());
@@ -55,7 +60,7 @@ public final class SettlementChecks {
         var stated = List.of(new Statement(campaign, wins.getFirst().bid().day(), new Budgets(budgetNanoUsd, null)));
         var charge = new EpochCommand.ChargeWriteOffs(
                 wins.stream().map(WinRow::notice).toList());
-        statements += before < writtenOffNanoUsd() ? 1 : 0;
+        statements += before < grossNanoUsd() ? 1 : 0;
         List.of(
                         new EpochCommand.StateBudgets("operator", stated, false),
                         charge,
@@ -75,11 +80,13 @@ public final class SettlementChecks {
                 throw new Violation("the win of %s was settled twice", row.bid().id());
             }
         }
-        long price = wins.getFirst().costNanoUsd();
-        long due = Math.max(before, Math.min(writtenOffNanoUsd(), budgetNanoUsd / price * price));
+        long price = wins.getFirst().bid().reservedNanoUsd();
+        long due = Math.max(before, Math.min(grossNanoUsd(), budgetNanoUsd / price * price));
+        long media = due / price * wins.getFirst().costNanoUsd();
         DaySpend day = spend();
         if (day.totals().chargedNanoUsd() != due
-                || day.totals().writtenOffNanoUsd().longValue() != writtenOffNanoUsd() - due) {
+                || day.totals().writtenOffNanoUsd().longValue() != writtenOffNanoUsd() - media
+                || day.totals().feesNanoUsd().longValue() != due - media) {
             throw new Violation("a stated budget of %d should have charged %d: %s", budgetNanoUsd, due, day);
         }
         Iterable<CampaignChange> changes = shard.books()

@@ -201,7 +201,7 @@ final class TakenWins {
         boolean raisedSince = win != null
                 && notice.kind() != Notice.Kind.WIN
                 && win.costNanoUsd() != notice.costNanoUsd()
-                && win.chargedNanoUsd() >= sent.priceNanoUsd(notice.kind(), notice.costNanoUsd());
+                && win.chargedNanoUsd() >= sent.grossNanoUsd(notice.kind(), notice.costNanoUsd());
         if (allTimely && !sent.lost && !sent.isChargedInFull() && !raisedSince) {
             throw new Violation(
                     "%s took the win of %s in time and stayed connected, but it is on record as %s",

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.state.Timeline;
 import org.tamberlane.books.wins.RecordedWin;
+import org.tamberlane.books.wins.Stated;
 import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
@@ -93,9 +94,9 @@ final class WinChecks {
             sent.campaign.open(row.recorded().day(), nowMillis);
             book(sent, row);
             if (row.recorded().day() == before.day()) {
-                sent.campaign.day(before.day()).lateWriteOffsNanoUsd -= row.chargedNanoUsd();
+                sent.campaign.day(before.day()).lateWriteOffsNanoUsd -= row.chargedNanoUsd() - row.feesNanoUsd();
             } else {
-                sent.campaign.repaidNanoUsd += row.chargedNanoUsd();
+                sent.campaign.repaidNanoUsd += row.chargedNanoUsd() - row.feesNanoUsd();
             }
         }
     }
@@ -131,7 +132,10 @@ final class WinChecks {
     }
 
     private static long unpaidNanoUsd(SentBid sent) {
-        long nanoUsd = uncoveredNanoUsd(sent.recorded);
+        RecordedWin win = Objects.requireNonNull(sent.recorded);
+        long nanoUsd = uncoveredNanoUsd(win) == 0
+                ? 0
+                : sent.withFees(win.priceNanoUsd(), win.basis(), win.costNanoUsd()) - win.chargedNanoUsd();
         return nanoUsd <= sent.day.leftAtEndNanoUsd() ? nanoUsd : 0;
     }
 
@@ -181,7 +185,7 @@ final class WinChecks {
             throw new Violation("the win of %s was refused, though it is on record", sent.bid.id());
         }
         long most = notice.kind() == Notice.Kind.UNPRICED_WIN ? Long.MAX_VALUE : notice.costNanoUsd();
-        long price = Math.min(most, sent.bid.reservedNanoUsd());
+        long price = Math.min(most, sent.bid.mediaNanoUsd());
         billRefused(sent, sent.refused ? Math.min(price, sent.refusedNanoUsd) : price);
         sent.campaign.refusedWins += sent.refused ? 0 : 1;
         sent.refused = true;
@@ -219,7 +223,7 @@ final class WinChecks {
     }
 
     private void checkFirst(SentBid sent, Notice notice, WinRow row) {
-        long price = sent.priceNanoUsd(notice.kind(), notice.costNanoUsd());
+        long price = sent.grossNanoUsd(notice.kind(), notice.costNanoUsd());
         long charged = row.chargedNanoUsd();
         boolean allowed = switch (row.timing()) {
             case IN_WINDOW -> !(sent.lostInWindow && isSurelyBeforeHorizon(sent)) && charged == price;
@@ -257,7 +261,7 @@ final class WinChecks {
         }
         long cost = before.costNanoUsd() + row.costNanoUsd();
         long charged = before.chargedNanoUsd() + row.chargedNanoUsd();
-        long price = sent.priceNanoUsd(row.recorded().basis(), cost);
+        long price = sent.grossNanoUsd(row.recorded().basis(), cost);
         Notice.Kind basis = row.recorded().basis();
         Predicate<Notice> namesCost = win -> win.kind() == basis && win.costNanoUsd() == cost;
         boolean reprices = (saysMore(basis, cost, before) && sent.wins.stream().anyMatch(namesCost))
@@ -272,7 +276,7 @@ final class WinChecks {
         if ((cost != before.costNanoUsd() && !reprices)
                 || !chargedRightly
                 || (row.recorded().day() != before.day() && isSurelyBeforeHorizon(sent))
-                || cost - row.recorded().aboveBidNanoUsd() != price
+                || cost - row.recorded().aboveBidNanoUsd() != sent.priceNanoUsd(basis, cost)
                 || cost != row.recorded().costNanoUsd()
                 || charged != row.recorded().chargedNanoUsd()) {
             throw new Violation("the win of %s was corrected from %s to %s", sent.bid.id(), before, row.recorded());
@@ -303,7 +307,14 @@ final class WinChecks {
             throw new Violation("a readable price or multiplier did not correct the win of %s", sent.bid.id());
         }
         sent.recorded = new RecordedWin(
-                win.day(), win.costNanoUsd(), win.chargedNanoUsd(), win.aboveBidNanoUsd(), win.timing(), notice.kind());
+                win.day(),
+                win.costNanoUsd(),
+                win.chargedNanoUsd(),
+                win.aboveBidNanoUsd(),
+                win.timing(),
+                notice.kind(),
+                Stated.NOTHING,
+                win.fees());
     }
 
     private static boolean saysMore(Notice.Kind kind, long costNanoUsd, RecordedWin win) {
@@ -323,6 +334,7 @@ final class WinChecks {
         if (day.wasFinal || !row.campaign().equals(sent.campaign.id)) {
             throw new Violation("the win of %s went to a final day, or to another campaign: %s", sent.bid.id(), row);
         }
+        checkFees(sent, row.recorded());
         billRefused(sent, 0);
         sent.campaign.refusedWins -= sent.refused && sent.recorded == null ? 1 : 0;
         sent.recorded = row.recorded();
@@ -341,17 +353,33 @@ final class WinChecks {
             }
             day.lateWriteOffsNanoUsd += Math.max(0, lateNanoUsd) + Math.max(0, doubtedNanoUsd);
         }
-        day.writtenOffNanoUsd += row.costNanoUsd() - row.chargedNanoUsd();
+        day.writtenOffNanoUsd += row.costNanoUsd() - row.chargedNanoUsd() + row.feesNanoUsd();
+        day.feesNanoUsd += row.feesNanoUsd();
         day.wins += row.isCorrection() ? 0 : 1;
+    }
+
+    /** A win pays fees on just the media that it is charged, and none if it is charged nothing. */
+    private static void checkFees(SentBid sent, RecordedWin win) {
+        long media = win.chargedNanoUsd() - win.feesNanoUsd();
+        if (win.chargedNanoUsd() == 0
+                ? media != 0
+                : sent.withFees(media, win.basis(), win.costNanoUsd()) != win.chargedNanoUsd()) {
+            throw new Violation(
+                    "the win of %s pays %d in fees on %d of media", sent.bid.id(), win.feesNanoUsd(), media);
+        }
     }
 
     /** The exchange may bill an unpriced win for its whole bid, so grants must leave room for that too. */
     private static long doubtedNanoUsd(SentBid sent, @Nullable RecordedWin win) {
-        return win == null || !win.unpriced() ? 0 : Math.max(0, sent.bid.reservedNanoUsd() - win.costNanoUsd());
+        return win == null || !win.unpriced()
+                ? 0
+                : Math.max(
+                        0,
+                        sent.bid.reservedNanoUsd() - sent.withFees(win.costNanoUsd(), win.basis(), win.costNanoUsd()));
     }
 
     private static long uncoveredNanoUsd(@Nullable RecordedWin win) {
-        return win == null ? 0 : win.costNanoUsd() - win.aboveBidNanoUsd() - win.chargedNanoUsd();
+        return win == null ? 0 : win.costNanoUsd() - win.aboveBidNanoUsd() - win.chargedNanoUsd() + win.feesNanoUsd();
     }
 
     private boolean isSurelyBeforeHorizon(SentBid sent) {

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Creative;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
@@ -33,6 +34,8 @@ final class Advertisers {
     private final Dice dice;
     private final List<Campaign> campaigns = new ArrayList<>();
 
+    private boolean chargesFees;
+
     Advertisers(World world, Operator operator, Dice dice) {
         this.operator = operator;
         this.world = world;
@@ -46,6 +49,18 @@ final class Advertisers {
                         .toInstant()
                         .toEpochMilli()
                 - dice.between(5_000, 80_000);
+    }
+
+    /** From now on most campaigns have fees, and many edits change those. */
+    void chargeFees() {
+        chargesFees = true;
+    }
+
+    /** Either, both or neither. */
+    static Fees anyFees(Dice dice) {
+        return new Fees(
+                dice.chance(0.2) ? 0 : (int) dice.spread(1, Fees.MOST_BASIS_POINTS),
+                dice.chance(0.2) ? 0 : (int) dice.spread(1, 200_000));
     }
 
     List<String> ids() {
@@ -70,6 +85,10 @@ final class Advertisers {
         int index = dice.count(0, campaigns.size() - 1);
         Campaign old = campaigns.get(index);
         Offer offer = old.offer();
+        if (chargesFees && dice.chance(0.3)) {
+            put(index, old.withOffer(offer.withFees(anyFees(dice))));
+            return;
+        }
         switch (dice.count(0, 9)) {
             case 0, 1 ->
                 put(
@@ -98,8 +117,9 @@ final class Advertisers {
         for (int i = 0; i < campaigns.size(); i++) {
             Campaign old = campaigns.get(i);
             Offer offer = old.offer();
-            var always =
-                    new Offer(offer.id(), offer.bidCpm(), offer.zoneName(), null, null, offer.targeting(), CREATIVES);
+            var always = new Offer(
+                            offer.id(), offer.bidCpm(), offer.zoneName(), null, null, offer.targeting(), CREATIVES)
+                    .withPricing(offer.pricing());
             put(
                     i,
                     with(old, always, null, Campaign.Pacing.ASAP)
@@ -123,17 +143,18 @@ final class Advertisers {
         Instant start = dice.chance(0.1) ? Instant.ofEpochMilli(world.wallMillis() + dice.between(0, 10_000)) : null;
         Instant end = dice.chance(0.1) ? Instant.ofEpochMilli(world.wallMillis() + dice.between(10_001, 50_000)) : null;
         return new Offer(
-                id,
-                new Money(1_000 * dice.spread(500_000, 20_000_000)),
-                zone,
-                start,
-                end,
-                Targeting.EVERYTHING,
-                CREATIVES);
+                        id,
+                        new Money(1_000 * dice.spread(500_000, 20_000_000)),
+                        zone,
+                        start,
+                        end,
+                        Targeting.EVERYTHING,
+                        CREATIVES)
+                .withFees(chargesFees ? anyFees(dice) : Fees.NONE);
     }
 
     private Money budget(Offer offer) {
-        return new Money(offer.bidCostNanoUsd() * dice.spread(3, 3_000) + dice.between(0, 999));
+        return new Money(offer.bidGrossNanoUsd() * dice.spread(3, 3_000) + dice.between(0, 999));
     }
 
     private static Campaign with(Campaign old, Offer offer, @Nullable Money total, Campaign.Pacing pacing) {

@@ -105,8 +105,8 @@ final class Exchange implements Observer {
         boolean wins = dice.chance(winRate);
         if (wins) {
             // Without a price, a win costs the bid for each impression that was billed.
-            long unpricedCost = dice.chance(0.1) ? dice.between(0, bid.reservedNanoUsd()) : bid.reservedNanoUsd();
-            boolean mayPassBid = unpricedCost == bid.reservedNanoUsd() && dice.chance(0.05);
+            long unpricedCost = dice.chance(0.1) ? dice.between(0, bid.mediaNanoUsd()) : bid.mediaNanoUsd();
+            boolean mayPassBid = unpricedCost == bid.mediaNanoUsd() && dice.chance(0.05);
             long cost = dice.between(0, mayPassBid ? 3 * unpricedCost : unpricedCost);
             // Without a multiplier, it costs its price for each impression that was reserved.
             long reservedCountCost = dice.chance(0.3) ? cost / 2 : Math.max(cost, (cost + unpricedCost) / 2);
@@ -155,7 +155,7 @@ final class Exchange implements Observer {
             delayMillis = windowMillis + dice.between(20_000, 26_000);
         }
         if (dice.chance(winRate)) {
-            world.scheduler().after(delayMillis, new Delivery(Notice.Kind.WIN, bid, bid.reservedNanoUsd()));
+            world.scheduler().after(delayMillis, new Delivery(Notice.Kind.WIN, bid, bid.mediaNanoUsd()));
         }
     }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.simulator.check.ExchangeBooks;
@@ -78,6 +79,10 @@ final class FaultScript extends Script {
         world.observe(exchange);
         world.observe(new LateRepeats(world, new Dice(dice.seed())));
         operator.patchWith(new Patches(world, new Dice(dice.seed())));
+        if (setup.withFees()) {
+            operator.changeEach(UnaryOperator.identity());
+            advertisers.chargeFees();
+        }
     }
 
     @Override

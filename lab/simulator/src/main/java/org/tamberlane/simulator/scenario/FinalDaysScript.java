@@ -242,7 +242,8 @@ final class FinalDaysScript extends Script implements Observer {
             unrecorded.add(bid);
             spooledNanoUsd.merge(ownerOf(campaign), BID_NANO_USD, Long::sum);
         }
-        (spools ? away : present).take(new Notice(Notice.Kind.WIN, bid, BID_NANO_USD, world.wallMillis()), _ -> {});
+        (spools ? away : present)
+                .take(new Notice(Notice.Kind.WIN, bid, bid.mediaNanoUsd(), world.wallMillis()), _ -> {});
     }
 
     @Override

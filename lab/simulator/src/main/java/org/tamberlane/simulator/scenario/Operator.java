@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
@@ -33,6 +34,7 @@ final class Operator implements Observer {
     private final Map<Subject, Call> calls = new LinkedHashMap<>();
 
     private @Nullable Patches patches;
+    private UnaryOperator<Campaign> change = UnaryOperator.identity();
     private long lastKey;
 
     Operator(World world, Dice dice) {
@@ -45,7 +47,13 @@ final class Operator implements Observer {
         patches = newPatches;
     }
 
-    void put(Campaign campaign) {
+    /** From now on, each campaign is changed so before it is sent. */
+    void changeEach(UnaryOperator<Campaign> how) {
+        change = how;
+    }
+
+    void put(Campaign asked) {
+        Campaign campaign = change.apply(asked);
         var subject = new Subject(world.shardOf(campaign.id()).number(), campaign.id());
         // While a call is under way, there is no telling what a patch would have to change.
         Optional<EditCommand.Edit> patch =

@@ -4,6 +4,7 @@ import java.util.List;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.PacerCommand;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Pricing;
 import org.tamberlane.escrow.message.Bid;
@@ -117,7 +118,7 @@ final class PricesScript extends Script implements Observer {
     private void put(Pricing.Strategy strategy, long leastNanoUsd, long mostNanoUsd) {
         campaign = campaign.withOffer(campaign.offer()
                 .withBidCpm(new Money(1_000 * mostNanoUsd))
-                .withPricing(new Pricing(strategy, new Money(1_000 * leastNanoUsd), "", List.of())));
+                .withPricing(new Pricing(strategy, new Money(1_000 * leastNanoUsd), "", List.of(), Fees.NONE)));
         editedMillis = scheduler.millis();
         operator.put(campaign);
     }

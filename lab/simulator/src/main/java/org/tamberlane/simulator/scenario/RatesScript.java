@@ -65,6 +65,9 @@ final class RatesScript extends Script implements Observer {
                         NOON_MILLIS,
                         new BooksSettings(Duration.ofSeconds(5), Duration.ofMinutes(10))));
         this.statesMultipliers = statesMultipliers;
+        if (setup.withFees()) {
+            operator.changeEach(campaign -> campaign.withOffer(campaign.offer().withFees(Advertisers.anyFees(dice))));
+        }
         world.observe(books);
         world.observe(this);
     }
@@ -153,7 +156,7 @@ final class RatesScript extends Script implements Observer {
 
     @Override
     public void sent(String campaign, Bid bid, long windowMillis) {
-        long bidNanos = bid.foreign().exists() ? bid.foreign().costNanos() : bid.reservedNanoUsd();
+        long bidNanos = bid.foreign().exists() ? bid.foreign().costNanos() : bid.mediaNanoUsd();
         long rate = bid.foreign().exists() ? rateOf(campaign, bid) : Rates.OF_DOLLAR;
         if (dice.chance(0.8)) {
             long bidCpm = 1000 * bidNanos;
@@ -193,7 +196,7 @@ final class RatesScript extends Script implements Observer {
         return tables.stream()
                 .map(table -> table.getOrDefault(bid.foreign().currency(), 1L))
                 .filter(rate -> bidNanos == exactly(price, Rates.OF_DOLLAR, rate, RoundingMode.FLOOR))
-                .filter(rate -> bid.reservedNanoUsd() == exactly(bidNanos, rate, Rates.OF_DOLLAR, RoundingMode.CEILING))
+                .filter(rate -> bid.mediaNanoUsd() == exactly(bidNanos, rate, Rates.OF_DOLLAR, RoundingMode.CEILING))
                 .findFirst()
                 .orElseThrow(() -> new Violation(
                         "%s does not bid the most that its price covers and reserve just that, at any rate that was set",

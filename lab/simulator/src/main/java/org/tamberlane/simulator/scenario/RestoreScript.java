@@ -163,10 +163,10 @@ final class RestoreScript extends Script implements Observer {
         awaitEdits();
         sendEveryWinAgain();
         var settlement = new SettlementChecks(world, RAISED);
-        long billNanoUsd = settlement.writtenOffNanoUsd();
+        long billNanoUsd = settlement.grossNanoUsd();
         if (dice.chance(0.5)) {
             trace("the raise is made again, by just what was written off");
-            operator.put(campaign(RAISED, "3", Money.format(billNanoUsd)));
+            operator.put(campaign(RAISED, "3", Money.format(settlement.writtenOffNanoUsd())));
             scheduler.runFor(restoredWaitUntilMillis - scheduler.millis() + 5_000);
             settlement.checkNothingIsGranted();
         }
@@ -267,6 +267,6 @@ final class RestoreScript extends Script implements Observer {
     }
 
     private Notice win(Bid bid) {
-        return new Notice(Notice.Kind.WIN, bid, bid.reservedNanoUsd(), world.wallMillis());
+        return new Notice(Notice.Kind.WIN, bid, bid.mediaNanoUsd(), world.wallMillis());
     }
 }

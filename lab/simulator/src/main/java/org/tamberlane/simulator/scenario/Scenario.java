@@ -34,7 +34,15 @@ public enum Scenario {
     /** Runs only by name, so that each seed keeps its scenario. */
     MULTIPLIERS(0, setup -> new RatesScript(setup, true)),
     /** The same. */
-    CLICKS(0, EventsScript::new);
+    CLICKS(0, EventsScript::new),
+    /** This and the rest are the same. Each is an earlier scenario in which campaigns have fees. */
+    FEES(0, setup -> new FaultScript(setup.chargingFees())),
+    FEES_IN_LONG_WINDOWS(0, setup -> FaultScript.withMixedWindows(setup.chargingFees())),
+    FEES_IN_GROUPS(0, setup -> new GroupScript(setup.chargingFees(), false)),
+    FEES_BILLED_LATE(0, setup -> new GroupScript(setup.chargingFees(), true)),
+    FEES_OF_FINAL_DAYS(0, setup -> new FinalDaysScript(setup.chargingFees())),
+    FEES_RESTORED(0, setup -> new RestoreScript(setup.chargingFees(), 0)),
+    FEES_MULTIPLIED(0, setup -> new RatesScript(setup.chargingFees(), true));
 
     private final int perThousand;
 

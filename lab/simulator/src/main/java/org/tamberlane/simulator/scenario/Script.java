@@ -1,5 +1,6 @@
 package org.tamberlane.simulator.scenario;
 
+import org.tamberlane.escrow.wire.Format;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
@@ -23,7 +25,15 @@ import org.tamberlane.simulator.world.World;
 /** What one run does to its world, and what it requires of it. All its choices come from its dice. */
 abstract class Script {
     /** What a script is made with. */
-    record Setup(Simulation.Plan plan, Dice dice, Tally tally, Consumer<String> trace) {
+    record Setup(Simulation.Plan plan, Dice dice, Tally tally, Consumer<String> trace, boolean withFees) {
+        Setup(Simulation.Plan plan, Dice dice, Tally tally, Consumer<String> trace) {
+            this(plan, dice, tally, trace, false);
+        }
+
+        Setup chargingFees() {
+            return new Setup(plan, dice, tally, trace, true);
+        }
+
         int biddersOr(int drawn) {
             return plan.bidders() > 0 ? plan.bidders() : drawn;
         }
@@ -42,18 +52,41 @@ abstract class Script {
     final Scheduler scheduler;
     final Operator operator;
     private final Consumer<String> trace;
+private final boolean withFees;
 
     Script(Setup setup, Layout layout) {
         dice = setup.dice;
         tally = setup.tally;
         trace = setup.trace;
+withFees = setup.withFees;
         world = new World(layout, dice.seed());
         scheduler = world.scheduler();
         operator = new Operator(world, new Dice(dice.seed()));
         world.observe(operator);
+        if (setup.withFees) {
+            operator.changeEach(Script::withFeesInItsPrice);
+        }
     }
 
-    /** Throws if a promise is broken. The ledger has started by now. */
+    /** Two fifths of its price become fees, so a bid reserves what it did, and a script's sums of bids stay right. */
+    private static Campaign withFeesInItsPrice(Campaign campaign) {
+        Offer offer = campaign.offer();
+        long cpmNanoUsd = offer.bidCpm().nanoUsd();
+        return offer.pricing().fees().equals(Fees.NONE)
+                ? campaign.withOffer(offer.withBidCpm(new Money(cpmNanoUsd / 5 * 3))
+                        .withFees(new Fees(2_500, (int) (cpmNanoUsd / 4 / 100_000))))
+                : campaign;
+    }
+
+    /** The books take no fees before their first step. */
+final void awaitLedger() {
+world.awaitLedger();
+if (withFees && !scheduler.runUntil(() -> world.shards().stream().allMatch(shard -> shard.books().state().timeline().hasRevision(Format.FEES_REVISION)), 10_000)) {
+throw new Stall("the ledger has made no step");
+}
+}
+
+/** Throws if a promise is broken. The ledger has started by now. */
     abstract void play();
 
     final void trace(String line) {

@@ -56,7 +56,7 @@ public final class Simulation {
                         world.layout().settings()));
         RuntimeException failure = null;
         try {
-            world.awaitLedger();
+            script.awaitLedger();
             script.play();
         } catch (RuntimeException e) {
             failure = e;

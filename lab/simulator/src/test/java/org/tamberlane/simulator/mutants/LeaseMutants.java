@@ -195,7 +195,7 @@ final class LeaseMutants {
                                 "a settlement charges no more than is stated",
                                 new Edit(
                                         "books/state/RestoreWriteOffs",
-                                        "win.uncoveredNanoUsd() <= roomNanoUsd(book, day, ceilings)",
+                                        "win.unpaidNanoUsd() <= roomNanoUsd(book, day, ceilings)",
                                         "true"))
                         .in(Scenario.RESTORES),
                 new Mutant(

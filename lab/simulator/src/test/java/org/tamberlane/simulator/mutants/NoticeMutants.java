@@ -208,7 +208,7 @@ final class NoticeMutants {
                         "free money pays for a late win",
                         new Edit(
                                 "books/state/Charges",
-                                "chargeUnheld(notice, afterLoss, book, day, price) ? price : 0",
+                                "chargeUnheld(notice, afterLoss, book, day, gross) ? gross : 0",
                                 "0")),
                 new Mutant(
                                 "bids keep their window when it is shortened",

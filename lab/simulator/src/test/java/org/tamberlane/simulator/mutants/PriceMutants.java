@@ -20,7 +20,7 @@ final class PriceMutants {
                         new Edit(TABLE, "Math.max(nanoUsd, book.terms.leastBidNanoUsd())", "nanoUsd")),
                 new Mutant(
                         "no paced price is above bid_cpm",
-                        new Edit(TABLE, "raised < book.terms.bidNanoUsd() ? raised : 0", "raised")),
+                        new Edit(TABLE, "raised < book.terms.priceNanoUsd() ? raised : 0", "raised")),
                 new Mutant(
                         "a paced price is in the listing's bytes",
                         new Edit("escrow/message/Listing", "number(listing.pacedNanoUsd())", "number(0)")),

@@ -57,6 +57,7 @@ class RemovedRulesTest {
                         SpoolMutants.all(),
                         QuorumMutants.all(),
                         BooksMutants.all(),
+                        FeeMutants.all(),
                         FenceMutants.all(),
                         GroupMutants.all(),
                         WindowMutants.all(),

@@ -182,7 +182,7 @@ final class Diagnosis {
     private void checkMoney(Situation situation, List<BudgetLeft> budgets, boolean awaitsMidnight) {
         Campaign campaign = situation.campaign();
         Standing standing = situation.standing();
-        long bidNanoUsd = campaign.offer().bidCostNanoUsd();
+        long bidNanoUsd = campaign.offer().bidGrossNanoUsd();
         for (BudgetLeft budget : budgets) {
             String name = (budget.isDaily() ? "daily" : "total") + " budget of its " + budget.group();
             if (budget.group() != null && budget.unbid() < bidNanoUsd) {

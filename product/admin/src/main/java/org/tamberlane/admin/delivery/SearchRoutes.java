@@ -208,7 +208,7 @@ public record SearchRoutes(Shards shards) {
                 .put("status", Json.name(terms.status()))
                 .put("ended", row.hasEnded())
                 .put("pacing", Json.name(terms.pacing()))
-                .put("bid_cpm", Money.format(terms.bidNanoUsd() * 1000))
+                .put("bid_cpm", Money.format(terms.priceNanoUsd() * 1000))
                 .put("budget", Money.format(row.budgetNanoUsd()))
                 .put("charged", Money.format(row.chargedNanoUsd()))
                 .put("held", Money.format(row.heldNanoUsd()));

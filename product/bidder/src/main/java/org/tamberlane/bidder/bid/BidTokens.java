@@ -40,6 +40,7 @@ final class BidTokens {
                         permit.epoch())
                 .setBid(permit.lease(), thread, number, permit.stampMillis(row), source.id())
                 .setAmounts(bid.test() ? 0 : bid.costNanoUsd(), bid.multiplierMillionths())
+                .setFees(bid.test() ? 0 : bid.fees())
                 .set(BidField.TIME, bid.wallMillis() + (bid.user() == 0 ? 0 : store.clockCorrectionMillis()));
         token.set(BidField.USER, bid.user());
         for (int i = 0; i < BidField.OTHER_USERS.size(); i++) {

@@ -127,7 +127,7 @@ public final class NoticeUrls {
             return NoticeOutcome.NOT_BILLABLE;
         }
         if (purpose == Purpose.LOSS) {
-            token.setOutcome(Notice.Kind.FINAL_LOSS, 0, token.bidTimeMillis(), wallMillis);
+            token.setFees(0).setOutcome(Notice.Kind.FINAL_LOSS, 0, token.bidTimeMillis(), wallMillis);
             return null;
         }
         return readWin(token, target, from, to, wallMillis);
@@ -162,9 +162,9 @@ public final class NoticeUrls {
             }
         }
         if (cpmNanoUsd < 0) {
-            long costNanoUsd = atBid(BidField.RESERVED, millionths, token);
+            long costNanoUsd = atBid(token.mediaNanoUsd(), millionths, token);
             token.setOutcome(Notice.Kind.UNPRICED_WIN, costNanoUsd, token.bidTimeMillis(), wallMillis)
-                    .setBilled(atBid(BidField.FOREIGN_COST, millionths, token));
+                    .setBilled(atBid(token.get(BidField.FOREIGN_COST), millionths, token));
         } else {
             long billedNanos = Conversion.billNanos(cpmNanoUsd, millionths);
             boolean inDollars = token.get(BidField.FOREIGN_COST) == 0;
@@ -197,7 +197,7 @@ public final class NoticeUrls {
             return millionths;
         }
         boolean hasOwnBill = win.billedNanos() != 0
-                && (win.billedNanos() != win.get(BidField.FOREIGN_COST) || win.costNanoUsd() != win.reservedNanoUsd());
+                && (win.billedNanos() != win.get(BidField.FOREIGN_COST) || win.costNanoUsd() != win.mediaNanoUsd());
         return hasOwnBill ? Notice.NO_MULTIPLIER : 0;
     }
 
@@ -221,9 +221,9 @@ public final class NoticeUrls {
     }
 
     /** One of the bid's amounts, for the impressions won. */
-    private static long atBid(BidField amount, long millionths, Token token) {
+    private static long atBid(long amount, long millionths, Token token) {
         return millionths == token.quantityMillionths()
-                ? token.get(amount)
-                : Rates.scaleUp(token.get(amount), millionths, token.quantityMillionths());
+                ? amount
+                : Rates.scaleUp(amount, millionths, token.quantityMillionths());
     }
 }

@@ -1,5 +1,7 @@
 package org.tamberlane.books.pacing;
 
+import org.tamberlane.campaign.Fees;
+
 /**
  * Finds the price at which one campaign spends its plan while it bids on every match. The throttle hides how many more matches
  * there are, so the campaign is kept within its lead, where nothing holds it back: its pace says which way the price is wrong,
@@ -44,14 +46,16 @@ final class PriceController {
         last = progress;
     }
 
-    long next(Throttles.Progress now, long leastNanoUsd, long mostNanoUsd) {
+    long next(Throttles.Progress now, long leastNanoUsd, long mostNanoUsd, Fees fees) {
         double millis = (double) (now.money().wallMillis() - last.money().wallMillis());
         double planned = millis * Math.min(now.planPerMilli(), last.planPerMilli());
         if (planned > 0 && now.money().openedMillis() == last.money().openedMillis()) {
             double beyond = now.money().expected() - last.money().expected() - planned;
+            double win = price
+                    + (double) (Fees.grossNanoUsd(fees.packed(), (long) price, Fees.ONE_IMPRESSION) - (long) price);
             double fading = Math.exp(-millis / MEMORY_MILLIS);
             excess = fading * excess + beyond;
-            variance = fading * fading * variance + planned * price;
+            variance = fading * fading * variance + planned * win;
             price *= Math.exp(speed(now, beyond / planned) * Math.min(1, millis / MINUTE_MILLIS));
         }
         last = now;

@@ -64,9 +64,9 @@ final class PriceSteering {
         long listed = book.listing().priceNanoUsd();
         PriceController controller =
                 controllers.computeIfAbsent(book.number(), _ -> new PriceController(listed, progress));
-        long most = book.terms().bidNanoUsd();
+        long most = book.terms().priceNanoUsd();
         long least = Math.max(book.terms().leastBidNanoUsd(), most / DEEPEST_FALL);
-        long price = controller.next(progress, least, most);
+        long price = controller.next(progress, least, most, book.terms().fees());
         if (price != listed
                 && (price == least
                         || price == most

@@ -12,7 +12,7 @@ import org.tamberlane.escrow.wire.WireWriter;
 /**
  * The final days of one month, for an advertiser's campaigns in one order or on one exchange. Amounts are nano-dollars.
  *
- * @param uncharged the wins' counts and write-offs. What they were charged may not fit in it
+ * @param uncharged the wins' counts, write-offs and fees. What they were charged may not fit in it
  */
 public record MonthSpend(
         Key key,
@@ -28,6 +28,7 @@ public record MonthSpend(
     private static final Tag<BigInteger> CHARGED_EARLIER =
             new Tag<>(1, BigInteger.ZERO, WireWriter::wideAmount, WireReader::wideAmount);
     private static final Tag<Events> EVENTS = Events.tag(2);
+    private static final Tag<BigInteger> FEES = Totals.feesTag(3);
 
     /** @param name of the exchange, or else of the order, or empty for campaigns that have none */
     public record Key(String advertiser, boolean isExchange, String name) {
@@ -93,7 +94,9 @@ public record MonthSpend(
             spend.ofOrder.write(out);
             spend.ofAdvertiser.write(out);
         }
-        out.tagged(CHARGED_EARLIER, spend.chargedEarlier).tagged(EVENTS, spend.uncharged.events());
+        out.tagged(CHARGED_EARLIER, spend.chargedEarlier)
+                .tagged(EVENTS, spend.uncharged.events())
+                .tagged(FEES, spend.uncharged.feesNanoUsd());
     }
 
     public static MonthSpend read(WireReader in) {
@@ -108,16 +111,16 @@ public record MonthSpend(
                         in.more() ? GroupDays.read(in) : GroupDays.NONE,
                         in.more() ? GroupDays.read(in) : GroupDays.NONE,
                         in.tagged(CHARGED_EARLIER))
-                .with(in.tagged(EVENTS));
+                .with(in.tagged(EVENTS), in.tagged(FEES));
     }
 
-    private MonthSpend with(Events events) {
+    private MonthSpend with(Events events, BigInteger fees) {
         return new MonthSpend(
                 key,
                 budget,
                 limit,
                 charged,
-                uncharged.with(events),
+                uncharged.with(events).withFees(fees),
                 refused,
                 refusedEarlier,
                 ofOrder,

@@ -8,7 +8,7 @@ import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
 /**
- * The sum of some wins, in nano-dollars. What they cost is charged or written off, and no budget bounds the write-offs.
+ * The sum of some wins, in nano-dollars. What they cost is charged with fees or written off without, and no budget bounds the write-offs.
  * An amount is negative if corrections of earlier days' wins outweigh it.
  *
  * @param aboveBidNanoUsd written off because the price was above the bid
@@ -17,6 +17,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param restoreNanoUsd written off because the budgets of a restored backup did not cover it
  * @param lateWins those among {@code wins} that followed a final loss or came after their window, charged or not
  * @param events the clicks and conversions that came meanwhile, whose bids may be older
+ * @param feesNanoUsd the part of what is charged that is fees
  */
 public record Totals(
         long chargedNanoUsd,
@@ -26,10 +27,12 @@ public record Totals(
         BigInteger restoreNanoUsd,
         long wins,
         long lateWins,
-        Events events) {
+        Events events,
+        BigInteger feesNanoUsd) {
     public static final Totals NONE = new Totals(0, 0, 0, 0, 0, 0);
 
     private static final Tag<Events> EVENTS = Events.tag(1);
+    private static final Tag<BigInteger> FEES = feesTag(2);
 
     public Totals(
             long chargedNanoUsd,
@@ -47,7 +50,8 @@ public record Totals(
                 restoreNanoUsd,
                 wins,
                 lateWins,
-                Events.NONE);
+                Events.NONE,
+                BigInteger.ZERO);
     }
 
     public Totals(
@@ -78,7 +82,15 @@ public record Totals(
 
     public Totals withRestore(BigInteger nanoUsd) {
         return new Totals(
-                chargedNanoUsd, aboveBidNanoUsd, afterLossNanoUsd, afterWindowNanoUsd, nanoUsd, wins, lateWins, events);
+                chargedNanoUsd,
+                aboveBidNanoUsd,
+                afterLossNanoUsd,
+                afterWindowNanoUsd,
+                nanoUsd,
+                wins,
+                lateWins,
+                events,
+                feesNanoUsd);
     }
 
     public Totals with(Events others) {
@@ -90,7 +102,25 @@ public record Totals(
                 restoreNanoUsd,
                 wins,
                 lateWins,
-                others);
+                others,
+                feesNanoUsd);
+    }
+
+    public Totals withFees(BigInteger nanoUsd) {
+        return new Totals(
+                chargedNanoUsd,
+                aboveBidNanoUsd,
+                afterLossNanoUsd,
+                afterWindowNanoUsd,
+                restoreNanoUsd,
+                wins,
+                lateWins,
+                events,
+                nanoUsd);
+    }
+
+    static Tag<BigInteger> feesTag(int number) {
+        return new Tag<>(number, BigInteger.ZERO, WireWriter::wideAmount, WireReader::wideAmount);
     }
 
     /** Whether it has clicks or conversions, and nothing of any win. */
@@ -107,11 +137,13 @@ public record Totals(
                 restoreNanoUsd.add(other.restoreNanoUsd),
                 wins + other.wins,
                 lateWins + other.lateWins,
-                events.plus(other.events));
+                events.plus(other.events),
+                feesNanoUsd.add(other.feesNanoUsd));
     }
 
     public boolean includes(Totals part) {
         return chargedNanoUsd >= part.chargedNanoUsd
+                && feesNanoUsd.compareTo(part.feesNanoUsd) >= 0
                 && aboveBidNanoUsd.compareTo(part.aboveBidNanoUsd) >= 0
                 && afterLossNanoUsd.compareTo(part.afterLossNanoUsd) >= 0
                 && afterWindowNanoUsd.compareTo(part.afterWindowNanoUsd) >= 0
@@ -128,7 +160,8 @@ public record Totals(
                 restoreNanoUsd.subtract(other.restoreNanoUsd),
                 wins - other.wins,
                 lateWins - other.lateWins,
-                events.minus(other.events));
+                events.minus(other.events),
+                feesNanoUsd.subtract(other.feesNanoUsd));
     }
 
     /** Its write-offs alone, without those that a correction takes back. */
@@ -147,7 +180,7 @@ public record Totals(
         out.records(totalsByExchange.entrySet(), (item, entry) -> {
             entry.getValue().write(item.text(entry.getKey()));
             entry.getValue().writeRestore(item);
-            item.tagged(EVENTS, entry.getValue().events);
+            item.tagged(EVENTS, entry.getValue().events).tagged(FEES, entry.getValue().feesNanoUsd);
         });
     }
 
@@ -155,7 +188,8 @@ public record Totals(
         SortedMap<String, Totals> totalsByExchange = new TreeMap<>();
         for (int left = in.index(); left > 0; left--) {
             in.recordInto(item -> totalsByExchange.put(
-                    item.text(), read(item).readRestore(item).with(item.tagged(EVENTS))));
+                    item.text(),
+                    read(item).readRestore(item).with(item.tagged(EVENTS)).withFees(item.tagged(FEES))));
         }
         return totalsByExchange;
     }

@@ -300,13 +300,14 @@ final class CampaignTable {
                 day.epochDay(),
                 terms.isOpenAt(now, groups.of(terms.advertiser(), terms.order())),
                 definition.sequence(),
-                terms.bidNanoUsd(),
+                terms.priceNanoUsd(),
                 false,
                 0,
                 Standing.ONE,
                 0,
                 groupKeys(terms),
-                0);
+                0,
+                terms.bidFeesNanoUsd());
         var book = new CampaignBook(timeline, zones, accounts, terms, definition, listing, List.of(day));
         book.listedWallMillis = now;
         add(book);
@@ -422,7 +423,7 @@ final class CampaignTable {
     /** Lists the nearest price that the campaign allows. An edit may have overtaken the pacer's proposal. */
     private void pace(CampaignBook book, long nanoUsd) {
         long raised = Math.max(nanoUsd, book.terms.leastBidNanoUsd());
-        long paced = raised < book.terms.bidNanoUsd() ? raised : 0;
+        long paced = raised < book.terms.priceNanoUsd() ? raised : 0;
         if (paced != book.listing.pacedNanoUsd()) {
             book.beforeChange();
             book.listing = book.listing.paced(++sequence, paced);
@@ -468,7 +469,7 @@ final class CampaignTable {
         boolean newSerial = newGeneration || book.today().epochDay() != before.day();
         book.listedWallMillis = timeline.wallMillis();
         boolean redefined =
-                book.definition.sequence() != before.revision() || book.terms.bidNanoUsd() != before.bidNanoUsd();
+                book.definition.sequence() != before.revision() || book.terms.priceNanoUsd() != before.bidNanoUsd();
         long groupKeys = groupKeys(book.terms);
         boolean joined = groupKeys != before.groups() && book.terms.order() != null;
         if (newGeneration || redated || open != before.open() || redefined || joined) {
@@ -479,7 +480,7 @@ final class CampaignTable {
                     book.today().epochDay(),
                     open,
                     book.definition.sequence(),
-                    book.terms.bidNanoUsd(),
+                    book.terms.priceNanoUsd(),
                     before.scarce() && !newGeneration && book.today().epochDay() == before.day(),
                     nextDayMillis,
                     (timeline.format() >= Format.PACER_RECALLS ? recall : newGeneration)
@@ -489,7 +490,8 @@ final class CampaignTable {
                     groupKeys,
                     newSerial && timeline.format() >= Format.LONG_WINDOWS
                             ? Windows.nextSerial(before.longSerial())
-                            : before.longSerial());
+                            : before.longSerial(),
+                    book.terms.bidFeesNanoUsd());
 
             listings.add(book.listing);
         }

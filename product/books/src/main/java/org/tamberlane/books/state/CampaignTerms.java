@@ -5,11 +5,13 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.books.history.CampaignChange.Settings;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Naming;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Pricing;
 import org.tamberlane.campaign.codec.GroupCodec;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -18,6 +20,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  *
  * @param totalNanoUsd {@link #UNLIMITED} if it has no total budget
  * @param endMillis the first moment after its flight
+ * @param bidNanoUsd what a bid at the highest price reserves, with its fees. Money is placed in multiples of this
  * @param leastBidNanoUsd the lowest price that the pacer may list, which for a {@code fixed} campaign is its only one
  */
 public record CampaignTerms(
@@ -34,11 +37,15 @@ public record CampaignTerms(
         long endMillis,
         long leastBidNanoUsd,
         @Nullable String order,
-        Naming naming) {
+        Naming naming,
+        Fees fees) {
     public static final long UNLIMITED = Long.MAX_VALUE;
 
+    private static final Tag<Fees> FEES =
+            new Tag<>(1, Fees.NONE, (out, fees) -> out.number(fees.packed()), in -> Fees.of(in.amount()));
+
     public CampaignTerms {
-        leastBidNanoUsd = leastBidNanoUsd == 0 ? bidNanoUsd : leastBidNanoUsd;
+        leastBidNanoUsd = leastBidNanoUsd == 0 ? priceWithin(bidNanoUsd, fees) : leastBidNanoUsd;
     }
 
     static CampaignTerms of(Campaign campaign, long version) {
@@ -53,7 +60,7 @@ public record CampaignTerms(
                 campaign.totalBudget() == null
                         ? UNLIMITED
                         : campaign.totalBudget().nanoUsd(),
-                offer.bidCostNanoUsd(),
+                offer.bidGrossNanoUsd(),
                 offer.zoneName(),
                 offer.startTime() == null ? 0 : offer.startTime().toEpochMilli(),
                 offer.endTime() == null ? Long.MAX_VALUE : offer.endTime().toEpochMilli(),
@@ -61,12 +68,26 @@ public record CampaignTerms(
                         ? offer.bidCostNanoUsd()
                         : Math.min(Math.max(1, offer.pricing().minCpm().nanoUsd() / 1_000), offer.bidCostNanoUsd()),
                 campaign.order(),
-                campaign.naming());
+                campaign.naming(),
+                offer.pricing().fees());
+    }
+
+    /** The highest price for one impression, which has no fees. */
+    public long priceNanoUsd() {
+        return priceWithin(bidNanoUsd, fees);
+    }
+
+    long bidFeesNanoUsd() {
+        return bidNanoUsd - priceNanoUsd();
+    }
+
+    private static long priceWithin(long grossNanoUsd, Fees fees) {
+        return Fees.mediaWithinNanoUsd(fees.packed(), grossNanoUsd, Fees.ONE_IMPRESSION);
     }
 
     /** Whether the pacer may lower its price. */
     public boolean isPriceSteered() {
-        return leastBidNanoUsd < bidNanoUsd;
+        return leastBidNanoUsd < priceNanoUsd();
     }
 
     Campaign toCampaign(Offer offer) {
@@ -118,6 +139,7 @@ public record CampaignTerms(
         out.text(zoneName).number(startMillis).number(endMillis);
         out.number(isPriceSteered() ? leastBidNanoUsd : 0);
         out.optional(order, WireWriter::text).bytes(GroupCodec.encode(naming));
+        out.tagged(FEES, fees);
     }
 
     static CampaignTerms read(WireReader in) {
@@ -135,6 +157,7 @@ public record CampaignTerms(
                 in.number(),
                 in.more() ? in.amount() : 0,
                 in.more() ? in.optional(WireReader::text) : null,
-                in.more() ? GroupCodec.decodeNaming(in.bytes()) : Naming.NONE);
+                in.more() ? GroupCodec.decodeNaming(in.bytes()) : Naming.NONE,
+                in.tagged(FEES));
     }
 }

@@ -3,7 +3,6 @@ package org.tamberlane.books.state;
 import java.util.function.LongPredicate;
 import org.tamberlane.books.released.UnkeptCorrections;
 import org.tamberlane.books.wins.RecordedWin;
-import org.tamberlane.books.wins.Stated;
 import org.tamberlane.books.wins.WinRow.Timing;
 import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.NoticeFields;
@@ -60,30 +59,30 @@ final class Charges {
 
     /** Takes a bid's first win. */
     RecordedWin charge(NoticeFields notice, boolean afterLoss, CampaignBook book, Day day) {
-        long price = RecordedWin.priceNanoUsd(notice);
+        long gross = RecordedWin.grossNanoUsd(notice);
         int account = afterLoss ? Arena.NONE : accountHolding(notice);
         if (account != Arena.NONE) {
-            RecordedWin win = RecordedWin.of(notice, day.epochDay(), price, Timing.IN_WINDOW);
+            RecordedWin win = RecordedWin.of(notice, day.epochDay(), gross, Timing.IN_WINDOW);
             observerOf(notice)
                     .won(
                             notice.campaign(),
                             notice.exchange(),
                             notice.permitStampMillis(),
                             notice.reservedNanoUsd(),
-                            win.mayBeRepriced() ? notice.reservedNanoUsd() : price);
+                            win.mayBeRepriced() ? notice.reservedNanoUsd() : gross);
             if (win.mayBeRepriced() && timeline.format() >= Format.KEPT_FOR_CORRECTIONS) {
                 resolve(account, notice, notice.reservedNanoUsd());
-                kept.keep(notice, win, notice.reservedNanoUsd() - price);
+                kept.keep(notice, win, notice.reservedNanoUsd() - gross);
             } else {
-                resolve(account, notice, price);
+                resolve(account, notice, gross);
             }
             return win;
         }
-        long covered = chargeUnheld(notice, afterLoss, book, day, price) ? price : 0;
+        long covered = chargeUnheld(notice, afterLoss, book, day, gross) ? gross : 0;
         Timing timing = Timing.AFTER_WINDOW;
-        if (covered == price && timeline.restoreWait.awaits(notice)) {
+        if (covered == gross && timeline.restoreWait.awaits(notice)) {
             timing = Timing.IN_WINDOW;
-        } else if (covered < price && timeline.restoreWait.mayHaveLostBudgetOf(notice)) {
+        } else if (covered < gross && timeline.restoreWait.mayHaveLostBudgetOf(notice)) {
             timing = Timing.AFTER_RESTORE;
         }
         return RecordedWin.of(notice, day.epochDay(), covered, afterLoss ? Timing.AFTER_LOSS : timing);
@@ -106,15 +105,15 @@ final class Charges {
             CampaignBook book,
             Day day) {
         boolean reprices = before.isRepricedBy(notice, timeline.format());
-        long cost = reprices ? notice.costNanoUsd() : before.costNanoUsd();
-        long price = reprices ? RecordedWin.priceNanoUsd(notice) : before.priceNanoUsd();
+        RecordedWin priced = reprices ? RecordedWin.of(notice, before.day(), 0, before.timing()) : before;
+        long gross = priced.grossNanoUsd();
         boolean ofItsDay = before.day() == notice.day();
         boolean keeps = keptBefore && ofItsDay && !timeline.restoreWait.hasReleased(notice);
         // The day is first charged all that the win may have, and then gets back what it does not need.
         long paid = before.chargedNanoUsd();
         if (keeps && isInTime(notice)) {
             paid += kept.charge(notice, before, notice.reservedNanoUsd() - paid);
-        } else if (price > paid
+        } else if (gross > paid
                 && ofItsDay
                 && before.timing() == Timing.AFTER_WINDOW
                 && !afterLoss
@@ -126,24 +125,17 @@ final class Charges {
                 keeps = true;
             }
         }
-        if (price > paid
+        if (gross > paid
                 && ofItsDay
-                && (before.uncoveredNanoUsd() == 0 || (reprices && surelyOnce))
-                && chargeUnheld(notice, afterLoss, book, day, price - paid)) {
-            paid = price;
+                && (before.unpaidNanoUsd() == 0 || (reprices && surelyOnce))
+                && chargeUnheld(notice, afterLoss, book, day, gross - paid)) {
+            paid = gross;
         }
-        boolean awaitsStatement = price > paid
+        boolean awaitsStatement = gross > paid
                 && ofItsDay
                 && before.timing() != Timing.AFTER_LOSS
                 && timeline.restoreWait.mayHaveLostBudgetOf(notice);
-        var after = new RecordedWin(
-                before.day(),
-                cost,
-                Math.min(price, paid),
-                cost - price,
-                awaitsStatement ? Timing.AFTER_RESTORE : before.timing(),
-                reprices ? notice.kind() : before.basis(),
-                reprices ? Stated.by(notice) : before.stated());
+        RecordedWin after = priced.paidWith(paid, awaitsStatement ? Timing.AFTER_RESTORE : before.timing());
         if (keeps && after.mayBeRepriced()) {
             kept.keep(notice, after, paid - after.chargedNanoUsd());
         } else {
@@ -165,17 +157,17 @@ final class Charges {
         if (!before.isRepricedBy(notice, timeline.format())) {
             return before;
         }
-        long price = RecordedWin.priceNanoUsd(notice);
-        if (price > before.chargedNanoUsd() && chargeFinal.test(price - before.chargedNanoUsd())) {
-            return RecordedWin.of(notice, day.epochDay(), price, before.timing());
+        long gross = RecordedWin.grossNanoUsd(notice);
+        if (gross > before.chargedNanoUsd() && chargeFinal.test(gross - before.chargedNanoUsd())) {
+            return RecordedWin.of(notice, day.epochDay(), gross, before.timing());
         }
-        long charged = Math.min(before.chargedNanoUsd(), price);
-        RecordedWin same = RecordedWin.of(notice, before.day(), charged, before.timing());
+        RecordedWin same =
+                RecordedWin.of(notice, before.day(), Math.min(before.chargedNanoUsd(), gross), before.timing());
         if (same.totals().equals(before.totals())) {
             return same;
         }
-        return book.budget.refundFinal(notice.day(), day, before.chargedNanoUsd() - charged)
-                ? RecordedWin.of(notice, day.epochDay(), charged, before.timing())
+        return book.budget.refundFinal(notice.day(), day, before.chargedNanoUsd() - same.chargedNanoUsd())
+                ? same.on(day.epochDay())
                 : before;
     }
 

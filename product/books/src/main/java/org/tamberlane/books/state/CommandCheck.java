@@ -16,6 +16,7 @@ import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.escrow.wire.Format;
@@ -42,7 +43,7 @@ public final class CommandCheck {
         int format = state.timeline().format() == 0
                 ? Format.NEWEST
                 : state.timeline().format();
-        if (!fits(command, format)) {
+        if (!fits(command, format) || (setsFees(command) && !state.timeline().hasRevision(Format.FEES_REVISION))) {
             return Optional.of("that needs `ledger upgrade` first");
         }
         return switch (command) {
@@ -85,6 +86,17 @@ public final class CommandCheck {
                 edit.writes().stream().allMatch(write -> CampaignCodec.fits(write.campaign(), format));
             default -> true;
         };
+    }
+
+    private static boolean setsFees(Command command) {
+        return command instanceof EditCommand.Edit edit
+                && edit.writes().stream()
+                        .anyMatch(write -> !write.campaign()
+                                .outline()
+                                .offer()
+                                .pricing()
+                                .fees()
+                                .equals(Fees.NONE));
     }
 
     private static boolean fits(EditCommand.Switch.Scope scope, int format) {

@@ -35,7 +35,7 @@ final class Corrections {
     }
 
     /**
-     * What a further notice adds to a win's price that its bid's kept money does not pay for.
+     * What a further notice adds to a win's gross that its bid's kept money does not pay for.
      *
      * @param ofBid null if that day is final
      */
@@ -51,7 +51,7 @@ final class Corrections {
                 return 0;
             }
         }
-        return Math.max(0, RecordedWin.priceNanoUsd(notice) - before.chargedNanoUsd());
+        return Math.max(0, RecordedWin.grossNanoUsd(notice) - before.chargedNanoUsd());
     }
 
     void apply(NoticeFields sent, WinState state, CampaignBook book, WinSink winLog) {

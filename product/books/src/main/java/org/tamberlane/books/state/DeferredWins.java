@@ -62,7 +62,7 @@ public final class DeferredWins extends Page {
 
     /** What a notice can take from its budgets. An unpriced one takes its whole bid. */
     static long countedNanoUsd(NoticeFields notice) {
-        return notice.kind() == Notice.Kind.UNPRICED_WIN ? notice.reservedNanoUsd() : RecordedWin.priceNanoUsd(notice);
+        return notice.kind() == Notice.Kind.UNPRICED_WIN ? notice.reservedNanoUsd() : RecordedWin.grossNanoUsd(notice);
     }
 
     /** The groups of these wins, those of the oldest first. */

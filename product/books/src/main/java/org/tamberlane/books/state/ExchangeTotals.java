@@ -1,5 +1,6 @@
 package org.tamberlane.books.state;
 
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -16,6 +17,9 @@ final class ExchangeTotals {
 
     /** For each name, the money and the count of such wins. */
     private long[] plain = NO_SUMS;
+
+    /** The fees among that money. It ends with the last name that has any. */
+    private long[] plainFees = NO_SUMS;
 
     private Totals[] others = NO_TOTALS;
 
@@ -48,10 +52,14 @@ final class ExchangeTotals {
         return wins;
     }
 
-    void addPlainWin(String exchange, long chargedNanoUsd) {
+    void addPlainWin(String exchange, long chargedNanoUsd, long feesNanoUsd) {
         int place = open(exchange);
         plain[2 * place] += chargedNanoUsd;
         plain[2 * place + 1]++;
+        if (feesNanoUsd != 0) {
+            plainFees = place < plainFees.length ? plainFees : Arrays.copyOf(plainFees, place + 1);
+            plainFees[place] += feesNanoUsd;
+        }
     }
 
     void add(String exchange, Totals more) {
@@ -65,7 +73,8 @@ final class ExchangeTotals {
     }
 
     private Totals at(int place) {
-        return others[place].plus(new Totals(plain[2 * place], 0, 0, 0, plain[2 * place + 1], 0));
+        return others[place].plus(new Totals(plain[2 * place], 0, 0, 0, plain[2 * place + 1], 0)
+                .withFees(BigInteger.valueOf(place < plainFees.length ? plainFees[place] : 0)));
     }
 
     private int placeOf(String exchange) {

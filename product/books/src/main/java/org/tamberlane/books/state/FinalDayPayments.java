@@ -35,10 +35,10 @@ final class FinalDayPayments {
 
     /** Takes a win that is surely on record only once, as a notice has just left it. */
     void note(NoticeFields notice, RecordedWin win, CampaignBook book) {
-        if (isUnpaid(win, notice) && finalDays.hasLeft(book, notice.day(), win.uncoveredNanoUsd())) {
+        if (isUnpaid(win, notice) && finalDays.hasLeft(book, notice.day(), win.unpaidNanoUsd())) {
             // It may wait for longer than a user's hash may be kept.
             Notice kept = notice.notice().in(TakenBy.NONE).withoutUsers();
-            unpaid.add(book, new UnpaidWins.Win(kept, win.uncoveredNanoUsd()));
+            unpaid.add(book, new UnpaidWins.Win(kept, win.unpaidNanoUsd()));
         } else {
             unpaid.remove(book.number(), BidKey.of(notice));
         }
@@ -84,7 +84,7 @@ final class FinalDayPayments {
         WinState state = known.get(notice);
         RecordedWin win = state == null ? null : state.win();
         long nanoUsd = waiting.nanoUsd();
-        if (win == null || win.uncoveredNanoUsd() != nanoUsd || !finalDays.hasLeft(book, notice.day(), nanoUsd)) {
+        if (win == null || win.unpaidNanoUsd() != nanoUsd || !finalDays.hasLeft(book, notice.day(), nanoUsd)) {
             unpaid.remove(queue.campaign, waiting.key());
             return;
         }

@@ -56,9 +56,9 @@ final class FirstWins {
         if (ofBid != null && surelyNew) {
             win = charges.charge(notice, lost.contains(notice), book, day);
         } else {
-            long price = RecordedWin.priceNanoUsd(notice);
-            boolean isPaid = surelyNew && finalDays.charge(book, notice.day(), day, price);
-            win = RecordedWin.of(notice, day.epochDay(), isPaid ? price : 0, Timing.AFTER_WINDOW);
+            long gross = RecordedWin.grossNanoUsd(notice);
+            boolean isPaid = surelyNew && finalDays.charge(book, notice.day(), day, gross);
+            win = RecordedWin.of(notice, day.epochDay(), isPaid ? gross : 0, Timing.AFTER_WINDOW);
             if (surelyNew) {
                 payments.note(notice, win, book);
             }

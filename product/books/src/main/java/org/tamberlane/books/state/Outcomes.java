@@ -141,7 +141,7 @@ final class Outcomes {
                         book,
                         notice.day(),
                         line,
-                        Math.min(unheldNanoUsd(notice, null, false), RecordedWin.priceNanoUsd(notice)));
+                        Math.min(unheldNanoUsd(notice, null, false), RecordedWin.grossNanoUsd(notice)));
         long counted = DeferredWins.countedNanoUsd(notice);
         if (book.membership.sharesCover(line.epochDay(), counted)
                 && (!finalDayMayPay || book.membership.sharesCover(notice.day(), counted))) {
@@ -153,7 +153,7 @@ final class Outcomes {
                 && campaigns
                         .groups
                         .deferred()
-                        .defer(notice, book, days, Math.min(unheld, RecordedWin.priceNanoUsd(notice)));
+                        .defer(notice, book, days, Math.min(unheld, RecordedWin.grossNanoUsd(notice)));
     }
 
     /** What a notice adds to the bill that no held money pays for. */

@@ -36,7 +36,10 @@ final class RefusedBills {
             takeBack(before, book);
         }
         RecordedWin stated = RecordedWin.of(notice, notice.day(), 0, Timing.AFTER_WINDOW);
-        long doubted = stated.doubtedNanoUsd(notice, timeline.format());
+        // It is never charged, so it has no fees.
+        long doubted = stated.doubtedNanoUsd(notice, timeline.format()) == 0
+                ? 0
+                : notice.mediaNanoUsd() - stated.priceNanoUsd();
         long price = stated.priceNanoUsd() + doubted;
         int paidBy = notice.day();
         if (ofBid != null) {

@@ -117,7 +117,7 @@ final class RestoreWriteOffs {
                 && day != null
                 && win != null
                 && win.isWrittenOffByRestore()
-                && win.uncoveredNanoUsd() <= roomNanoUsd(book, day, ceilings)) {
+                && win.unpaidNanoUsd() <= roomNanoUsd(book, day, ceilings)) {
             chargeInFull(notice, win, book, day, winLog);
         }
     }
@@ -150,7 +150,7 @@ final class RestoreWriteOffs {
 
     private void chargeInFull(NoticeFields notice, RecordedWin before, CampaignBook book, Day day, WinSink winLog) {
         book.beforeChange();
-        book.sums.chargeAboveBudget(book.row, day.row(), before.uncoveredNanoUsd());
+        book.sums.chargeAboveBudget(book.row, day.row(), before.unpaidNanoUsd());
         RecordedWin after = before.chargedInFull();
         known.replace(notice, WinState.of(after, false, false));
         totals.logCorrection(notice, before, after, false, book, day, winLog);
@@ -178,7 +178,7 @@ final class RestoreWriteOffs {
                 return day == null;
             }
             RecordedWin win = writtenOff(notice, day);
-            boolean fits = win != null && win.uncoveredNanoUsd() <= book.budget.uncommittedNanoUsd(day);
+            boolean fits = win != null && win.unpaidNanoUsd() <= book.budget.uncommittedNanoUsd(day);
             if (win != null && fits) {
                 chargeInFull(notice, win, book, day, winLog);
             }

@@ -3,6 +3,7 @@ package org.tamberlane.books.state;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.books.wins.Stated;
+import org.tamberlane.books.wins.WinFees;
 import org.tamberlane.books.wins.WinRow.Timing;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
@@ -37,6 +38,7 @@ record WinState(@Nullable RecordedWin win, boolean keeps, boolean doubtful) {
     private static final int TIMING_SHIFT = 5;
     private static final int STATED = 256;
     private static final int PRICED = 512;
+    private static final int FEES = 1_024;
     private static final Timing[] TIMINGS = Timing.values();
 
     static WinState of(RecordedWin win, boolean keeps, boolean doubtful) {
@@ -45,8 +47,15 @@ record WinState(@Nullable RecordedWin win, boolean keeps, boolean doubtful) {
 
     /** Charged in time with all that its bid reserved, for want of a price. */
     static RecordedWin withoutPrice(NoticeFields notice) {
-        long reserved = notice.reservedNanoUsd();
-        return new RecordedWin(notice.day(), reserved, reserved, 0, Timing.IN_WINDOW, Notice.Kind.UNPRICED_WIN);
+        return new RecordedWin(
+                notice.day(),
+                notice.mediaNanoUsd(),
+                notice.reservedNanoUsd(),
+                0,
+                Timing.IN_WINDOW,
+                Notice.Kind.UNPRICED_WIN,
+                Stated.NOTHING,
+                notice.fees() == 0 ? WinFees.NONE : new WinFees(notice.fees(), notice.quantityMillionths()));
     }
 
     static RecordedWin atZero(NoticeFields notice) {
@@ -82,6 +91,7 @@ record WinState(@Nullable RecordedWin win, boolean keeps, boolean doubtful) {
                 | (win.unpriced() ? UNPRICED : 0)
                 | (win.stated().hasFigures() ? STATED : 0)
                 | (win.stated().price().exists() ? PRICED : 0)
+                | (win.fees().exist() ? FEES : 0)
                 | (win.timing().ordinal() << TIMING_SHIFT);
         out.number(IN_FULL + bits).number(win.day()).money(win.costNanoUsd());
         if (!allCharged) {
@@ -90,7 +100,13 @@ record WinState(@Nullable RecordedWin win, boolean keeps, boolean doubtful) {
         if (win.stated().hasFigures()) {
             win.stated().writeFigures(out);
         }
-        return win.stated().price().exists() ? win.stated().price().write(out) : out;
+        if (win.stated().price().exists()) {
+            win.stated().price().write(out);
+        }
+        if (win.fees().exist()) {
+            WinFees.write(out, win.fees());
+        }
+        return out;
     }
 
     /** Null for a bid that is not on record. */
@@ -122,9 +138,10 @@ record WinState(@Nullable RecordedWin win, boolean keeps, boolean doubtful) {
                 cost,
                 allCharged ? cost : in.money(),
                 allCharged ? 0 : in.money(),
-                TIMINGS[(bits & ~(STATED | PRICED)) >> TIMING_SHIFT],
+                TIMINGS[(bits & ~(STATED | PRICED | FEES)) >> TIMING_SHIFT],
                 (bits & UNPRICED) == 0 ? priced : Notice.Kind.UNPRICED_WIN,
-                readStated(bits, in));
+                readStated(bits, in),
+                (bits & FEES) == 0 ? WinFees.NONE : WinFees.read(in));
         return new WinState(win, (bits & KEEPS) != 0, (bits & DOUBTFUL) != 0);
     }
 

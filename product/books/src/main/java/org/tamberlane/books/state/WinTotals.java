@@ -1,5 +1,6 @@
 package org.tamberlane.books.state;
 
+import java.math.BigInteger;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.books.wins.WinRow;
@@ -39,9 +40,10 @@ final class WinTotals {
             book.noteNamedWin();
         }
         String exchange = countedUnder(notice, day);
-        if (win.timing() == Timing.IN_WINDOW && win.chargedNanoUsd() == win.costNanoUsd()) {
+        long fees = win.feesNanoUsd();
+        if (win.timing() == Timing.IN_WINDOW && win.chargedNanoUsd() - fees == win.costNanoUsd()) {
             rows++;
-            day.totals.addPlainWin(exchange, win.chargedNanoUsd());
+            day.totals.addPlainWin(exchange, win.chargedNanoUsd(), fees);
         } else {
             count(exchange, win.totals(), book, day);
         }
@@ -104,7 +106,9 @@ final class WinTotals {
         Totals change = after.totals().minus(before.totals());
         Totals more = change;
         if (unpaid) {
-            more = change.newWriteOffs().plus(new Totals(Math.max(0, change.chargedNanoUsd()), 0, 0, 0, 0, 0));
+            more = change.newWriteOffs()
+                    .plus(new Totals(Math.max(0, change.chargedNanoUsd()), 0, 0, 0, 0, 0))
+                    .withFees(change.feesNanoUsd().max(BigInteger.ZERO));
         }
         String exchange = countedUnder(notice, day);
         if (!more.equals(change)) {

@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.books.wins.WinRow.Timing;
 import org.tamberlane.campaign.Conversion;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.campaign.Rates;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
@@ -17,6 +18,8 @@ import org.tamberlane.escrow.wire.WireWriter;
  * How a win stands in the books, after any corrections.
  *
  * @param day the epoch day whose spend has it, or its last correction
+ * @param costNanoUsd what its exchange bills, which has no fees
+ * @param chargedNanoUsd what its budgets have paid, with fees
  * @param aboveBidNanoUsd the part of its cost that no campaign could be charged
  * @param basis the kind of the notice that gave its cost
  */
@@ -27,42 +30,79 @@ public record RecordedWin(
         long aboveBidNanoUsd,
         Timing timing,
         Notice.Kind basis,
-        Stated stated) {
+        Stated stated,
+        WinFees fees) {
     private static final Timing[] TIMINGS = Timing.values();
     private static final Tag<StatedPrice> PRICE = StatedPrice.tag(1);
+    private static final Tag<WinFees> FEES = new Tag<>(2, WinFees.NONE, WinFees::write, WinFees::read);
 
     public RecordedWin(
             int day, long costNanoUsd, long chargedNanoUsd, long aboveBidNanoUsd, Timing timing, Notice.Kind basis) {
-        this(day, costNanoUsd, chargedNanoUsd, aboveBidNanoUsd, timing, basis, Stated.NOTHING);
+        this(day, costNanoUsd, chargedNanoUsd, aboveBidNanoUsd, timing, basis, Stated.NOTHING, WinFees.NONE);
     }
 
-    public static RecordedWin of(NoticeFields notice, int day, long chargedNanoUsd, Timing timing) {
+    /** It is charged as much of {@code paidNanoUsd} as {@link #paidWith} says. */
+    public static RecordedWin of(NoticeFields notice, int day, long paidNanoUsd, Timing timing) {
+        WinFees fees = WinFees.of(notice);
         long aboveBid = notice.costNanoUsd() - priceNanoUsd(notice);
         return new RecordedWin(
-                day, notice.costNanoUsd(), chargedNanoUsd, aboveBid, timing, notice.kind(), Stated.by(notice));
+                day,
+                notice.costNanoUsd(),
+                fees.wholePartNanoUsd(paidNanoUsd),
+                aboveBid,
+                timing,
+                notice.kind(),
+                Stated.by(notice),
+                fees);
     }
 
     public static RecordedWin unverified(int day) {
         return new RecordedWin(day, 0, 0, 0, Timing.UNVERIFIED, Notice.Kind.WIN);
     }
 
-    /** The most that a campaign is charged for a notice: its bid for the impressions won, within what that reserved. */
+    /** The most media that a campaign pays for a notice: its bid for the impressions won, within what that reserved. */
     public static long priceNanoUsd(NoticeFields notice) {
-        long stated = notice.statedMillionths();
-        long bid = stated > 0 && stated < notice.quantityMillionths()
-                ? Rates.scaleUp(notice.reservedNanoUsd(), stated, notice.quantityMillionths())
-                : notice.reservedNanoUsd();
+        long millionths = paidMillionths(notice);
+        long bid = millionths == notice.quantityMillionths()
+                ? notice.mediaNanoUsd()
+                : Rates.scaleUp(notice.mediaNanoUsd(), millionths, notice.quantityMillionths());
         return Math.min(notice.costNanoUsd(), bid);
     }
 
+    /** The same with its fees, which is within what its bid reserved too. */
+    public static long grossNanoUsd(NoticeFields notice) {
+        return Fees.grossNanoUsd(notice.fees(), priceNanoUsd(notice), paidMillionths(notice));
+    }
+
+    /** The impressions won, up to those that were bid for. */
+    static long paidMillionths(NoticeFields notice) {
+        long stated = notice.statedMillionths();
+        return stated > 0 && stated < notice.quantityMillionths() ? stated : notice.quantityMillionths();
+    }
+
     /** What it was charged, or would have been if its money had still been held. */
+    public long grossNanoUsd() {
+        return fees.grossNanoUsd(priceNanoUsd());
+    }
+
+    /** The part of its charge that is fees. */
+    public long feesNanoUsd() {
+        return fees.exist() ? chargedNanoUsd - fees.mediaWithinNanoUsd(chargedNanoUsd) : 0;
+    }
+
+    /** What it takes to charge it in full: its write-off for want of money, and the fees on that. */
+    public long unpaidNanoUsd() {
+        return grossNanoUsd() - chargedNanoUsd;
+    }
+
+    /** The same without fees. */
     public long priceNanoUsd() {
         return costNanoUsd - aboveBidNanoUsd;
     }
 
-    /** What counts against its budgets beyond its price, since an unpriced win may be billed for its whole bid. */
+    /** What counts against its budgets beyond its gross, since an unpriced win may be billed for its whole bid. */
     public long doubtedNanoUsd(NoticeFields bid, int format) {
-        return unpriced() && format >= Format.DOUBTED_PRICES ? Math.max(0, bid.reservedNanoUsd() - priceNanoUsd()) : 0;
+        return unpriced() && format >= Format.DOUBTED_PRICES ? Math.max(0, bid.reservedNanoUsd() - grossNanoUsd()) : 0;
     }
 
     /** No notice has given a believable price. */
@@ -137,7 +177,7 @@ public record RecordedWin(
     private boolean getsMultiplierFrom(NoticeFields notice) {
         // Any other cost may hold a multiplier that was not kept, from before format 8.
         boolean isAtWholeBid = unpriced()
-                && costNanoUsd == notice.reservedNanoUsd()
+                && costNanoUsd == notice.mediaNanoUsd()
                 && notice.statedMillionths() != notice.quantityMillionths();
         return (hasPrice() || isAtWholeBid) && stated.millionths() == 0 && notice.statedMillionths() > 0;
     }
@@ -157,7 +197,7 @@ public record RecordedWin(
 
     /** The part of its price that was written off, since it came after its window, a final loss or a restore. */
     public long uncoveredNanoUsd() {
-        return priceNanoUsd() - chargedNanoUsd;
+        return priceNanoUsd() - (chargedNanoUsd - feesNanoUsd());
     }
 
     /** A win that came in time can be too, if the notice that raised its price did not. */
@@ -171,23 +211,30 @@ public record RecordedWin(
     }
 
     public RecordedWin chargedInFull() {
-        return new RecordedWin(day, costNanoUsd, priceNanoUsd(), aboveBidNanoUsd, timing, basis, stated);
+        return paidWith(grossNanoUsd(), timing);
+    }
+
+    /** Charged all that so much money covers. No media is charged without its fees, so a little may be left over. */
+    public RecordedWin paidWith(long nanoUsd, Timing newTiming) {
+        long charged = fees.wholePartNanoUsd(Math.min(nanoUsd, grossNanoUsd()));
+        return new RecordedWin(day, costNanoUsd, charged, aboveBidNanoUsd, newTiming, basis, stated, fees);
     }
 
     public RecordedWin on(int otherDay) {
-        return new RecordedWin(otherDay, costNanoUsd, chargedNanoUsd, aboveBidNanoUsd, timing, basis, stated);
+        return new RecordedWin(otherDay, costNanoUsd, chargedNanoUsd, aboveBidNanoUsd, timing, basis, stated, fees);
     }
 
     public Totals totals() {
         long uncovered = uncoveredNanoUsd();
         return new Totals(
-                chargedNanoUsd,
-                BigInteger.valueOf(aboveBidNanoUsd),
-                BigInteger.valueOf(timing == Timing.AFTER_LOSS ? uncovered : 0),
-                BigInteger.valueOf(timing == Timing.IN_WINDOW || timing == Timing.AFTER_WINDOW ? uncovered : 0),
-                BigInteger.valueOf(timing == Timing.AFTER_RESTORE ? uncovered : 0),
-                timing == Timing.UNVERIFIED ? 0 : 1,
-                timing.isLate() ? 1 : 0);
+                        chargedNanoUsd,
+                        BigInteger.valueOf(aboveBidNanoUsd),
+                        BigInteger.valueOf(timing == Timing.AFTER_LOSS ? uncovered : 0),
+                        BigInteger.valueOf(timing == Timing.IN_WINDOW || timing == Timing.AFTER_WINDOW ? uncovered : 0),
+                        BigInteger.valueOf(timing == Timing.AFTER_RESTORE ? uncovered : 0),
+                        timing == Timing.UNVERIFIED ? 0 : 1,
+                        timing.isLate() ? 1 : 0)
+                .withFees(BigInteger.valueOf(feesNanoUsd()));
     }
 
     public static void write(WireWriter out, RecordedWin win) {
@@ -196,7 +243,7 @@ public record RecordedWin(
         if (out.fills() || win.stated.hasFigures()) {
             win.stated.writeFigures(out);
         }
-        out.tagged(PRICE, win.stated.price());
+        out.tagged(PRICE, win.stated.price()).tagged(FEES, win.fees);
     }
 
     public static RecordedWin read(WireReader in) {
@@ -207,7 +254,8 @@ public record RecordedWin(
                 in.amount(),
                 in.choice(TIMINGS),
                 readBasis(in),
-                (in.more() ? Stated.readFigures(in) : Stated.NOTHING).at(in.tagged(PRICE)));
+                (in.more() ? Stated.readFigures(in) : Stated.NOTHING).at(in.tagged(PRICE)),
+                in.tagged(FEES));
     }
 
     private static Notice.Kind readBasis(WireReader in) {

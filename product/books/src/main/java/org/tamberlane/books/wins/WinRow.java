@@ -103,7 +103,7 @@ public record WinRow(
             return win.stated().billedNanos();
         }
         return win.mayBeRepriced() || win.costNanoUsd() == 0
-                ? Rates.scaleDown(bid().foreign().costNanos(), win.costNanoUsd(), bid().reservedNanoUsd())
+                ? Rates.scaleDown(bid().foreign().costNanos(), win.costNanoUsd(), bid().mediaNanoUsd())
                 : notice.billedNanos();
     }
 
@@ -111,8 +111,13 @@ public record WinRow(
         return recorded.chargedNanoUsd() - (corrected == null ? 0 : corrected.chargedNanoUsd());
     }
 
+    /** The part of what it charges that is fees. */
+    public long feesNanoUsd() {
+        return recorded.feesNanoUsd() - (corrected == null ? 0 : corrected.feesNanoUsd());
+    }
+
     public long writtenOffNanoUsd() {
-        return costNanoUsd() - chargedNanoUsd();
+        return costNanoUsd() - chargedNanoUsd() + feesNanoUsd();
     }
 
     /** As docs/finance.md lists them. */

@@ -130,10 +130,11 @@ public final class WinRows implements WinSink {
                 && win.chargedNanoUsd() == usual.chargedNanoUsd()
                 && win.aboveBidNanoUsd() == usual.aboveBidNanoUsd()
                 && win.timing() == usual.timing()
-                && win.basis() == usual.basis();
+                && win.basis() == usual.basis()
+                && win.fees().millionths() == usual.fees().millionths();
     }
 
     private static RecordedWin usually(NoticeFields notice) {
-        return RecordedWin.of(notice, notice.day(), RecordedWin.priceNanoUsd(notice), Timing.IN_WINDOW);
+        return RecordedWin.of(notice, notice.day(), RecordedWin.grossNanoUsd(notice), Timing.IN_WINDOW);
     }
 }

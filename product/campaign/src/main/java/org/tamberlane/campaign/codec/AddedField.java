@@ -11,6 +11,8 @@ enum AddedField {
     MIN_CPM(21, 7),
     MODEL(22, 7),
     MODIFIERS(23, 7),
+    // It waits for revision 2 as well, which the books check by themselves.
+    FEES(24, 9),
     ORDER(40, 7),
     NAMING(41, 7),
     // These two end a creative, which can't be followed by the two above.

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Factor;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Naming;
@@ -213,6 +214,7 @@ public final class CampaignCodec {
                 (sink, each) -> sink.putByte(each.ordinal()));
         out.putAdded(AddedField.MIN_CPM, pricing.minCpm().nanoUsd(), 0L, ByteSink::putLong);
         out.putAdded(AddedField.MODEL, pricing.model(), "", ByteSink::putText);
+        out.putAdded(AddedField.FEES, pricing.fees().packed(), 0L, ByteSink::putLong);
     }
 
     private static Offer getOutline(ByteSource in) {
@@ -235,7 +237,8 @@ public final class CampaignCodec {
                                 source -> source.getEnum(Pricing.Strategy.values())),
                         new Money(in.getAdded(AddedField.MIN_CPM, 0L, ByteSource::getLong)),
                         in.getAdded(AddedField.MODEL, "", ByteSource::getText),
-                        List.of()),
+                        List.of(),
+                        Fees.of(in.getAdded(AddedField.FEES, 0L, ByteSource::getLong))),
                 Offer.NO_SEATS);
     }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Factor;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Pricing;
@@ -25,7 +26,8 @@ final class PricingJson {
                 fields.optional("bid_strategy", Strategy.FIXED, value -> value.oneOf(Strategy.values())),
                 fields.optional("min_bid_cpm", Money.ZERO, CampaignJson::cpm),
                 fields.optional("bid_model", "", Value::id),
-                List.of());
+                List.of(),
+                Fees.NONE);
     }
 
     static List<Modifier> readModifiers(Fields fields) {

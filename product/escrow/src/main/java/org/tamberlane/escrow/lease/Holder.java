@@ -249,7 +249,7 @@ public abstract class Holder<A extends HeldAccount> {
     private void apply(Listing listing, A account, long nowNanos) {
         int standingBids = listing.standing().bidsAt(fleetBidders);
         long standingBefore = account.standingNanoUsd();
-        account.set(HeldAccount.BID, listing.bidNanoUsd());
+        account.set(HeldAccount.BID, listing.grossNanoUsd());
         account.set(
                 HeldAccount.STANDING_BIDS,
                 account.window() == Windows.ORDINARY ? standingBids : Math.min(standingBids, mostLongStandingBids()));

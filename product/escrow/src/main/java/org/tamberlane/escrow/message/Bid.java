@@ -1,8 +1,10 @@
 package org.tamberlane.escrow.message;
 
 import java.util.List;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -18,6 +20,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param source stands for the exchange and the bidder's region, or is {@link #NO_SOURCE}
  * @param user the keyed hash of the user whose frequency caps its win counts against, or zero
  * @param otherUsers those of the user's further ids
+ * @param fees its campaign's {@link Fees} when it was made, packed. What it reserved includes them
  */
 public record Bid(
         int shard,
@@ -39,8 +42,8 @@ public record Bid(
         int source,
         long user,
         ForeignBid foreign,
-        List<Long> otherUsers) {
-
+        List<Long> otherUsers,
+        long fees) {
     /** The epoch of books that began before epochs had tags. */
     public static final long UNTAGGED = 0;
 
@@ -49,6 +52,54 @@ public record Bid(
 
     /** The source of a bid from before bids named one. */
     public static final int NO_SOURCE = 0;
+
+    private static final Tag<Long> FEES = Tag.ofLong(1);
+
+    /** A bid without fees. */
+    public Bid(
+            int shard,
+            int campaign,
+            int generation,
+            int day,
+            long lease,
+            int thread,
+            long number,
+            long stampMillis,
+            long reservedNanoUsd,
+            long quantityMillionths,
+            long timeMillis,
+            String exchange,
+            String creative,
+            String requestId,
+            String impId,
+            long epoch,
+            int source,
+            long user,
+            ForeignBid foreign,
+            List<Long> otherUsers) {
+        this(
+                shard,
+                campaign,
+                generation,
+                day,
+                lease,
+                thread,
+                number,
+                stampMillis,
+                reservedNanoUsd,
+                quantityMillionths,
+                timeMillis,
+                exchange,
+                creative,
+                requestId,
+                impId,
+                epoch,
+                source,
+                user,
+                foreign,
+                otherUsers,
+                0);
+    }
 
     /** A bid in dollars that names no user. */
     public Bid(
@@ -155,6 +206,11 @@ public record Bid(
         return Terms.brokerLease(lease);
     }
 
+    /** The most that its exchange may bill: what it reserved, less fees. */
+    public long mediaNanoUsd() {
+        return Fees.mediaWithinNanoUsd(fees, reservedNanoUsd, quantityMillionths);
+    }
+
     /** The same bid without what only the win log needs. */
     public Bid forLoss() {
         return new Bid(
@@ -200,6 +256,7 @@ public record Bid(
                 out.number(0);
             }
         }
+        out.tagged(FEES, bid.fees());
     }
 
     public static Bid read(WireReader in) {
@@ -223,7 +280,8 @@ public record Bid(
                 in.more() ? in.index() : Bid.NO_SOURCE,
                 in.more() ? in.number() : 0,
                 in.more() ? ForeignBid.of(in.index(), in.amount()) : ForeignBid.NONE,
-                in.more() ? readOtherUsers(in) : List.of());
+                in.more() ? readOtherUsers(in) : List.of(),
+                in.tagged(FEES));
     }
 
     private static List<Long> readOtherUsers(WireReader in) {

@@ -3,6 +3,7 @@ package org.tamberlane.escrow.message;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.wire.Format;
@@ -19,7 +20,7 @@ public class NoticeFields {
     static final int NOTICE_TIME = 5;
     /** Of a win, less its stamp. */
     static final int BID_TIME = 6;
-    /** 1 unless a win costs what was reserved, or a loss nothing. */
+    /** 1 unless a win costs what was bid, or a loss nothing. */
     static final int OTHER_COST = 7;
 
     static final int TAKEN_STAMP = 8;
@@ -51,7 +52,9 @@ public class NoticeFields {
     static final int STATED_CPM = STATED + 1;
     static final int STATED_RATE = STATED + 2;
 
-    static final int NUMBERS = STATED_RATE + 1;
+    static final int FEES = STATED_RATE + 1;
+
+    static final int NUMBERS = FEES + 1;
 
     // These are packed in ways of their own.
     static final int CAMPAIGN = NUMBERS;
@@ -112,6 +115,7 @@ public class NoticeFields {
         setAccount(bid.shard(), bid.campaign(), bid.generation(), bid.day(), bid.epoch());
         setBid(bid.lease(), bid.thread(), bid.number(), bid.stampMillis(), bid.source());
         setAmounts(bid.reservedNanoUsd(), bid.quantityMillionths());
+        numbers[FEES] = bid.fees();
         numbers[USER] = bid.user();
         for (int i = 0; i < MOST_OTHER_USERS; i++) {
             numbers[OTHER_USERS + i] =
@@ -151,7 +155,23 @@ public class NoticeFields {
     public final NoticeFields setAmounts(long newReservedNanoUsd, long quantityMillionths) {
         reservedNanoUsd = newReservedNanoUsd;
         numbers[QUANTITY] = quantityMillionths;
+        numbers[FEES] = 0;
         return this;
+    }
+
+    /** See {@link Bid#fees}. Call it after {@link #setAmounts}. */
+    public final NoticeFields setFees(long packed) {
+        numbers[FEES] = packed;
+        return this;
+    }
+
+    public final long fees() {
+        return numbers[FEES];
+    }
+
+    /** See {@link Bid#mediaNanoUsd}. */
+    public final long mediaNanoUsd() {
+        return Fees.mediaWithinNanoUsd(numbers[FEES], reservedNanoUsd, numbers[QUANTITY]);
     }
 
     /** Call it once the bid, its amounts and its texts are set. */
@@ -261,7 +281,8 @@ public class NoticeFields {
                 source(),
                 numbers[USER],
                 ForeignBid.of((int) numbers[CURRENCY], numbers[FOREIGN_COST]),
-                otherUsers());
+                otherUsers(),
+                numbers[FEES]);
         return new Notice(
                 kind(),
                 bid,
@@ -284,6 +305,9 @@ public class NoticeFields {
 
     /** The oldest format whose readers drop none of it. */
     public final int leastFormat() {
+        if (numbers[FEES] != 0) {
+            return Format.REVISED;
+        }
         if (isEvent()) {
             return Format.EVENTS;
         }
@@ -441,6 +465,6 @@ public class NoticeFields {
     }
 
     final long usualCostNanoUsd() {
-        return isLoss() ? 0 : reservedNanoUsd;
+        return isLoss() ? 0 : mediaNanoUsd();
     }
 }

@@ -5,6 +5,7 @@ import static org.tamberlane.escrow.message.NoticeFields.NUMBERS;
 import static org.tamberlane.escrow.message.NoticeFields.OTHER_COST;
 
 import java.util.Arrays;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.escrow.wire.MalformedException;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -120,6 +121,9 @@ public final class NoticeRun {
         }
         notice.campaign = in.index();
         notice.reservedNanoUsd = amount(in);
+        if (notice.fees() != 0 && (!Fees.isPacked(notice.fees()) || notice.mediaNanoUsd() < 0)) {
+            throw new MalformedException("a bid has fees that it could not have reserved");
+        }
         notice.costNanoUsd = numbers[OTHER_COST] == 1 ? amount(in) : notice.usualCostNanoUsd();
         if (numbers[HAS_TEXTS] == 1) {
             names.read(in, notice.exchangeText());

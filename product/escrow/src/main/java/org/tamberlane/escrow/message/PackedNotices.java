@@ -51,6 +51,7 @@ public final class PackedNotices extends AbstractList<Notice> {
         long textBytes;
         boolean textsFit = true;
         int leastFormat = Format.JOINED_RUNS;
+        boolean hasFees;
         long oldestStampMillis = Long.MAX_VALUE;
 
         // Of the first notice.
@@ -66,6 +67,7 @@ public final class PackedNotices extends AbstractList<Notice> {
             int text = notice.textBytes();
             textBytes += text;
             leastFormat = Math.max(leastFormat, notice.leastFormat());
+            hasFees |= notice.fees() != 0;
             textsFit &= text <= MessageLimits.mostTextBytes(!notice.isWin())
                     && notice.exchangeText().hasAtMost(MessageLimits.LONGEST_NAME);
             oldestStampMillis = Math.min(oldestStampMillis, notice.stampMillis());
@@ -81,6 +83,7 @@ public final class PackedNotices extends AbstractList<Notice> {
             textBytes += more.textBytes;
             textsFit &= more.textsFit;
             leastFormat = Math.max(leastFormat, more.leastFormat);
+            hasFees |= more.hasFees;
             oldestStampMillis = Math.min(oldestStampMillis, more.oldestStampMillis);
         }
     }
@@ -219,6 +222,10 @@ public final class PackedNotices extends AbstractList<Notice> {
     /** Of the first. */
     public long takenStampMillis() {
         return summary.takenStampMillis;
+    }
+
+    boolean hasFees() {
+        return summary.hasFees;
     }
 
     int leastFormat() {

@@ -47,7 +47,8 @@ public final class Wire {
             case Renewal _ -> Math.max(readersFormat, Format.RECORDS);
             default -> Format.RECORDS;
         };
-        return out.number(format)
+        boolean hasFees = message instanceof Notices batch && batch.notices().hasFees();
+        return out.number(hasFees ? Format.header(format, Format.FEES_REVISION) : format)
                 .record(
                         message,
                         (fields, _) ->

@@ -14,6 +14,7 @@ import org.tamberlane.escrow.message.NoticeFields;
  *
  * <p>Google allows 64 bytes, which is six words in URL-safe base64. Five hold what a loss needs. The last is the start of
  * an HMAC-SHA256 over those, the books' epoch and the exchange's name, which the reader knows.
+ * A bid with fees sets the top bit of its lease, and a {@link FeeMask} hides what it reserved.
  */
 public final class FeedbackTokens {
     public static final int LENGTH = 64;
@@ -21,6 +22,9 @@ public final class FeedbackTokens {
     private static final int FIELD_BYTES = 5 * Long.BYTES;
     /** Starts what is signed. A {@link Tokens URL's token} starts with its format, which is never zero. */
     private static final long LAYOUT = 1;
+
+    /** So that a build without fees takes no masked amount for a plain one. */
+    private static final long MASKED_LAYOUT = 2;
     // The bits of the lower fields in each word.
     private static final int SOURCE = 32;
     private static final int CAMPAIGN = 24;
@@ -28,8 +32,10 @@ public final class FeedbackTokens {
     private static final int SHARD = 6;
     private static final int THREAD = 10;
 
+    private record Key(Hmac hmac, FeeMask feeMask) {}
+
     /** The one that signs is first. */
-    private final Hmac[] keys;
+    private final Key[] keys;
 
     private final ByteBuffer plain = ByteBuffer.allocate(FIELD_BYTES + Long.BYTES);
     private final ByteBuffer signed = ByteBuffer.allocate(256);
@@ -41,7 +47,8 @@ public final class FeedbackTokens {
         keys = secretByKeyId.entrySet().stream()
                 .sorted(Comparator.comparing(key -> !key.getKey().equals(signingKeyId)))
                 .map(key -> new Hmac(key.getValue()))
-                .toArray(Hmac[]::new);
+                .map(hmac -> new Key(hmac, new FeeMask(hmac)))
+                .toArray(Key[]::new);
     }
 
     /** Valid until the next call. Null if a field does not fit, as for a bid of over $18 million. */
@@ -54,13 +61,15 @@ public final class FeedbackTokens {
                 || !fits(bid.reservedNanoUsd(), Long.SIZE - THREAD)) {
             return null;
         }
+        boolean isMasked = bid.fees() != 0;
+        long mask = isMasked ? keys[0].feeMask.of(bid).forAmount() : 0;
         plain.clear()
-                .putLong(bid.lease())
+                .putLong(isMasked ? bid.lease() | Long.MIN_VALUE : bid.lease())
                 .putLong((long) bid.generation() << SOURCE | bid.source())
                 .putLong(bid.number() << CAMPAIGN | bid.campaign())
                 .putLong((bid.stampMillis() << DAY | bid.day()) << SHARD | bid.shard())
-                .putLong(bid.reservedNanoUsd() << THREAD | bid.thread());
-        plain.putLong(signature(keys[0], bid.epoch(), exchange));
+                .putLong((bid.reservedNanoUsd() ^ mask) << THREAD | bid.thread());
+        plain.putLong(signature(keys[0].hmac, bid.epoch(), exchange));
         Base64.getUrlEncoder().encode(plain.array(), text);
         return text;
     }
@@ -86,16 +95,22 @@ public final class FeedbackTokens {
         long money = plain.getLong();
         long given = plain.getLong();
         long epoch = epochOfShard.applyAsLong(low(time, SHARD));
-        for (Hmac key : keys) {
-            if (signature(key, epoch, exchange) == given) {
-                return loss.setAccount(
+        for (Key key : keys) {
+            if (signature(key.hmac, epoch, exchange) == given) {
+                loss.setAccount(
                                 low(time, SHARD),
                                 low(number, CAMPAIGN),
                                 (int) (account >>> SOURCE),
                                 low(time >>> SHARD, DAY),
                                 epoch)
-                        .setBid(lease, low(money, THREAD), number >>> CAMPAIGN, time >>> (DAY + SHARD), (int) account)
-                        .setAmounts(money >>> THREAD, 0)
+                        .setBid(
+                                lease & Long.MAX_VALUE,
+                                low(money, THREAD),
+                                number >>> CAMPAIGN,
+                                time >>> (DAY + SHARD),
+                                (int) account);
+                long mask = lease < 0 ? key.feeMask.of(loss).forAmount() : 0;
+                return loss.setAmounts((money ^ mask << THREAD) >>> THREAD, 0)
                         .setOutcome(Notice.Kind.FINAL_LOSS, 0, 0, wallMillis);
             }
         }
@@ -103,7 +118,10 @@ public final class FeedbackTokens {
     }
 
     private long signature(Hmac key, long epoch, String exchange) {
-        signed.clear().putLong(LAYOUT).put(plain.array(), 0, FIELD_BYTES).putLong(epoch);
+        signed.clear()
+                .putLong(plain.getLong(0) < 0 ? MASKED_LAYOUT : LAYOUT)
+                .put(plain.array(), 0, FIELD_BYTES)
+                .putLong(epoch);
         for (int i = 0; i < exchange.length(); i++) {
             signed.putChar(exchange.charAt(i));
         }

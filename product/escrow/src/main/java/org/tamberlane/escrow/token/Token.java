@@ -34,7 +34,7 @@ public final class Token extends NoticeFields {
         return notice().bid();
     }
 
-    /** Drops what only the win log needs. */
+    /** Drops what only the win log needs. Its fees stay, as they have its amount hidden. */
     public void trimForLoss() {
         set(BidField.QUANTITY, 0);
         set(BidField.TIME, 0);

@@ -4,6 +4,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.TextRange;
@@ -20,6 +21,8 @@ final class TokenBytes {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
     private static final long LOW_BITS = 0x7f7f7f7f7f7f7f7fL;
     private static final int BITS_IN_WORD = 7 * Long.BYTES;
+    private static final int MASKED_BYTES = Long.BYTES + Fees.PACKED_BYTES;
+    private static final long FEE_BITS = (1L << Byte.SIZE * Fees.PACKED_BYTES) - 1;
 
     final byte[] bytes = new byte[MOST_BYTES + Hmac.BYTES];
 
@@ -27,14 +30,16 @@ final class TokenBytes {
     int position;
 
     /** Writes the bid as a record, and then what is needed to read a price. Returns where they end. */
-    int write(Token token, int start) {
+    int write(Token token, int start, FeeMask mask) {
+        long fees = token.fees();
         int at = start + 1;
         for (BidField field : FIELDS) {
             if ((field == BidField.USER && token.leastFormat() < Format.ADDED_NUMBERS)
                     || (field.compareTo(BidField.SECOND_USER) >= 0 && token.get(field) == 0)) {
                 break;
             }
-            at = field.isText() ? put(token.text(field), at) : put(token.get(field), at);
+            boolean isHidden = field == BidField.RESERVED && fees != 0;
+            at = field.isText() ? put(token.text(field), at) : put(isHidden ? 0 : token.get(field), at);
         }
         int length = at - start - 1;
         if (length < 0x80) {
@@ -44,6 +49,12 @@ final class TokenBytes {
             bytes[start] = (byte) (length | 0x80);
             bytes[start + 1] = (byte) (length >>> 7);
             at++;
+        }
+        if (fees != 0) {
+            // In fixed widths, since a length would tell a number's size.
+            LONGS.set(bytes, at, token.reservedNanoUsd() ^ mask.of(token).forAmount());
+            LONGS.set(bytes, at + Long.BYTES, fees ^ mask.forTerms());
+            at += MASKED_BYTES;
         }
         at = put(token.leastCpmNanoUsd, at);
         if (token.priceTerms == 0) {
@@ -57,7 +68,7 @@ final class TokenBytes {
     }
 
     /** Reads what {@link #write} of any version wrote, from the position on. It trusts the bytes, since they are signed. */
-    void read(Token token, int format, int end) {
+    void read(Token token, int format, int end, FeeMask mask) {
         int recordEnd = format >= Format.RECORDS ? (int) number() + position : end;
         for (BidField field : FIELDS) {
             long number = position < recordEnd && (format >= Format.RECORDS || field.compareTo(BidField.EPOCH) < 0)
@@ -70,6 +81,14 @@ final class TokenBytes {
             }
         }
         position = format >= Format.RECORDS ? recordEnd : position;
+        token.setFees(0);
+        if (format == Format.FEES_HEADER) {
+            token.set(
+                    BidField.RESERVED,
+                    (long) LONGS.get(bytes, position) ^ mask.of(token).forAmount());
+            token.setFees(((long) LONGS.get(bytes, position + Long.BYTES) ^ mask.forTerms()) & FEE_BITS);
+            position += MASKED_BYTES;
+        }
         token.leastCpmNanoUsd = position < end ? number() : 0;
         token.priceTerms = position < end ? (int) number() : 0;
         token.ratePicoUsd = position < end ? number() : 0;

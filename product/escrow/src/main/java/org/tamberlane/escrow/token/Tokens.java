@@ -13,6 +13,7 @@ import org.tamberlane.escrow.wire.TextRange;
  * Signs and verifies the tokens in notice URLs, without garbage. Each thread needs its own.
  *
  * <p>A token is URL-safe base64 of: format, key id, purpose, the bid, its least price, price terms and rate, and 128 bits of HMAC-SHA256 over those.
+ * A bid with fees starts with {@link Format#FEES_HEADER}, and a {@link FeeMask} hides those and what it reserved.
  */
 public final class Tokens {
     public enum Purpose {
@@ -23,7 +24,7 @@ public final class Tokens {
         CLICK
     }
 
-    private record Key(TextRange id, Hmac hmac) {}
+    private record Key(TextRange id, Hmac hmac, FeeMask feeMask) {}
 
     private static final int SIGNATURE_BYTES = 16;
     private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
@@ -52,9 +53,9 @@ public final class Tokens {
     /** The token, in ASCII that needs no escaping in a URL, JSON or XML. Valid until the next call. */
     public byte[] sign(Purpose purpose, Token token) {
         // An older bidder had better pass over a user's further ids than refuse the win.
-        int format = Math.min(token.leastFormat(), Format.ADDED_NUMBERS);
+        int format = token.fees() != 0 ? Format.FEES_HEADER : Math.min(token.leastFormat(), Format.ADDED_NUMBERS);
         int start = plain.put(purpose.ordinal(), plain.put(signingKey.id, plain.put(format, 0)));
-        int end = plain.write(token, start);
+        int end = plain.write(token, start, signingKey.feeMask);
         signingKey.hmac.sign(plain.bytes, end, plain.bytes, end);
         return encode(end + SIGNATURE_BYTES);
     }
@@ -88,8 +89,8 @@ public final class Tokens {
         if (!Arrays.equals(exact, 0, exact.length, text, from, to)) {
             return null;
         }
-        Format.requireKnown("token", (int) format);
-        plain.read(verified, (int) format, end);
+        Format.knownFormatIn("token", (int) format);
+        plain.read(verified, (int) format, end, key.feeMask);
         return verified;
     }
 
@@ -150,6 +151,7 @@ public final class Tokens {
     }
 
     private static Key key(String id, byte[] secret) {
-        return new Key(new TextRange().set(id), new Hmac(secret));
+        var hmac = new Hmac(secret);
+        return new Key(new TextRange().set(id), hmac, new FeeMask(hmac));
     }
 }

@@ -361,6 +361,9 @@ public final class Format {
     /** A campaign may have fees, which its bids, notices and win rows carry, and which its budgets bind. */
     public static final int FEES_REVISION = 2;
 
+    /** The {@link #header} of a token or a message that has fees. */
+    public static final int FEES_HEADER = 92;
+
     // Revision 2: leaders
 
     /** The first shard keeps the region in which an operator wants the leaders. */
@@ -396,6 +399,13 @@ public final class Format {
 
     public static int formatIn(int header) {
         return namesRevision(header) ? header / REVISIONS_PER_FORMAT : header;
+    }
+
+    /** The format in a header. It throws a {@link NewerFormatException} if only a later version can read what follows. */
+    public static int knownFormatIn(String what, int header) {
+        requireKnown(what, formatIn(header));
+        knownRevision(revisionIn(header));
+        return formatIn(header);
     }
 
     /** Zero if it names none. */

@@ -188,7 +188,7 @@ public final class WireReader {
 
     /** Reads a {@link Format}'s number, and what follows in that format. */
     public int header(String what) {
-        int format = version(what, Format.FIRST, Format.NEWEST);
+        int format = Format.knownFormatIn(what, version(what, Format.FIRST, Integer.MAX_VALUE));
         inFormat(format);
         return format;
     }
