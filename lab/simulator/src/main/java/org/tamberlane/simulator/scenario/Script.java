@@ -1,6 +1,5 @@
 package org.tamberlane.simulator.scenario;
 
-import org.tamberlane.escrow.wire.Format;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Targeting;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.simulator.check.Stall;
 import org.tamberlane.simulator.check.Tally;
 import org.tamberlane.simulator.world.BidderNode;
@@ -52,13 +52,13 @@ abstract class Script {
     final Scheduler scheduler;
     final Operator operator;
     private final Consumer<String> trace;
-private final boolean withFees;
+    private final boolean withFees;
 
     Script(Setup setup, Layout layout) {
         dice = setup.dice;
         tally = setup.tally;
         trace = setup.trace;
-withFees = setup.withFees;
+        withFees = setup.withFees;
         world = new World(layout, dice.seed());
         scheduler = world.scheduler();
         operator = new Operator(world, new Dice(dice.seed()));
@@ -79,14 +79,19 @@ withFees = setup.withFees;
     }
 
     /** The books take no fees before their first step. */
-final void awaitLedger() {
-world.awaitLedger();
-if (withFees && !scheduler.runUntil(() -> world.shards().stream().allMatch(shard -> shard.books().state().timeline().hasRevision(Format.FEES_REVISION)), 10_000)) {
-throw new Stall("the ledger has made no step");
-}
-}
+    final void awaitLedger() {
+        world.awaitLedger();
+        if (withFees
+                && !scheduler.runUntil(
+                        () -> world.shards().stream()
+                                .allMatch(shard ->
+                                        shard.books().state().timeline().hasRevision(Format.FEES_REVISION)),
+                        10_000)) {
+            throw new Stall("the ledger has made no step");
+        }
+    }
 
-/** Throws if a promise is broken. The ledger has started by now. */
+    /** Throws if a promise is broken. The ledger has started by now. */
     abstract void play();
 
     final void trace(String line) {

@@ -72,7 +72,8 @@ final class BooksMutants {
                         "a late price is written off as late, and counts",
                         new Edit(
                                 CHARGES,
-                                "RecordedWin after = priced.paidWith(paid,", "long price = Math.min(gross, paid); RecordedWin after = new RecordedWin(priced.day(), priced.costNanoUsd(), price, priced.costNanoUsd() - price, priced.timing(), priced.basis(), priced.stated(), priced.fees()).paidWith(paid,")),
+                                "RecordedWin after = priced.paidWith(paid,",
+                                "long price = Math.min(gross, paid); RecordedWin after = new RecordedWin(priced.day(), priced.costNanoUsd(), price, priced.costNanoUsd() - price, priced.timing(), priced.basis(), priced.stated(), priced.fees()).paidWith(paid,")),
                 new Mutant(
                                 "a new window's bids are stamped in its own periods",
                                 new Edit(
@@ -91,7 +92,10 @@ final class BooksMutants {
                         .under(Fault.SNAPSHOT),
                 new Mutant(
                         "a new price is listed",
-                        new Edit("books/state/CampaignTable", "|| book.terms.priceNanoUsd() != before.bidNanoUsd()", "")),
+                        new Edit(
+                                "books/state/CampaignTable",
+                                "|| book.terms.priceNanoUsd() != before.bidNanoUsd()",
+                                "")),
                 new Mutant(
                         "an edit counts once",
                         new Edit("books/state/EditHandler", "recentEdits.once( edit.key(),", "recentEdits.once(0,")),

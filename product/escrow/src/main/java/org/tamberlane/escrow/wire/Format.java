@@ -403,8 +403,10 @@ public final class Format {
 
     /** The format in a header. It throws a {@link NewerFormatException} if only a later version can read what follows. */
     public static int knownFormatIn(String what, int header) {
+        if (namesRevision(header) && header > header(NEWEST, REVISION)) {
+            throw new NewerFormatException(what + " format", header, header(NEWEST, REVISION));
+        }
         requireKnown(what, formatIn(header));
-        knownRevision(revisionIn(header));
         return formatIn(header);
     }
 

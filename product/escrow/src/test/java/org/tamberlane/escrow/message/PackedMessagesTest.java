@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.MalformedException;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -67,7 +68,11 @@ class PackedMessagesTest {
 
     @Example
     void noticesSayThatTheyHaveFieldsWhichTheReaderWouldDrop() {
-        assertThat(Wire.encode(drawMessages(new Random(1)).getFirst(), Format.OLDEST_LIVE))
+        var drawn = (NoticeMessage.Notices) drawMessages(new Random(1)).getFirst();
+        List<Notice> withoutFees = drawn.notices().stream()
+                .map(notice -> new NoticeFields().set(notice).setFees(0).notice())
+                .toList();
+        assertThat(Wire.encode(new NoticeMessage.Notices(1, 2, withoutFees), Format.OLDEST_LIVE))
                 .startsWith(Format.STATED_PRICES);
     }
 
@@ -179,11 +184,16 @@ class PackedMessagesTest {
         Class<?>[] fields = Arrays.stream(type.getRecordComponents())
                 .map(RecordComponent::getType)
                 .toArray(Class<?>[]::new);
+        Object[] values =
+                Arrays.stream(fields).map(field -> draw(field, random)).toArray();
+        if (type == Bid.class) {
+            // Its fees must be some that it could have reserved.
+            long fees = new Fees(random.nextInt(50_001), random.nextInt(10_000_001) >> random.nextInt(25)).packed();
+            boolean fit = Fees.mediaWithinNanoUsd(fees, (long) values[8], (long) values[9]) >= 0;
+            values[values.length - 1] = fit && random.nextBoolean() ? fees : 0;
+        }
         try {
-            return type.getConstructor(fields)
-                    .newInstance(Arrays.stream(fields)
-                            .map(field -> draw(field, random))
-                            .toArray());
+            return type.getConstructor(fields).newInstance(values);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError(type + " has no constructor for all its fields", e);
         }
