@@ -38,7 +38,7 @@ final class FeeMask {
     FeeMask of(NoticeFields bid) {
         // A shard has 6 bits and a thread 16. The number would need 42 only after years under one lease.
         id.putLong(0, bid.lease() ^ bid.epoch())
-                .putLong(Long.BYTES, (bid.number() << 16 ^ bid.thread()) << 6 ^ bid.shard());
+                .putLong(Long.BYTES, (((bid.number() << 16) ^ bid.thread()) << 6) ^ bid.shard());
         try {
             aes.update(id.array(), 0, BLOCK_BYTES, mask.array(), 0);
         } catch (GeneralSecurityException e) {

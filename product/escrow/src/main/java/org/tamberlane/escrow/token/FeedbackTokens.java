@@ -110,7 +110,7 @@ public final class FeedbackTokens {
                                 time >>> (DAY + SHARD),
                                 (int) account);
                 long mask = lease < 0 ? key.feeMask.of(loss).forAmount() : 0;
-                return loss.setAmounts((money ^ mask << THREAD) >>> THREAD, 0)
+                return loss.setAmounts((money ^ (mask << THREAD)) >>> THREAD, 0)
                         .setOutcome(Notice.Kind.FINAL_LOSS, 0, 0, wallMillis);
             }
         }

@@ -22,7 +22,7 @@ final class TokenBytes {
     private static final long LOW_BITS = 0x7f7f7f7f7f7f7f7fL;
     private static final int BITS_IN_WORD = 7 * Long.BYTES;
     private static final int MASKED_BYTES = Long.BYTES + Fees.PACKED_BYTES;
-    private static final long FEE_BITS = (1L << Byte.SIZE * Fees.PACKED_BYTES) - 1;
+    private static final long FEE_BITS = (1L << (Byte.SIZE * Fees.PACKED_BYTES)) - 1;
 
     final byte[] bytes = new byte[MOST_BYTES + Hmac.BYTES];
 

@@ -92,7 +92,7 @@ class FeeMaskTest {
             byte[] bytes = Base64.getUrlDecoder().decode(sign.apply(Token.of(bid(1_000 + i, fees), 0)));
             ones = ones == null ? new int[Byte.SIZE * bytes.length] : ones;
             for (int bit = 0; bit < Byte.SIZE * bytes.length; bit++) {
-                ones[bit] += bytes[bit / Byte.SIZE] >> (bit % Byte.SIZE) & 1;
+                ones[bit] += (bytes[bit / Byte.SIZE] >> (bit % Byte.SIZE)) & 1;
             }
         }
         return ones;
