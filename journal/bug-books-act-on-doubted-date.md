@@ -65,3 +65,14 @@ Searching every campaign's chain whole would read a record for each date with an
 
 `DateWaitTest`, four tests of `WrongClockTest`, three of `GroupTest` and one of `FalseDateTest`. We switched the rules off to see them fail, apart from the group's move west and the cases that guard the other side of a rule.
 The simulator's `WRONG_DATE` now edits budgets after each outage, cuts the clocks' links across one, and corrects believed clocks before a midnight. It has seven more mutants. The search of changes is a read, and does not run there.
+
+## Tried by another
+
+A model that had not written the fix ran three ledger nodes of e0de861b under libfaketime, once for each case.
+
+- **All were killed at 23:30, and booted four hours later.** While they awaited the time, it cut, raised, zeroed and raised again, paused, moved a zone east, cut an order, joined a campaign to it and created one. Then all were killed and booted again. None of 150 requests got a bid. After `confirm-time`, yesterday's budget was unchanged for all seven campaigns and the order, the new campaign had none, today had each edit, and 20 of 20 bids were booked to today. Five late wins were charged to yesterday under its old budget.
+- **All were killed 8 s before midnight, and started 3 s after it.** All 827 bids after midnight were booked to the new day, and a cut that was retried throughout left yesterday alone.
+
+The joining did add its campaign's spend to the order's line for yesterday. So does one made after the confirmation, as that date was still running further west and the line was not final.
+
+**Seen.** When the clocks leapt past a midnight with no boot, the ledger rightly kept its own time and went on bidding. Of the 20 bids made straight after `confirm-time` had returned, within a second, 17 were still booked to the old date, within its budget. The likely cause is that a bidder learns of the leap only at its next renewal.

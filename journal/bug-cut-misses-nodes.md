@@ -21,3 +21,15 @@
 **Cost.** Both write the fleet file again, which drops its comments. A frozen bidder can't move its link, so that cut is refused after 15 s.
 
 **Tests.** `BlueprintTest` has the links and the refusal. `OwnStoreTest` cuts a bidder from its store on real processes.
+
+## Tried by another
+
+A model that had not written the fix added a fourth ledger node to a cluster of e0de861b, and made eight cuts, once each. Every one held, and `heal` ended it.
+
+| Cut | During it |
+|---|---|
+| The added node from all others: both ways, and each way alone | Its reads got 503, and the fleet bid on 30 of 30 requests |
+| The bidder from the profiles node: both ways, and each way alone | A capped campaign bid on 0 of 30, and a plain one on 30 |
+| The profiles node from ledger and broker: each way alone | A new list was not `ready` after 4 s |
+
+These show that the named direction is dropped. They do not show that the other still passes.

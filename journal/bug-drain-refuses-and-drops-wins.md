@@ -24,3 +24,9 @@ The unit has no stop time-out any more, and `cluster stop` no longer kills a bid
 **Tests.** `DrainLimitTest`, and `drain_waits_for_disk.py`, which frees the disk 40 s into the drain. On the last release its connections are refused after a second.
 
 **Cost.** A stop can now hang for as long as both the disk and the ledger are out. The bidder logs why every 4 s. A supervisor with a grace period of its own, such as Kubernetes, still kills it then.
+
+## Tried by another
+
+A model that had not written the fix sent e0de861b a win on a new connection every 50 ms after SIGTERM. By default, all 101 of the first 5 s got 204, and the bidder exited at 5.5 s. With `drain_notice` changed to `12s` while it ran, all 240 did, and it exited at 12.5 s. Each was on record once. `config check` refused `11m`, `-1s` and `5`.
+
+Then the ledger was killed and the bidder's file system filled. A hundred wins got 503. The bidder was still running 28 s after SIGTERM, and logged why. It exited 0.5 s after the ledger was ready again, with the disk still full, and all 100 were on record once.

@@ -35,3 +35,5 @@ The test is `UsersTest.aHeadingThatIsNotPassedOverReplacesNoListEither`, which f
 **Limits.** A lone word that names no kind of id, such as `visitor`, is still a list of one. Under `id_type`, so is an error's body of one word, such as `Unauthorized`. An unknown heading above real ids is a false member, which matches nobody.
 
 **One word.** A heading that we did not know, such as `visitor` or `Besucher`, still replaced a list with one id. No list of headings can be whole, and refusing every single word would refuse those who try the product with `ann`. So one id without a digit now needs `force=true` where it would replace 100 members or more. `UsersTest.oneWordReplacesNoLongList` failed first. A shorter list can still be replaced so.
+
+Another model tried that rule on a real ledger of 9058e183. One word got 409 over 100 and 5,000 members, and left the list whole: plain, quoted, repeated, under a heading, behind a byte order mark, in UTF-16, and with `ttl` or `id_type`. It was taken over 99 members, with `force=true` or `--yes`, and as `="kunde"`. Two words, one UUID and 20,000 UUIDs were taken as before. So were `404` and `error403`, which have digits, and each left a list of one.

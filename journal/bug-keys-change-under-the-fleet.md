@@ -50,4 +50,9 @@ The old release began the first rotation, and this one removed the key from a fi
 Old nodes started and reloaded with the new `signing.fingerprints`, the old `config check` passed it, and new nodes started with the old file.
 
 Two limits were seen by reading. The first `config keygen` of this release can't know when a listed key last signed, so it starts the whole wait for each.
-And the wait uses the `max_billing_window` of that run, so one that was lowered just before makes it too short. `--revoke` was not tried.
+And the wait uses the `max_billing_window` of that run, so one that was lowered just before makes it too short.
+
+A second model tried the refusal and `--revoke` on e0de861b. With a key removed 9 s after it stopped signing, `config keygen`, `config check` and a bidder's start all refused the file, and the running bidder answered five wins of that key with 204. After `--revoke 1`, five more got 403, and ten of the new key 204. A lost signer was revoked and replaced in one step with no restart. Revoking a listed key was refused.
+After `--revoke user-key`, a user's full cap started from zero, a campaign that blocks a list bid for nobody until the list was uploaded again, and the old value was refused.
+
+Two answers could be clearer. `--revoke 9`, for an id that the fleet never had, prints "Nothing was missing." and exits 0. And `config keygen` exits 0 when it reports that the user key is missing.

@@ -46,3 +46,13 @@ A month's limit is the sum of each day's greater of budget and charges. The mont
 
 Most groups that spend will show null there. `FinanceTest.anOldMonthsLimitIsNullWhereItsDaysAreNeededToTellIt` covers it.
 Its first form failed for the wrong reason, before and after the fix: on two shards its win waited for a round that the test never ran.
+
+## Tried by another
+
+A model that had not written the fixes tried three of the four on real processes of e0de861b. An old month's `limit` was not tried, since days expire only after 92 days of ledger time.
+
+- **Bills.** Of 15 labels on a row that equalled the bids' sum, the ten that name a charge were listed, among them `Total (VAT)`, `Totalgebühren` and `Total 手数料`. Five were passed over as totals, one of them `Total + 20%`. A total of twice the sum was refused.
+- **The funnel.** A restore lost a move east under an advertiser's budget, on three shards. The other campaigns showed `wrong_date` on all three, during the restore's wait and after it, and another advertiser's campaign did not.
+- **Protobuf.** It sent 3,000 requests with up to 12 random bytes before or after a required `dsa`, in three layouts. No request in which a strict parse finds the `dsa` got a bid.
+
+**Found.** Three of the 2,731 requests that a strict parse rejects got a bid. An example of field 201 is `eb2e94077d178522020803`. Each opens a group and ends it under another number, and a fixed-width field then swallows the tag of `dsa`. So the reader seems to take such a group as well formed, and never searches the bytes.

@@ -45,3 +45,16 @@ The batch now stays pending until the file is synced. If the disk fails, the bat
 ## Two notices that differ only in their multiplier
 
 With a price of zero they have the same kind and cost, so the spool took the second for a repeat. The multiplier is now part of what makes a repeat.
+
+## Tried by another
+
+A model that had not written the fix ran each of these once on e0de861b, with one ledger node and one bidder. Every win ended on record once, including those that the kill left unanswered.
+
+| Fault | New wins | Got 503 | Lost |
+|---|---|---|---|
+| Six connections pipeline 298,400 repeats, the ledger is killed, and 10 s later the bidder | 400 | 322 | 0 |
+| Both are killed, and every 97th byte of all five `*.recent` pages is changed | 80 | 36 | 0 |
+| The same, with the five copies zeroed instead | 80 | 35 | 0 |
+| The same, with the pages cut to a third | 80 | 35 | 0 |
+
+A page and its copy were never damaged together, and a refused win that only memory has was not tried.
