@@ -56,3 +56,4 @@ A model that had not written the fixes tried three of the four on real processes
 - **Protobuf.** It sent 3,000 requests with up to 12 random bytes before or after a required `dsa`, in three layouts. No request in which a strict parse finds the `dsa` got a bid.
 
 **Found.** Three of the 2,731 requests that a strict parse rejects got a bid. An example of field 201 is `eb2e94077d178522020803`. Each opens a group and ends it under another number, and a fixed-width field then swallows the tag of `dsa`. So the reader seems to take such a group as well formed, and never searches the bytes.
+That was so. A group now ends only under its own number, and at most 100 nest, as in protobuf's own readers. `ProtobufPrivacyTest` has that example, which failed first.

@@ -53,7 +53,7 @@ class ProtobufPrivacyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"00", "0f", "0c", "0b", "127f", "08ffffffffffffffffffff", "6f776e"})
+    @CsvSource({"00", "0f", "0c", "0b", "127f", "08ffffffffffffffffffff", "6f776e", "eb2e94077d1785", "0b13141c7d"})
     void norDoBytesBeforeItThatCannotBeParsed(String hex) {
         Market plain = Market.withTargeting("");
         ByteString garbage = ByteString.fromHex(hex);

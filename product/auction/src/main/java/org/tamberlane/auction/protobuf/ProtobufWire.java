@@ -18,6 +18,7 @@ final class ProtobufWire {
     private static final int FOUR_BYTES = 5;
 
     private static final int LONGEST_VARINT = 10;
+    private static final int DEEPEST_GROUP = 100;
 
     private ProtobufWire() {}
 
@@ -50,7 +51,7 @@ final class ProtobufWire {
         int delimited = tag >>> 1 & 1;
         int next = at + 1 + (first & -delimited);
         boolean isShort = (tag & (7 - DELIMITED)) == 0 && first >= 0 && next <= end;
-        return isShort ? step(at + delimited, next) : passAny(tag & 7, bytes, at, end);
+        return isShort ? step(at + delimited, next) : passAny(tag, bytes, at, end, 0);
     }
 
     /** For one that has been passed. */
@@ -75,15 +76,15 @@ final class ProtobufWire {
         return step((int) tag, next);
     }
 
-    private static long passAny(int type, byte[] bytes, int at, int end) {
-        return switch (type) {
+    private static long passAny(int tag, byte[] bytes, int at, int end, int depth) {
+        return switch (tag & 7) {
             case VARINT -> step(at, afterVarint(bytes, at, end));
             case EIGHT_BYTES -> passBytes(Long.BYTES, at, end);
             case DELIMITED -> {
                 int from = afterVarint(bytes, at, end);
                 yield passBytes(varint(bytes, at), from, end);
             }
-            case GROUP_START -> step(at, afterGroup(bytes, at, end));
+            case GROUP_START -> step(at, afterGroup(tag, bytes, at, end, depth + 1));
             case GROUP_END -> throw broken("a group ends that never began");
             case FOUR_BYTES -> passBytes(Integer.BYTES, at, end);
             default -> throw broken("a field has no known type");
@@ -107,15 +108,14 @@ final class ProtobufWire {
         return at;
     }
 
-    private static int afterGroup(byte[] bytes, int from, int end) {
-        int at = from;
-        for (int open = 1; open > 0; ) {
-            long tagged = anyTag(bytes, at, end);
-            int type = value(tagged) & 7;
-            int opened = type == GROUP_START ? 1 : type == GROUP_END ? -1 : 0;
-            at = opened != 0 ? next(tagged) : next(passAny(type, bytes, next(tagged), end));
-            open += opened;
+    private static int afterGroup(int startTag, byte[] bytes, int from, int end, int depth) {
+        if (depth > DEEPEST_GROUP) {
+            throw broken("groups are nested too deeply");
         }
-        return at;
+        long tagged = anyTag(bytes, from, end);
+        while (value(tagged) != startTag - GROUP_START + GROUP_END) {
+            tagged = anyTag(bytes, next(passAny(value(tagged), bytes, next(tagged), end, depth)), end);
+        }
+        return next(tagged);
     }
 }
