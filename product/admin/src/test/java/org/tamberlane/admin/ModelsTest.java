@@ -49,6 +49,9 @@ class ModelsTest extends ApiTest {
             city,factor/Ulm,1                   | row 1, column city: is not known
             deal,deal,factor                    | row 1, column deal: is there twice
             country/DEU                         | row 1, column factor: is missing
+            DEU;0,5/country;factor/FRA;1        | row 1 has a factor, but is above the header
+            country;factor;/DEU;0,5;x           | row 2 has more cells
+            country;factor/DEU;1,5              | row 2, column factor
             factor/1                            | row 1 has no key column
             deal,factor/"a,1                    | row 2 is not valid CSV
             """)
@@ -56,6 +59,20 @@ class ModelsTest extends ApiTest {
         put("m", SMALL).expect(201);
         assertThat(put("m", rows.replace('/', '\n')).expect(400).text("detail")).startsWith(detail);
         assertThat(api.get("/v1/models/m").text("version")).isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "country;device_type;factor/DEU;phone;0,5/FRA;;0,125",
+                "\ufeff\"Country\"\tDevice Type\tFactor/DEU\tphone\t0,5/FRA\t\t0.125",
+                "sep=;/Model of 2027-01-10;;;//country;device_type;factor;/DEU;phone;0,50;/;;;/FRA;;1,25E-01;",
+                "country,device_type,factor,/DEU,phone,\"0,5\",/FRA,,0.125,"
+            })
+    void whatASpreadsheetSavesIsTheSameModel(String rows) {
+        put("m", "country,device_type,factor\nDEU,phone,0.5\nFRA,,0.125\n").expect(201);
+        assertThat(put("m", rows.replace("/", "\r\n")).expect(200).text("version"))
+                .isEqualTo("1");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package org.tamberlane.admin.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +10,7 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +32,9 @@ class BillTest {
                 "bid_id,cost/a,1/b,2/Total amount due (USD),3/Invoice total for January 2027,3/Gesamtbetrag,3",
                 "\ufeffbid_id,cost/a,1/\ufeffb\u00a0,2",
                 "\ufeff\ufeffbid_id,cost/a,1/Total,1/\ufeff\"cost\",\"bid_id\"/2,b/2,Total",
+                "Bid ID,cost/a,1/bid_id,cost/b,2",
+                "sep=;/Rechnung;;/Bid ID;Cost;/a;0,5;/a;1,500;/;;/a;-1,00;/b;2,0;/Gesamtbetrag;3,00;",
+                "bid_id\tnote\tcost/a\t\t1/b\tx, y\t2,00",
                 "Invoice 2027-01//Account,Acme 7/bid_id,cost/a,1/b,2"
             })
     void onlyBidsAreRead(String rows) throws IOException {
@@ -43,7 +49,10 @@ class BillTest {
             bid_id,cost/a,0.002/,0.003 | row 3: bid_id is empty
             item,bid_id,cost/,a,1/Total fees,,1 | row 3: bid_id is empty
             item,bid_id,cost/,a,1/Fees,,1 | row 3: bid_id is empty
-            Bid ID,cost/a,100/bid_id,cost/b,1 | row 2: it has an amount
+            Bid no.,cost/a,100/bid_id,cost/b,1 | row 2: it has an amount
+            a;1.234,5/bid_id;cost/b;1  | row 1: it has an amount
+            bid_id;cost/a;1,234        | row 2: cost '1,234' could mean
+            bid_id;cost/a;0,5/b;1.234  | row 3: cost '1.234' could mean
             a,0.5/bid_id,cost/b,1      | row 1: it has an amount
             $5,a,x/bid_id,cost/b,1     | row 1: it has an amount
             id;cost/a;5/bid_id,cost    | row 2: it has an amount
@@ -57,6 +66,15 @@ class BillTest {
     @ValueSource(strings = {"Total fees", "Fees total", "Total (tax)", "Sum of surcharges", "Gesamtgebühr", "合計 手数料"})
     void aChargeWhoseNameOnlyHasAWordForTotalIsBilled(String label) throws IOException {
         assertThat(read("bid_id,cost/a,1/" + label + ",1")).containsOnlyKeys("a", label);
+    }
+
+    @Test
+    void aSpreadsheetsUnicodeTextIsReadAndAnotherEncodingIsNamed() throws IOException {
+        Path file = Files.writeString(dir.resolve("bill.txt"), "\ufeffbid_id\tcost\r\na\t0,002\r\n", UTF_16LE);
+        assertThat(Bill.read(file)).isEqualTo(Map.of("a", BigInteger.valueOf(2_000_000)));
+
+        Files.writeString(file, "bid_id;cost\nGebühr;1\n", ISO_8859_1);
+        assertThatThrownBy(() -> Bill.read(file)).hasMessageContaining("save it as CSV UTF-8");
     }
 
     private Map<String, BigInteger> read(String rows) throws IOException {

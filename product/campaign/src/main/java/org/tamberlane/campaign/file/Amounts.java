@@ -11,8 +11,9 @@ import org.tamberlane.campaign.json.InvalidFieldException;
  *
  * <p>A spreadsheet leaves as text what is no number in its locale, so one file can hold our points and its commas.
  */
-final class Amounts {
+public final class Amounts {
     private static final int MAX_LENGTH = 64;
+    private static final String COST = "cost";
     private static final Pattern EXPORTED_TEXT = Pattern.compile("'\\d{1,10}\\.\\d{3,9}");
     private static final Pattern CURRENCY = Pattern.compile("(?i)^'|^(?:US\\$|USD|\\$) *| *(?:USD|\\$)$");
     private static final Pattern WITH_POINT = form("\\.", ",");
@@ -27,7 +28,7 @@ final class Amounts {
     /** Only this shows that a budget of 1.500 is not thousands. Other points may be an export's, which a spreadsheet left as text. */
     private boolean sawBudgetWithThreeDecimals;
 
-    Amounts(char separator) {
+    public Amounts(char separator) {
         // Spreadsheets separate with semicolons where the comma is the decimal mark.
         pointIsUsual = separator != ';';
     }
@@ -99,8 +100,16 @@ final class Amounts {
                         + "; write thousands with no separator, or three decimals after an apostrophe, as in '1.234");
     }
 
+    /** For a file that is read in one pass, of amounts that are seldom thousands and may be negative. Earlier cells are the guide. */
+    public String nextCost(String cell) {
+        String sign = cell.startsWith("-") ? "-" : "";
+        String amount = cell.substring(sign.length());
+        observe(amount, COST);
+        return sign + plain(amount, COST);
+    }
+
     private static boolean isPrice(String field) {
-        return field.endsWith("_cpm");
+        return field.equals(COST) || field.endsWith("_cpm");
     }
 
     /** Most amounts are digits with perhaps a point that can't be a thousands separator, and need no patterns. */

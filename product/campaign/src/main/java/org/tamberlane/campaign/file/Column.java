@@ -2,11 +2,8 @@ package org.tamberlane.campaign.file;
 
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.tamberlane.campaign.meaning.Entries;
 
 /**
  * A CSV column of campaigns.
@@ -80,12 +77,11 @@ record Column(String field, Kind kind, boolean optional) {
             new Column("frequency_caps", Kind.JSON, false),
             new Column("unknown_users", Kind.WORD, false));
 
-    private static final Pattern PUNCTUATION = Pattern.compile("[\\h._-]");
     private static final Map<String, Column> BY_HEADING = byHeading();
 
     /** The column that a heading names, whatever its case and punctuation. */
     static @Nullable Column named(String heading) {
-        return BY_HEADING.get(bare(heading));
+        return BY_HEADING.get(CsvRows.bare(heading));
     }
 
     boolean isList() {
@@ -108,18 +104,11 @@ record Column(String field, Kind kind, boolean optional) {
     private static Map<String, Column> byHeading() {
         Map<String, Column> columns = new HashMap<>();
         for (Column column : EXPORTED) {
-            columns.put(bare(column.field), column);
-            columns.put(bare(column.path()), column);
+            columns.put(CsvRows.bare(column.field), column);
+            columns.put(CsvRows.bare(column.path()), column);
         }
         columns.put(TARGETING.field, TARGETING);
         columns.put(WARNINGS.field, WARNINGS);
         return columns;
-    }
-
-    private static String bare(String heading) {
-        return PUNCTUATION
-                .matcher(Entries.visible(heading).strip())
-                .replaceAll("")
-                .toLowerCase(Locale.ROOT);
     }
 }

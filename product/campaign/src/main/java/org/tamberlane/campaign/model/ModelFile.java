@@ -1,20 +1,15 @@
 package org.tamberlane.campaign.model;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.dataformat.csv.CsvFactory;
-import com.fasterxml.jackson.dataformat.csv.CsvParser;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.tamberlane.campaign.Factor;
+import org.tamberlane.campaign.file.CsvRows;
 import org.tamberlane.campaign.file.FormulaGuard;
 import org.tamberlane.campaign.json.InvalidFieldException;
 
@@ -24,15 +19,12 @@ public final class ModelFile {
     public static final int MAX_ROWS = 1_000_000;
 
     private static final String FACTOR = "factor";
-    private static final int MOST_CELLS = ModelColumn.values().length + 1;
-    private static final CsvFactory FACTORY = CsvFactory.builder()
-            .enable(CsvParser.Feature.TRIM_SPACES)
-            .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
-            .streamReadConstraints(
-                    StreamReadConstraints.builder().maxStringLength(1 << 16).build())
-            .build();
+    private static final int MOST_CELL_CHARS = 1 << 16;
+    private static final List<String> KNOWN = Stream.concat(
+                    Stream.of(FACTOR), Stream.of(ModelColumn.values()).map(ModelColumn::heading))
+            .toList();
 
-    /** Why a file is refused. Its header is row 1. */
+    /** Why a file is refused. Rows count from 1. */
     public static final class BadModelException extends IllegalArgumentException {
         public final int row;
 
@@ -46,19 +38,35 @@ public final class ModelFile {
         }
     }
 
-    private final CsvParser parser;
-    private final List<String> cells = new ArrayList<>();
-    private int number;
+    private final CsvRows csv;
+    private List<String> cells = List.of();
 
-    private ModelFile(CsvParser parser) {
-        this.parser = parser;
+    private ModelFile(CsvRows csv) {
+        this.csv = csv;
     }
 
     /** Returns the model as {@link ModelCodec} encodes it, or throws {@link BadModelException} for the first fault. */
     public static byte[] read(InputStream file, Factor byDefault) throws IOException {
-        try (CsvParser parser = FACTORY.createParser(new InputStreamReader(file, StandardCharsets.UTF_8))) {
-            return ModelCodec.encode(new ModelFile(parser).rows(), byDefault);
+        var text = new BufferedReader(new InputStreamReader(file, StandardCharsets.UTF_8));
+        try {
+            var csv = new CsvRows(
+                    text,
+                    MOST_CELL_CHARS,
+                    row -> row.stream()
+                            .map(ModelFile::heading)
+                            .filter(KNOWN::contains)
+                            .count());
+            return ModelCodec.encode(new ModelFile(csv).rows(), byDefault);
+        } catch (CsvRows.BadRowException e) {
+            throw new BadModelException(e.row, "", e.reason);
         }
+    }
+
+    private static String heading(String cell) {
+        return KNOWN.stream()
+                .filter(known -> CsvRows.bare(known).equals(CsvRows.bare(cell)))
+                .findAny()
+                .orElse(cell.toLowerCase(Locale.ROOT));
     }
 
     private ModelRows rows() throws IOException {
@@ -70,10 +78,13 @@ public final class ModelFile {
                 .mapToInt(each -> headings.indexOf(each.column.heading()))
                 .toArray();
         while (nextRow()) {
-            if (cells.size() != headings.size()) {
-                throw cells.size() < headings.size()
-                        ? bad(headings.get(cells.size()), "is missing")
-                        : bad("", "has more cells than the header");
+            if (cells.size() < headings.size()) {
+                throw bad(headings.get(cells.size()), "is missing");
+            }
+            for (int i = headings.size(); i < cells.size(); i++) {
+                if (!cells.get(i).isEmpty()) {
+                    throw bad("", "has more cells than the header");
+                }
             }
             if (rows.factors.size() == MAX_ROWS) {
                 throw bad("", "is past the limit of " + MAX_ROWS + " rows");
@@ -85,7 +96,7 @@ public final class ModelFile {
             } catch (InvalidFieldException e) {
                 throw bad(e.field(), e.reason());
             }
-            int earlier = rows.endRow(number, factor(cells.get(headings.indexOf(FACTOR))));
+            int earlier = rows.endRow(csv.number(), factor(cells.get(headings.indexOf(FACTOR))));
             if (earlier > 0) {
                 throw bad("", "has the same key as row " + earlier);
             }
@@ -94,21 +105,27 @@ public final class ModelFile {
     }
 
     private List<String> headings() throws IOException {
-        if (!nextRow()) {
-            throw bad("", "is missing: the file has no header");
+        int stray = csv.firstTitle(row -> row.size() > 1 && row.stream().anyMatch(ModelFile::isFactor));
+        if (stray > 0) {
+            throw new BadModelException(
+                    stray, "", "has a factor, but is above the header; if it is a title, delete it");
         }
-        List<String> headings = cells.stream()
-                .map(cell -> cell.replace("\uFEFF", "").replace("\"", "").toLowerCase(Locale.ROOT))
-                .toList();
-        List<String> known = Stream.concat(
-                        Stream.of(FACTOR), Stream.of(ModelColumn.values()).map(ModelColumn::heading))
-                .toList();
+        do {
+            if (!nextRow()) {
+                throw bad("", "is missing: the file has no header");
+            }
+        } while (csv.number() < csv.headerRow());
+        List<String> headings = cells.reversed().stream()
+                .dropWhile(String::isEmpty)
+                .map(ModelFile::heading)
+                .toList()
+                .reversed();
         for (String heading : headings) {
-            if (!known.contains(heading)) {
+            if (!KNOWN.contains(heading)) {
                 throw bad(
                         "%.60s".formatted(heading),
-                        (heading.isEmpty() ? "has a blank heading" : "is not known")
-                                + "; the columns, between commas, can be: " + String.join(", ", known));
+                        (heading.isEmpty() ? "has a blank heading" : "is not known") + "; the columns can be: "
+                                + String.join(", ", KNOWN));
             }
             if (headings.indexOf(heading) != headings.lastIndexOf(heading)) {
                 throw bad(heading, "is there twice");
@@ -123,37 +140,47 @@ public final class ModelFile {
         return headings;
     }
 
+    /** No factor has thousands, so a comma can only be its decimal mark. */
+    private static Factor parse(String cell) {
+        return Factor.parse(cell.replace(',', '.'));
+    }
+
+    private static boolean isFactor(String cell) {
+        try {
+            var _ = parse(cell);
+            return true;
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
+
     private Factor factor(String cell) {
         try {
-            return Factor.parse(cell);
+            return parse(cell);
         } catch (IllegalArgumentException e) {
             throw bad(FACTOR, "%s, not '%.60s'".formatted(e.getMessage(), cell));
         }
     }
 
-    /** Passes over empty lines. */
+    /** Passes over empty rows. */
     private boolean nextRow() throws IOException {
-        try {
-            do {
-                number++;
-                cells.clear();
-                if (parser.nextToken() == null) {
-                    return false;
-                }
-                while (cells.size() <= MOST_CELLS && parser.nextToken() == JsonToken.VALUE_STRING) {
-                    cells.add(FormulaGuard.remove(parser.getText().strip()));
-                    if (cells.getLast().indexOf('\uFFFD') >= 0) {
-                        throw bad("", "is not UTF-8 text");
-                    }
-                }
-            } while (cells.size() == 1 && cells.getFirst().isEmpty());
-            return true;
-        } catch (JsonProcessingException e) {
-            throw bad("", "is not valid CSV; check its quotation marks: " + e.getOriginalMessage());
+        do {
+            List<String> row = csv.next();
+            if (row == null) {
+                return false;
+            }
+            cells = row;
+        } while (cells.stream().allMatch(String::isEmpty));
+        cells.replaceAll(FormulaGuard::remove);
+        for (String cell : cells) {
+            if (cell.indexOf('\uFFFD') >= 0) {
+                throw bad("", "is not UTF-8 text");
+            }
         }
+        return true;
     }
 
     private BadModelException bad(String column, String reason) {
-        return new BadModelException(number, column, reason);
+        return new BadModelException(csv.number(), column, reason);
     }
 }
