@@ -17,6 +17,16 @@ import org.tamberlane.books.command.EditCommand;
 
 class CampaignsTest extends ApiTest {
     @Test
+    void aMisspeltFieldIsAnsweredWithTheSameFieldsInAPatchAsInAPut() {
+        api.put(campaign("a")).expect(201);
+        String whole =
+                api.put(campaign("a").put("frequency_cap", 3)).expect(400).text("detail");
+        String patched = api.patch("a", "{\"frequency_cap\": 3}").expect(400).text("detail");
+
+        assertThat(patched.split("[:,] ")).containsExactlyInAnyOrder(whole.split("[:,] "));
+    }
+
+    @Test
     void aStaleWriteIsRefusedUnlessItChangesNothing() {
         assertThat(api.put(campaign("a")).expect(201).response().headers().firstValue("ETag"))
                 .contains("\"1\"");

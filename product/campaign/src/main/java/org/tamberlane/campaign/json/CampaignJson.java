@@ -6,7 +6,6 @@ import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Campaign.Pacing;
@@ -27,6 +26,10 @@ public final class CampaignJson {
 
     /** A patch of only these is valid on any stored campaign, whatever else is wrong with that. */
     static final Set<String> BRAKES = Set.of("id", "version", "status", "daily_budget", "total_budget");
+
+    /** The fields that an outline lacks. */
+    private static final List<String> DETAILS =
+            List.of("targeting", "creatives", "seats", PricingJson.MODIFIERS, CapsJson.CAPS, CapsJson.UNKNOWN_USERS);
 
     private CampaignJson() {}
 
@@ -66,9 +69,7 @@ public final class CampaignJson {
 
     /** Whether a patch can be applied only to the unpacked campaign. */
     public static boolean needsDetails(ObjectNode patch) {
-        return Stream.of(
-                        "targeting", "creatives", "seats", PricingJson.MODIFIERS, CapsJson.CAPS, CapsJson.UNKNOWN_USERS)
-                .anyMatch(patch::has);
+        return DETAILS.stream().anyMatch(patch::has);
     }
 
     public static ObjectNode write(Campaign campaign) {
@@ -165,8 +166,7 @@ public final class CampaignJson {
 
     private static Offer outline(Fields fields) {
         Offer outline = withoutDetails(fields);
-        fields.ignore("targeting");
-        fields.ignore("creatives");
+        DETAILS.forEach(fields::ignore);
         return outline;
     }
 
