@@ -10,7 +10,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
       - alert: NodeUnready
-        expr: tamberlane_ready == 0
+        expr: tamberlane_ready == 0 unless (tamberlane_ready{check="bids"} and on (instance) tamberlane_bidder_drained == 1)
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -20,6 +20,7 @@ groups:
         expr: >
           max by (region) (max_over_time(tamberlane_node_info{role="bidder"}[1h]))
           unless max by (region) (tamberlane_ready{check="bids"} * on (instance) tamberlane_bidder_shards_with_permit * on (instance) group_left (region) tamberlane_node_info) > 0
+          unless max by (region) (tamberlane_bidder_drained * on (instance) tamberlane_bidder_shards_with_permit * on (instance) group_left (region) tamberlane_node_info) > 0
         for: 30s
         labels: {severity: page}
         annotations:
@@ -176,6 +177,7 @@ groups:
         expr: >
           sum by (exchange) (increase(tamberlane_bidder_wins_total{price="missing"}[10m]))
           / sum by (exchange) (increase(tamberlane_bidder_wins_total[10m])) > 0.05
+          unless max by (exchange) (tamberlane_bidder_expects_prices) == 0
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -34,6 +34,8 @@ def check() -> str:
         said = cluster.cli("bidding", "drain", "--region", bidder.region).stdout
         require(f"Region {bidder.region} is drained" in said, f"the command said {said!r}")
         require(eventually(lambda: not passes(bidder, "bids"), 30), "the bidder stayed ready for bids")
+        metrics = cluster.client.call("GET", f"{bidder.url}/metrics").text
+        require("tamberlane_bidder_drained 1" in metrics, "the alerts are not told of the drain")
         require(eventually(half_have_gone, 60), f"{len(pool)} connections stayed")
         require(ended_at[-1] - began > 3, "the clients were sent away all at once")
         require(eventually(lambda: passes(bidder, "notices"), 30), "the bidder is not ready for notices")

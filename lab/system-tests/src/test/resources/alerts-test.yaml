@@ -147,3 +147,33 @@ tests:
       - expr: count by (id) (ALERTS{alertname="SigningKeysDiffer", alertstate="firing"})
         eval_time: 2m
         exp_samples: [{labels: '{id="2"}', value: 1}]
+  # What an operator has asked for is no trouble, and hides none: a drained region, and an exchange without prices.
+  - interval: 1m
+    input_series:
+      - {series: 'tamberlane_node_info{instance="a", role="bidder", region="drained"}', values: 1x30}
+      - {series: 'tamberlane_bidder_shards_with_permit{instance="a"}', values: 1x30}
+      - {series: 'tamberlane_bidder_drained{instance="a"}', values: 1x30}
+      - {series: 'tamberlane_ready{instance="a", check="bids"}', values: 0x30}
+      - {series: 'tamberlane_ready{instance="a", check="ledger"}', values: 1x30}
+      - {series: 'tamberlane_node_info{instance="b", role="bidder", region="drained"}', values: 1x30}
+      - {series: 'tamberlane_bidder_shards_with_permit{instance="b"}', values: 1x30}
+      - {series: 'tamberlane_bidder_drained{instance="b"}', values: 1x30}
+      - {series: 'tamberlane_ready{instance="b", check="bids"}', values: 0x30}
+      - {series: 'tamberlane_ready{instance="b", check="ledger"}', values: 0x30}
+      - {series: 'tamberlane_node_info{instance="c", role="bidder", region="broken"}', values: 1x30}
+      - {series: 'tamberlane_bidder_shards_with_permit{instance="c"}', values: 1x30}
+      - {series: 'tamberlane_bidder_drained{instance="c"}', values: 0x30}
+      - {series: 'tamberlane_ready{instance="c", check="bids"}', values: 0x30}
+      - {series: 'tamberlane_ready{instance="c", check="ledger"}', values: 1x30}
+      - {series: 'tamberlane_bidder_wins_total{instance="a", exchange="prebid", timing="in_window", price="missing"}', values: 0+90x30}
+      - {series: 'tamberlane_bidder_expects_prices{instance="a", exchange="prebid"}', values: 0x30}
+      - {series: 'tamberlane_bidder_wins_total{instance="a", exchange="vague", timing="in_window", price="missing"}', values: 0+90x30}
+      - {series: 'tamberlane_bidder_expects_prices{instance="a", exchange="vague"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance, check, region, exchange) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="NodeUnready", instance="b", check="ledger"}', value: 1}
+          - {labels: '{alertname="NodeUnready", instance="c", check="bids"}', value: 1}
+          - {labels: '{alertname="RegionNotBidding", region="broken"}', value: 1}
+          - {labels: '{alertname="ExchangeSendsNoPrices", exchange="vague"}', value: 1}

@@ -1406,7 +1406,7 @@ components:
             additionalProperties: false
             required: [state, detail]
             properties:
-              state: {enum: [healthy, degraded, stopped, not_bidding, unknown]}
+              state: {enum: [healthy, degraded, drained, stopped, not_bidding, unknown]}
               detail: {type: string}
         nodes:
           type: array
@@ -1419,8 +1419,8 @@ components:
               role: {enum: [ledger, broker, bidder, profiles]}
               region: {type: string}
               state:
-                enum: [ready, unready, up, silent, unknown]
-                description: "`up` is another ledger node that answers this one. A node that is cut off says `unknown` for `silent`"
+                enum: [ready, unready, drained, left, up, silent, unknown]
+                description: "`drained` is a bidder that is unready only for its region's drain, and `left` one that was told to stop and has. `up` is another ledger node that answers this one. A node that is cut off says `unknown` for `silent`"
               version: {type: string, description: "Of its build, if it says"}
               problems: {type: array, items: {type: string}}
               silent_seconds: {$ref: "#/components/schemas/Count"}

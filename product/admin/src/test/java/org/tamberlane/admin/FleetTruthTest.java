@@ -13,7 +13,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.node.config.Role;
 import org.tamberlane.status.Matches;
+import org.tamberlane.status.NodeReport;
 import org.tamberlane.status.StatusFrame;
 import org.tamberlane.status.Traffic;
 
@@ -52,6 +56,32 @@ class FleetTruthTest {
     void aRegionThatStillBidsWithANodeDownIsDegraded() {
         api.reachable = List.of("far");
         assertThat(regions()).containsExactly("healthy", "degraded");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"bids: draining, left, healthy", "bids: warming up, silent, degraded"})
+    void aBidderThatWasToldToStopIsNotMissed(String lastWords, String state, String region) {
+        var last = new NodeReport("west-spare", Role.BIDDER, "west", List.of(lastWords), Traffic.NONE);
+        api.api.hear(new StatusFrame(List.of(last), List.of()));
+        fleet.pass(10);
+
+        assertThat(regions()).containsExactly("healthy", region);
+        assertThat(api.get("/v1/nodes").json().path("nodes").valueStream())
+                .filteredOn(node -> node.path("name").asText().equals("west-spare"))
+                .map(node -> node.path("state").asText())
+                .containsExactly(state);
+    }
+
+    @Test
+    void aDrainIsNoFaultAndHidesNone() {
+        fleet.bidderProblems = List.of("bids: its region is drained");
+        fleet.traffic = Traffic.NONE;
+        fleet.pass(2);
+        assertThat(regions()).containsExactly("drained", "drained");
+
+        fleet.bidderProblems = List.of("bids: its region is drained", "notices: the spool is not taking wins");
+        fleet.pass(2);
+        assertThat(regions()).containsExactly("not_bidding", "not_bidding");
     }
 
     @Test

@@ -90,7 +90,9 @@ final class Bidder implements Service {
             throw new UserError("bidders.bid_port: " + e.getMessage(), e);
         }
         listener.onDeath(Node::crash);
-        new BidderReadiness(node.fleet(), region, uplink, keys, this::isLoaded, warmUp, listener).addTo(node, isReady);
+        new BidderReadiness(node.fleet(), region, uplink, keys, this::isLoaded, warmUp, listener)
+                .addTo(node, isReady, meters);
+        meters.watchExchanges(() -> node.fleet().exchanges());
         addGauges(meters);
         meters.gauge(
                 "profile_store",

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.tamberlane.bidder.fleet.Uplink;
+import org.tamberlane.bidder.metrics.Meters;
 import org.tamberlane.bidder.rehearsal.WarmUp;
 import org.tamberlane.bidder.settings.KeyCheck;
 import org.tamberlane.escrow.notice.NoticeCommitter;
@@ -15,6 +16,7 @@ import org.tamberlane.http.HttpListener;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.job.Job;
+import org.tamberlane.status.NodeReport;
 
 /**
  * A bidder's checks. A load balancer may refuse connections once every bidder fails one, so {@code bids} and {@code
@@ -36,8 +38,12 @@ record BidderReadiness(
     /** Of a drained region's connections, each second. The rest end with their age. */
     private static final double DRAINED_SHARE = 0.1;
 
-    void addTo(Node<?> node, AtomicBoolean isReady) {
+    void addTo(Node<?> node, AtomicBoolean isReady, Meters meters) {
         node.readiness().add("bids", () -> whyNoAnswers().or(this::whyNoBids).or(this::whyDrained));
+        meters.gauge(
+                "drained",
+                "1 while it fails /readyz/bids only because its region is drained.",
+                () -> node.readiness().problems().stream().anyMatch(NodeReport::isPlanned) ? 1 : 0);
         node.readiness().add("ledger", () -> whyNoAnswers().or(this::whyNoCommits));
         node.readiness().add("notices", () -> whyNoAnswers().or(this::whyNoNotices));
         node.readiness().speakFor(new BidderWeight(listener, fleet.bidders()));
@@ -77,7 +83,7 @@ record BidderReadiness(
     private Optional<String> whyDrained() {
         return uplink.wallets().stream()
                         .anyMatch(each -> each.permit().stops().drained().contains(region))
-                ? Optional.of("its region is drained")
+                ? Optional.of(NodeReport.REGION_IS_DRAINED)
                 : Optional.empty();
     }
 

@@ -14,6 +14,9 @@ import org.tamberlane.node.job.Job;
 
 /** Whether a node should be sent work. {@code /readyz} needs every check to pass, and {@code /readyz/NAME} one. */
 public final class Readiness {
+    /** Every check's reason once the node has been told to stop. */
+    public static final String DRAINING = "draining";
+
     private static final long STUCK_SECONDS = 5;
 
     private final Map<String, Supplier<Optional<String>>> checksByName = new ConcurrentSkipListMap<>();
@@ -67,7 +70,7 @@ public final class Readiness {
             return Optional.of("the thread of its links has been stuck for over " + STUCK_SECONDS + " s");
         }
         return draining
-                ? Optional.of("draining")
+                ? Optional.of(DRAINING)
                 : checksByName.getOrDefault(name, Optional::empty).get();
     }
 }

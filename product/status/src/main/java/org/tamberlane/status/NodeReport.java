@@ -6,6 +6,7 @@ import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.node.Node;
+import org.tamberlane.node.Readiness;
 import org.tamberlane.node.config.NodeConfig;
 import org.tamberlane.node.config.Role;
 
@@ -26,6 +27,8 @@ public record NodeReport(
         int newestFormat,
         String version,
         long heapBytes) {
+    public static final String REGION_IS_DRAINED = "its region is drained";
+
     /** Of a node of this build. */
     public NodeReport(String name, Role role, String region, List<String> problems, Traffic traffic) {
         this(
@@ -43,6 +46,16 @@ public record NodeReport(
         NodeConfig self = node.self();
         return new NodeReport(
                 self.name(), self.role(), self.region(), node.readiness().problems(), traffic);
+    }
+
+    /** Whether a problem is only what an operator has asked for. */
+    public static boolean isPlanned(String problem) {
+        return problem.endsWith(REGION_IS_DRAINED);
+    }
+
+    /** Whether it has been told to stop. */
+    public boolean isLeaving() {
+        return problems.stream().anyMatch(problem -> problem.endsWith(": " + Readiness.DRAINING));
     }
 
     public NodeReport withHeap(long bytes) {

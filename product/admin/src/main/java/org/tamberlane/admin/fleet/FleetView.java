@@ -21,6 +21,10 @@ public final class FleetView {
     enum NodeState {
         READY,
         UNREADY,
+        /** A bidder that is unready only because its region is drained. */
+        DRAINED,
+        /** A bidder that was told to stop, and has. None is listed in the fleet file, so it may be gone for good. */
+        LEFT,
         /** Another ledger node, which answers this one. */
         UP,
         SILENT,
@@ -32,6 +36,7 @@ public final class FleetView {
     public enum RegionState {
         HEALTHY,
         DEGRADED,
+        DRAINED,
         STOPPED,
         NOT_BIDDING,
         UNKNOWN
@@ -41,7 +46,7 @@ public final class FleetView {
 
     record Node(String name, Role role, String region, NodeState state) {
         boolean isWell() {
-            return state == NodeState.READY || state == NodeState.UP;
+            return state == NodeState.READY || state == NodeState.UP || state == NodeState.DRAINED;
         }
 
         boolean servesBids() {
@@ -49,7 +54,7 @@ public final class FleetView {
         }
 
         boolean isHeard() {
-            return state != NodeState.SILENT && state != NodeState.UNKNOWN;
+            return state != NodeState.SILENT && state != NodeState.UNKNOWN && state != NodeState.LEFT;
         }
     }
 
@@ -119,10 +124,18 @@ public final class FleetView {
         if (reachable.contains(name)) {
             return NodeState.UP;
         }
-        return heard(name)
-                .filter(heard -> !heard.isSilent())
-                .map(heard -> heard.report().problems().isEmpty() ? NodeState.READY : NodeState.UNREADY)
-                .orElse(unheard());
+        return heard(name).map(this::state).orElse(unheard());
+    }
+
+    private NodeState state(Heard heard) {
+        NodeReport report = heard.report();
+        if (heard.isSilent()) {
+            return report.role() == Role.BIDDER && report.isLeaving() && !isCutOff() ? NodeState.LEFT : unheard();
+        }
+        if (report.problems().isEmpty()) {
+            return NodeState.READY;
+        }
+        return report.problems().stream().allMatch(NodeReport::isPlanned) ? NodeState.DRAINED : NodeState.UNREADY;
     }
 
     private NodeState unheard() {
@@ -133,7 +146,9 @@ public final class FleetView {
         List<Node> bidders = inRole(nodes, Role.BIDDER);
         long stoppedShards =
                 stops.stream().filter(each -> isStopped(name, each)).count();
-        long troubled = nodes.stream().filter(node -> !node.isWell()).count();
+        long troubled = nodes.stream()
+                .filter(node -> !node.isWell() && node.state() != NodeState.LEFT)
+                .count();
         if (!isKnown(nodes)) {
             return new Region(
                     name,
@@ -157,6 +172,9 @@ public final class FleetView {
                     "%d of %d nodes %s not ready.%s".formatted(troubled, nodes.size(), verb, effect));
         } else if (stoppedShards > 0) {
             return new Region(name, RegionState.DEGRADED, "The stop switch has stopped it for some campaigns.");
+        } else if (bidders.stream().anyMatch(bidder -> bidder.state() == NodeState.DRAINED)) {
+            return new Region(
+                    name, RegionState.DRAINED, "Its bidders send their clients away, and bid on what still arrives.");
         }
         return new Region(name, RegionState.HEALTHY, "All of its nodes are ready.");
     }

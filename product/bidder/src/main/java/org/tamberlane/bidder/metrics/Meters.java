@@ -15,6 +15,7 @@ import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.bidder.url.EventUrls;
 import org.tamberlane.bidder.url.NoticeUrls;
 import org.tamberlane.escrow.notice.NoticeOutcome;
+import org.tamberlane.node.config.ExchangeConfig;
 import org.tamberlane.node.config.SigningKey;
 
 /** The bidder's metrics. Labels come from enums and configured names, never from requests. */
@@ -147,6 +148,15 @@ public final class Meters {
                         gauge.call(id.equals(settings.signingKeyId()) ? 1 : 0, id);
                     }
                 })
+                .register(registry);
+    }
+
+    public void watchExchanges(Supplier<List<ExchangeConfig>> latest) {
+        GaugeWithCallback.builder()
+                .name(PREFIX + "expects_prices")
+                .help("0 for an exchange whose wins usually come without a price.")
+                .labelNames("exchange")
+                .callback(gauge -> latest.get().forEach(each -> gauge.call(each.expectsPrices() ? 1 : 0, each.name())))
                 .register(registry);
     }
 

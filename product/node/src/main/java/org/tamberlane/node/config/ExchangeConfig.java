@@ -11,6 +11,7 @@ import org.tamberlane.campaign.ExchangeRules;
  *
  * @param keys any one of them admits a request, in the {@code key} query parameter or in {@code keyHeader}
  * @param expectsNotices false if it is to keep all its bids when no wins come
+ * @param expectsPrices false if wins without a price are usual, and no cause for an alert
  * @param statesGdpr whether it sends {@code gdpr: 1} wherever the GDPR applies
  * @param eidSources the sources in {@code user.eids} whose ids are used, in lower case
  * @param bidExt a JSON object, written as the {@code ext} of each bid
@@ -28,6 +29,7 @@ public record ExchangeConfig(
         Duration defaultTmax,
         boolean finalLosses,
         boolean expectsNotices,
+        boolean expectsPrices,
         boolean statesGdpr,
         List<String> eidSources,
         @Nullable String seat,

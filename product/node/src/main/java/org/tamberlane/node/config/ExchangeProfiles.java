@@ -34,6 +34,7 @@ final class ExchangeProfiles {
               billing_notice: markup
             prebid-server:
               billing_notice: markup
+              expects_prices: false
               reads_mtype: false
             """;
 

@@ -29,6 +29,7 @@ final class ExchangeReader {
                 "default_tmax",
                 "final_losses",
                 "expects_notices",
+                "expects_prices",
                 "states_gdpr",
                 "eid_sources",
                 "seat",
@@ -67,6 +68,7 @@ final class ExchangeReader {
                 defaultTmax,
                 exchange.get("final_losses").or(false, Setting::flag),
                 exchange.get("expects_notices").or(true, Setting::flag),
+                exchange.get("expects_prices").or(true, Setting::flag),
                 exchange.get("states_gdpr").or(false, Setting::flag),
                 exchange.get("eid_sources")
                         .or(List.of(), all -> all.list(each -> each.text().toLowerCase(Locale.ROOT))),
