@@ -133,10 +133,8 @@ public enum Kind {
         int to = plainEnd(entry, from);
         boolean plain = isPlain(entry, from, to) && to - from <= MAX_DOMAIN_LENGTH && !entry.hasAt(from, "www.");
         if (plain) {
-            byte[] copy =
-                    out.raw(entry.bytes(), entry.offset() + from, to - from).bytes();
-            for (int at = out.length() - (to - from); at < out.length(); at++) {
-                copy[at] = (byte) (copy[at] >= 'A' && copy[at] <= 'Z' ? copy[at] - 'A' + 'a' : copy[at]);
+            for (int at = from; at < to; at += Long.BYTES) {
+                out.word(Words.lowerCase(entry.word(at)), Math.min(to - at, Long.BYTES));
             }
         }
         return plain;

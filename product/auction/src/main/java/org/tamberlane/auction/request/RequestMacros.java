@@ -1,5 +1,6 @@
 package org.tamberlane.auction.request;
 
+import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.privacy.PrivacySignals;
 import org.tamberlane.auction.text.Output;
 import org.tamberlane.auction.text.Text;
@@ -30,9 +31,11 @@ public final class RequestMacros {
         PrivacySignals privacy = context.privacy;
         switch (macro) {
             case PROPERTY -> {
-                text.clear();
-                context.writeProperty(text);
-                encode(text.bytes(), 0, text.length(), out);
+                if (!Kind.PROPERTY.writePlain(context.propertyName, out)) { // which has nothing to encode
+                    text.clear();
+                    context.writeProperty(text);
+                    encode(text.bytes(), 0, text.length(), out);
+                }
             }
             case GDPR -> out.raw(privacy.gdprAffirmed ? "1" : privacy.gdprDenied ? "0" : "");
             case GDPR_CONSENT -> encode(privacy.consent, out);

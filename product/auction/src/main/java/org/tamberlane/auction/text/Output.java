@@ -134,7 +134,7 @@ public abstract class Output<S extends Output<S>> {
     }
 
     /** Appends a word's first bytes, from the lowest bits on. */
-    protected S word(long word, int count) {
+    public S word(long word, int count) {
         makeRoom(Long.BYTES);
         LONGS.set(bytes, length, word);
         length += count;

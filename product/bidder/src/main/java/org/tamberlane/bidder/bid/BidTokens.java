@@ -72,10 +72,10 @@ final class BidTokens {
                     .setBid(token.lease(), thread, token.number(), 0, token.source())
                     .setAmounts(Long.signum(token.reservedNanoUsd()), 0)
                     .set(BidField.TIME, bid.wallMillis() + store.clockCorrectionMillis());
+            Output<?> creative = bid.creativeId();
+            shown.creativeText().set(creative.bytes(), 0, creative.length());
+            view(exchange.auction().nameText(), shown.exchangeText());
         }
-        Output<?> creative = bid.creativeId();
-        shown.creativeText().set(creative.bytes(), 0, creative.length());
-        view(exchange.auction().nameText(), shown.exchangeText());
         return shown;
     }
 

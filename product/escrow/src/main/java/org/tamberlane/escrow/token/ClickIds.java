@@ -1,7 +1,10 @@
 package org.tamberlane.escrow.token;
 
+import static java.nio.ByteOrder.BIG_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
@@ -45,6 +48,8 @@ public final class ClickIds {
     private static final int FIELD_BYTES = 40;
     private static final int SIGNATURE_BYTES = 12;
     private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, BIG_ENDIAN);
 
     private record Key(byte mark, Hmac hmac) {}
 
@@ -163,10 +168,10 @@ public final class ClickIds {
         return textArrays[length];
     }
 
+    /** Its lowest bytes. It overwrites a whole word. */
     private void put(long value, int bytes) {
-        for (int left = bytes - 1; left >= 0; left--) {
-            plain[position++] = (byte) (value >>> (Byte.SIZE * left));
-        }
+        LONGS.set(plain, position, value << (Byte.SIZE * (Long.BYTES - bytes)));
+        position += bytes;
     }
 
     private long get(int bytes) {

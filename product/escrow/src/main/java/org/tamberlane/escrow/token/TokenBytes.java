@@ -32,15 +32,7 @@ final class TokenBytes {
     /** Writes the bid as a record, and then what is needed to read a price. Returns where they end. */
     int write(Token token, int start, FeeMask mask) {
         long fees = token.fees();
-        int at = start + 1;
-        for (BidField field : FIELDS) {
-            if ((field == BidField.USER && token.leastFormat() < Format.ADDED_NUMBERS)
-                    || (field.compareTo(BidField.SECOND_USER) >= 0 && token.get(field) == 0)) {
-                break;
-            }
-            boolean isHidden = field == BidField.RESERVED && fees != 0;
-            at = field.isText() ? put(token.text(field), at) : put(isHidden ? 0 : token.get(field), at);
-        }
+        int at = putOptional(token, putUsual(token, fees == 0 ? token.reservedNanoUsd() : 0, start + 1));
         int length = at - start - 1;
         if (length < 0x80) {
             bytes[start] = (byte) length;
@@ -65,6 +57,30 @@ final class TokenBytes {
             return put(1, put(token.ratePicoUsd, at));
         }
         return token.ratePicoUsd == 0 ? at : put(token.ratePicoUsd, at);
+    }
+
+    /** In the order of {@link BidField}. A loop over those is slower, since each turn branches its own way. */
+    private int putUsual(Token bid, long shownNanoUsd, int from) {
+        int at = put(bid.day(), put(bid.generation(), put(bid.campaign(), put(bid.shard(), from))));
+        at = put(bid.stampMillis(), put(bid.number(), put(bid.thread(), put(bid.lease(), at))));
+        at = put(bid.bidTimeMillis(), put(bid.quantityMillionths(), put(shownNanoUsd, at)));
+        at = put(bid.creativeText(), put(bid.exchangeText(), at));
+        at = put(bid.impIdText(), put(bid.requestIdText(), at));
+        return put(bid.source(), put(bid.epoch(), at));
+    }
+
+    private int putOptional(Token bid, int from) {
+        if (bid.leastFormat() < Format.ADDED_NUMBERS) {
+            return from;
+        }
+        int at = from;
+        for (int i = BidField.USER.ordinal(); i < FIELDS.length; i++) {
+            if (i >= BidField.SECOND_USER.ordinal() && bid.get(FIELDS[i]) == 0) {
+                break;
+            }
+            at = put(bid.get(FIELDS[i]), at);
+        }
+        return at;
     }
 
     /** Reads what {@link #write} of any version wrote, from the position on. It trusts the bytes, since they are signed. */
