@@ -37,6 +37,8 @@ public final class PriceBounds {
     /** Where those of each group start, and where the last end. */
     private final int[] firstKeys = new int[1 << Factors.GROUP_BITS];
 
+    private boolean areFetched;
+
     private final LongArrayList keysOfTerm = new LongArrayList();
     private final IntArrayList zoneOfTerm = IntArrayList.of(0);
 
@@ -61,7 +63,10 @@ public final class PriceBounds {
         if (first >= ofGroups.length) {
             ofGroups = Arrays.copyOf(ofGroups, (layer + 1) << Factors.GROUP_BITS);
         }
-        fetchKeys(factors.groups);
+        if (!areFetched) {
+            fetchGroups(factors);
+        }
+        areFetched = false;
         double highest = 0;
         for (int i = 0; i < factors.groups.length; i++) {
             ofGroups[first + i + 1] = Math.min(1, judgeGroup(factors, i, layer));
@@ -88,8 +93,10 @@ public final class PriceBounds {
         return product;
     }
 
-    /** Each step is taken for all groups, whose cache misses then overlap. */
-    private void fetchKeys(PriceGroup[] groups) {
+    /** Starts on the layer that {@link #judgeGroups} gets next. Each step is taken for all groups, whose cache misses then overlap. */
+    public void fetchGroups(Factors factors) {
+        areFetched = true;
+        PriceGroup[] groups = factors.groups;
         Models models = opportunity.pricer.models();
         keys.clear();
         for (int i = 0; i < groups.length; i++) {
