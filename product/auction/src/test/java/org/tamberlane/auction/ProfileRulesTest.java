@@ -184,6 +184,19 @@ class ProfileRulesTest {
     }
 
     @Test
+    void aDevicesIdIsTheFirstThatTheLastDeviceStates() {
+        market.add("c", "2", TWICE, Market.BANNER);
+        for (String ids : List.of(
+                "'device':{'os':'x','ifa':'','geo':{'ifa':'inner'},'ifa':'one','ifa':'two'}",
+                "'device':{'ifa':'earlier'},'device':{'ifa':'later'}",
+                "'device':{'ifa':'earlier'},'device':{'os':'x'},'user':{'buyeruid':'b'}",
+                "'device':{'ifa':''},'ifa':'outer','user':{'buyeruid':'c'}")) {
+            assertThat(answer(ids)).isEqualTo("c");
+        }
+        assertThat(askedIds).containsExactly("one", "later", "b", "c");
+    }
+
+    @Test
     void allOfASourcesIdsAreTakenAndOneThatNamesNobodyHidesNoOtherSource() {
         market.add("c", "2", TWICE, Market.BANNER);
         String eids = Stream.of("second a", "first 0", "third z", "second b")

@@ -14,10 +14,10 @@ import org.tamberlane.auction.text.Values;
 final class ContextReader {
     private ContextReader() {}
 
-    static void read(int object, Values in, Context context) {
+    static void read(int object, Values in, Context context, UserIdReader ids) {
         boolean outer = in.beginPart();
         switch (object) {
-            case Field.DEVICE -> readDevice(in, context);
+            case Field.DEVICE -> readDevice(in, context, ids);
             case Field.USER -> readUser(in, context);
             case Field.REGS -> PrivacyReader.readRegs(in, context.privacy);
             default -> readProperty(in, context, object == Field.APP);
@@ -46,7 +46,7 @@ final class ContextReader {
         }
     }
 
-    private static void readDevice(Values in, Context context) {
+    private static void readDevice(Values in, Context context, UserIdReader ids) {
         if (in.atMisshapenObject()) {
             context.devicePlace.obscure();
             context.privacy.forbid();
@@ -57,6 +57,10 @@ final class ContextReader {
                 case Field.OS -> context.operatingSystem = CommonValues.readKey(in, Kind.OPERATING_SYSTEM);
                 case Field.DEVICETYPE -> context.deviceType = in.integer(0);
                 case Field.DNT, Field.LMT -> context.privacy.forbidIf(in.flag());
+                case Field.IFA -> {
+                    ids.noteDeviceId();
+                    in.skip();
+                }
                 case Field.EXT -> readDeviceExt(in, context);
                 default -> in.skip();
             }

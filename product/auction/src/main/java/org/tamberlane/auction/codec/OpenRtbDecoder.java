@@ -87,12 +87,12 @@ public final class OpenRtbDecoder implements RequestDecoder {
                 }
                 case Field.SITE, Field.APP, Field.DOOH -> {
                     int position = in.position();
-                    ContextReader.read(field, in, request.context);
+                    ContextReader.read(field, in, request.context, userIds);
                     page.add(position);
                 }
                 case Field.DEVICE, Field.USER, Field.REGS -> {
                     userIds.note(field);
-                    ContextReader.read(field, in, request.context);
+                    ContextReader.read(field, in, request.context, userIds);
                 }
                 case Field.TMAX -> readTmax(request);
                 case Field.TEST -> readTest(request);

@@ -8,7 +8,7 @@ import org.tamberlane.auction.text.MalformedRequest;
 import org.tamberlane.auction.text.Text;
 import org.tamberlane.auction.text.Values;
 
-/** Remembers where the device and the user stand in the body, and goes back there when a campaign needs an id. */
+/** Remembers where the device's id and the user stand in the body, and goes back there when a campaign needs an id. */
 final class UserIdReader implements User.Ids {
     private static final int ABSENT = -1;
 
@@ -18,7 +18,10 @@ final class UserIdReader implements User.Ids {
     private final Values in;
     private final List<Text> ids = new ArrayList<>();
     private final List<Text> spare = new ArrayList<>();
-    private int device = ABSENT;
+
+    /** The value of the device's first {@code ifa}. */
+    private int deviceId = ABSENT;
+
     private int user = ABSENT;
 
     // Places in the exchange's list of sources.
@@ -30,15 +33,22 @@ final class UserIdReader implements User.Ids {
     }
 
     void clear() {
-        device = user = ABSENT;
+        deviceId = user = ABSENT;
     }
 
-    /** Notes the value ahead, if it is one of the two. */
+    /** Notes the request's field whose value is ahead. A second device takes the first one's place. */
     void note(int field) {
         if (field == Field.DEVICE) {
-            device = in.position();
+            deviceId = ABSENT;
         } else if (field == Field.USER) {
             user = in.position();
+        }
+    }
+
+    /** Notes the device's {@code ifa}, which is ahead. */
+    void noteDeviceId() {
+        if (deviceId == ABSENT) {
+            deviceId = in.position();
         }
     }
 
@@ -47,12 +57,12 @@ final class UserIdReader implements User.Ids {
         drop(0, ids.size());
         firstSource = kind == User.IdKind.NEXT_EXTENDED ? bestSource + 1 : 0;
         bestSource = eidSources.size();
-        int object = kind == User.IdKind.DEVICE ? device : user;
+        int object = kind == User.IdKind.DEVICE ? deviceId : user;
         if (object != ABSENT && (kind.compareTo(User.IdKind.EXTENDED) < 0 || firstSource < bestSource)) {
             try {
                 in.returnTo(object);
                 switch (kind) {
-                    case DEVICE -> readField(Field.IFA);
+                    case DEVICE -> readDeviceId();
                     case BUYER -> readField(Field.BUYERUID);
                     case EXTENDED, NEXT_EXTENDED -> readExtended(eidSources, true);
                 }
@@ -61,6 +71,17 @@ final class UserIdReader implements User.Ids {
             }
         }
         return ids;
+    }
+
+    /** The first that is not empty. */
+    private void readDeviceId() {
+        for (int field = Field.IFA; field != Field.NONE; field = ids.isEmpty() ? in.nextField() : Field.NONE) {
+            if (field == Field.IFA) {
+                add(in.text());
+            } else {
+                in.skip();
+            }
+        }
     }
 
     private void readField(int wanted) {
