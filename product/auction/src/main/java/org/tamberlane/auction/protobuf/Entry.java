@@ -22,6 +22,7 @@ final class Entry {
     static final int DOUBLE = 4;
     static final int TEXT = 5;
 
+    static final int HEAD_BITS = 22;
     static final int MEMBERS = 1 << 9;
     static final int MOST_BYTES = (1 << 21) - 1;
 
@@ -29,7 +30,7 @@ final class Entry {
     private static final int KIND_MASK = 7 << KIND_SHIFT;
     private static final int ITEM = 1 << 12;
     private static final int MEMBER_SHIFT = 13;
-    private static final int PLACE_SHIFT = 22;
+    private static final int PLACE_SHIFT = HEAD_BITS;
     private static final int LENGTH_SHIFT = 43;
 
     private Entry() {}

@@ -8,7 +8,7 @@ import java.util.Map;
 import org.tamberlane.auction.json.Field;
 import org.tamberlane.auction.text.Text;
 
-/** The members of a request's messages that some reader acts on. Each message has a table from tags to the heads of {@link Entry}s. */
+/** The members of a request's messages that some reader acts on. Each message has a table from numbers to the heads of {@link Entry}s. */
 final class Wanted {
     static final int NOT = 0;
     static final int REQUEST = Entry.head(0, false, Entry.MESSAGE, Field.NONE);
@@ -17,10 +17,13 @@ final class Wanted {
     /** Of foreign data, which readers see as a misshapen {@code ext}. It is no member, so nothing merges into it. */
     static final int UNREADABLE = Entry.head(0, false, Entry.TEXT, Field.EXT);
 
+    /** A table has a word for each member: its head, and above that a bit for each type of value that is wrong or may be foreign. */
+    private static final int HEAD = (1 << Entry.HEAD_BITS) - 1;
+
     private static final int TYPES = 1 << ProtobufWire.TYPE_BITS;
 
-    /** A table starts with a head for each of these tags. Each higher number follows, with a head for each type. */
-    private static final int LOW_TAGS = 64 * TYPES;
+    /** A table starts with a word for each of these numbers. Each higher number follows, with its word. */
+    private static final int LOW_NUMBERS = 64;
 
     private static final List<Member> MEMBERS = new ArrayList<>();
 
@@ -46,43 +49,47 @@ final class Wanted {
 
     /** {@link #NOT} if no reader acts on it, and the head's complement if the tag has the wrong type or its value may be foreign. */
     static int head(int[] table, int tag) {
-        return (tag & -LOW_TAGS) == 0 ? table[tag] : headOfHigh(table, tag);
+        int number = tag >>> ProtobufWire.TYPE_BITS;
+        int word = number < LOW_NUMBERS ? table[number] : wordOfHigh(table, number);
+        return (word & HEAD) ^ -((word >>> (Entry.HEAD_BITS + (tag & (TYPES - 1)))) & 1);
     }
 
     static Member member(long entry) {
         return MEMBERS.get(Entry.member(entry));
     }
 
-    private static int headOfHigh(int[] table, int tag) {
-        for (int at = LOW_TAGS; at < table.length; at += 1 + TYPES) {
-            if (table[at] == tag >>> ProtobufWire.TYPE_BITS) {
-                return table[at + 1 + (tag & (TYPES - 1))];
+    private static int wordOfHigh(int[] table, int number) {
+        for (int at = LOW_NUMBERS; at < table.length; at += 2) {
+            if (table[at] == number) {
+                return table[at + 1];
             }
         }
         return NOT;
     }
 
     private static int[] addMembers(Shape shape) {
-        int[] table = new int[LOW_TAGS];
+        int[] table = new int[LOW_NUMBERS];
         for (Member member : shape.members) {
             if (member.field() == Field.NONE) {
                 continue;
             }
-            int first = member.number() * TYPES;
-            if (first >= LOW_TAGS) {
-                first = table.length + 1;
-                table = Arrays.copyOf(table, first + TYPES);
-                table[first - 1] = member.number();
+            int place = member.number();
+            if (place >= LOW_NUMBERS) {
+                place = table.length + 1;
+                table = Arrays.copyOf(table, place + 1);
+                table[place - 1] = member.number();
             }
             int head = Entry.head(MEMBERS.size(), member.repeated(), kindOf(member), member.field());
             MEMBERS.add(member);
-            Arrays.fill(table, first, first + TYPES, ~head);
-            table[first + member.type().wireType] = member.mayBeForeign() ? ~head : head;
-            if (member.repeated() && member.type() == Member.ValueType.INT) {
-                table[first + ProtobufWire.DELIMITED] = head;
-            }
+            table[place] = head | (~soundTypes(member) & ((1 << TYPES) - 1)) << Entry.HEAD_BITS;
         }
         return table;
+    }
+
+    private static int soundTypes(Member member) {
+        boolean mayBePacked = member.repeated() && member.type() == Member.ValueType.INT;
+        return (member.mayBeForeign() ? 0 : 1 << member.type().wireType)
+                | (mayBePacked ? 1 << ProtobufWire.DELIMITED : 0);
     }
 
     private static int kindOf(Member member) {
