@@ -1,5 +1,6 @@
 package org.tamberlane.bidder.log;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.tamberlane.escrow.message.Bid.idPrefix;
 
 import it.unimi.dsi.fastutil.HashCommon;
@@ -40,6 +41,29 @@ import org.tamberlane.escrow.message.ShownBid;
 
 /** Writes one thread's lines of the {@link AuctionLog}. What is not known is left out, and so are test requests. */
 public final class AuctionLines {
+    @SuppressWarnings("ImmutableEnumChecker")
+    private enum Member {
+        REQUEST_ID,
+        CREATIVE,
+        FORMAT,
+        DEAL,
+        FLOOR_CPM,
+        PRICE_CPM,
+        REASON,
+        MULTIPLIER,
+        CREATIVE_STATUS_CODE,
+        MIN_TO_WIN_CPM,
+        BID_ID,
+        EXCHANGE,
+        IMP_ID,
+        COUNTRY,
+        PROPERTY,
+        SIZE;
+
+        /** From the comma to the colon. */
+        final byte[] start = (",\"" + Json.name(this) + "\":").getBytes(US_ASCII);
+    }
+
     private static final List<String> FORMATS = List.of("banner", "video", "audio", "native");
     /** Members, by their codes. */
     private static final Int2ObjectMap<String> DEVICE_TYPES =
@@ -91,19 +115,19 @@ public final class AuctionLines {
             return;
         }
         writeBidId(start("bid", exchange, bid.wallMillis(), out));
-        field("request_id", out).quoted(bid.requestId());
+        field(Member.REQUEST_ID, out).quoted(bid.requestId());
         writeImp(bid.context(), bid.imp(), out);
         Output<?> creative = bid.creativeId();
-        field("creative", out.raw(log.namesBySlot[bid.slot()]))
+        field(Member.CREATIVE, out.raw(log.namesBySlot[bid.slot()]))
                 .quoted(term.view(creative.bytes(), 0, creative.length()));
-        word("format", FORMATS.get(Clauses.code(bid.page()[bid.fit.ad])), out);
+        word(Member.FORMAT, FORMATS.get(Clauses.code(bid.page()[bid.fit.ad])), out);
         writeSize(bid.fit.width, bid.fit.height, out);
         Deal deal = bid.deal();
         if (deal != null) {
-            field("deal", out).quoted(deal.id);
+            field(Member.DEAL, out).quoted(deal.id);
         }
-        price("floor_cpm", Math.max(0, bid.fit.floorCpmNanoUsd), out);
-        price("price_cpm", bid.cpmNanoUsd(), out);
+        price(Member.FLOOR_CPM, Math.max(0, bid.fit.floorCpmNanoUsd), out);
+        price(Member.PRICE_CPM, bid.cpmNanoUsd(), out);
         out.raw(bidEnd);
     }
 
@@ -118,22 +142,22 @@ public final class AuctionLines {
         if (request.test || ThreadLocalRandom.current().nextDouble() >= noBidShare) {
             return;
         }
-        field("request_id", start("no_bid", exchange, System.currentTimeMillis(), out))
+        field(Member.REQUEST_ID, start("no_bid", exchange, System.currentTimeMillis(), out))
                 .quoted(request.id);
-        word("reason", names.computeIfAbsent(reason, Json::name), out);
+        word(Member.REASON, names.computeIfAbsent(reason, Json::name), out);
         if (request.imps.size() > 0) {
             Imp imp = request.imps.get(0);
             writeImp(request.context, imp, out);
             if (imp.offersAnyFormat()) {
                 word(
-                        "format",
+                        Member.FORMAT,
                         FORMATS.get(imp.banner.offered ? 0 : imp.video.offered ? 1 : imp.audio.offered ? 2 : 3),
                         out);
             }
             if (imp.banner.offered) {
                 writeSize(imp.banner.formats.get(0).width, imp.banner.formats.get(0).height, out);
             }
-            price("floor_cpm", imp.floor.inDollars() ? Math.max(0, imp.floor.flatCpmNanoUsd) : -1, out);
+            price(Member.FLOOR_CPM, imp.floor.inDollars() ? Math.max(0, imp.floor.flatCpmNanoUsd) : -1, out);
         }
         out.raw(noBidEnd);
     }
@@ -147,9 +171,9 @@ public final class AuctionLines {
         identify(notice);
         startOutcome("win", notice);
         long millionths = billedMillionths(notice, target);
-        price("price_cpm", Rates.scaleDown(notice.costNanoUsd(), 1000 * Imp.ONE_IN_MILLIONTHS, millionths), line);
+        price(Member.PRICE_CPM, Rates.scaleDown(notice.costNanoUsd(), 1000 * Imp.ONE_IN_MILLIONTHS, millionths), line);
         if (millionths != Imp.ONE_IN_MILLIONTHS) {
-            field("multiplier", line).nanoUsdAsDecimal(1000 * millionths);
+            field(Member.MULTIPLIER, line).nanoUsdAsDecimal(1000 * millionths);
         }
         add(line.raw("}\n"));
     }
@@ -160,7 +184,7 @@ public final class AuctionLines {
         long reason = number(target, from, 0);
         if (reason != 0 && startLoss(bid)) {
             if (reason > 0) {
-                field("reason", line).number(reason);
+                field(Member.REASON, line).number(reason);
             }
             endLoss(bid, number(target, target.attachedValueFrom("min", to), 9));
         }
@@ -169,7 +193,7 @@ public final class AuctionLines {
     /** A loss that came in a later request, with Google's code for it. */
     public void feedback(NoticeFields bid, int creativeStatusCode, long leastToWinNanos) {
         if (startLoss(bid)) {
-            field("creative_status_code", line).number(creativeStatusCode);
+            field(Member.CREATIVE_STATUS_CODE, line).number(creativeStatusCode);
             endLoss(bid, leastToWinNanos);
         }
     }
@@ -180,7 +204,7 @@ public final class AuctionLines {
                 ? -1
                 : Rates.scaleUp(leastToWinNanos, rate, Rates.OF_DOLLAR);
         price(
-                "min_to_win_cpm",
+                Member.MIN_TO_WIN_CPM,
                 leastToWinNanos < Decimals.MAX && nanoUsd <= Conversion.MOST_CPM_NANOS ? nanoUsd : -1,
                 line);
         add(line.raw("}\n"));
@@ -195,7 +219,7 @@ public final class AuctionLines {
     /** What a player tells of our wrapper: a click, a start or a completion. */
     public void played(String event, ShownBid bid) {
         line.clear();
-        word("bid_id", bid.id(), start(event, bid.exchange(), System.currentTimeMillis(), line));
+        word(Member.BID_ID, bid.id(), start(event, bid.exchange(), System.currentTimeMillis(), line));
         add(line.raw("}\n"));
     }
 
@@ -233,7 +257,7 @@ public final class AuctionLines {
             stamp(wallMillis);
         }
         out.raw("{\"event\":\"").raw(event).raw(stamp.bytes(), 0, stamp.length());
-        word("exchange", exchange, out);
+        word(Member.EXCHANGE, exchange, out);
         return out.raw(regionMember);
     }
 
@@ -253,13 +277,13 @@ public final class AuctionLines {
     }
 
     private void writeBidId(JsonOutput out) {
-        field("bid_id", out).quoted(term.view(bidId.bytes(), 0, bidId.length()));
+        field(Member.BID_ID, out).quoted(term.view(bidId.bytes(), 0, bidId.length()));
     }
 
     private void writeImp(Context context, Imp imp, JsonOutput out) {
-        field("imp_id", out).quoted(imp.id);
+        field(Member.IMP_ID, out).quoted(imp.id);
         writeProperty(context, out);
-        word("country", Countries.threeLetterCode(context.place().country), out);
+        word(Member.COUNTRY, Countries.threeLetterCode(context.place().country), out);
         out.raw(DEVICE_TYPES.getOrDefault(context.deviceType, ""));
     }
 
@@ -267,7 +291,7 @@ public final class AuctionLines {
         property.clear();
         context.writeProperty(property);
         if (property.length() > 0) {
-            field("property", out).quoted(term.view(property.bytes(), 0, property.length()));
+            field(Member.PROPERTY, out).quoted(term.view(property.bytes(), 0, property.length()));
         }
     }
 
@@ -288,24 +312,29 @@ public final class AuctionLines {
 
     private static void writeSize(int width, int height, JsonOutput out) {
         if (width > 0 && height > 0) {
-            field("size", out).raw('"').number(width).raw('x').number(height).raw('"');
+            field(Member.SIZE, out)
+                    .raw('"')
+                    .number(width)
+                    .raw('x')
+                    .number(height)
+                    .raw('"');
         }
     }
 
-    private static void price(String name, long nanoUsd, JsonOutput out) {
+    private static void price(Member name, long nanoUsd, JsonOutput out) {
         if (nanoUsd >= 0) {
             field(name, out).raw('"').nanoUsdAsDecimal(nanoUsd).raw('"');
         }
     }
 
     /** For ASCII that needs no escaping. */
-    private static void word(String name, String value, JsonOutput out) {
+    private static void word(Member name, String value, JsonOutput out) {
         if (!value.isEmpty()) {
             field(name, out).raw('"').raw(value).raw('"');
         }
     }
 
-    private static JsonOutput field(String name, JsonOutput out) {
-        return out.raw(",\"").raw(name).raw("\":");
+    private static JsonOutput field(Member name, JsonOutput out) {
+        return out.raw(name.start);
     }
 }
