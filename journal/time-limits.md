@@ -143,3 +143,15 @@ The second answer may need one more sync, so by our reading the limit is now abo
 Equally slow disks also made a leader give up its shard, since they sync out of step and its own trailed for four samples. The others must now also get ahead three times meanwhile, which equal disks can't.
 
 **The election of 6.4 s** in `ledger_slow_election` did not recur. Thirty elections took 1.2 to 2.4 s. Its cause is unknown.
+
+## The last excuse in CI
+
+`promise-clients` was allowed up to eight refusals of under 1 s, for one slow refusal whose time nobody had printed. The one cause that we could show, a pause that restarted the wait, has been mended for pauses that end by 0.42 s. The job has since passed in two whole runs of CI and in two runs on five processors of a machine at a load of about 35, whose slowest refusals took 429 and 371 ms.
+The other scenarios make the same check with no excuse. So we removed it, and the runner's list of known failures with it. **No product code changed with that,** and four runs don't show that a rare failure is gone.
+
+A refusal has 0.07 to 0.13 s to spare, and a stall of the node for that long, across the limit or before its embargo leaves, will fail the job. We weighed two ways to more slack, and built neither.
+
+| Option | Why not |
+|---|---|
+| Refuse once nobody at all has answered for one round trip and a tick | It gains 0.14 s, but one hiccup of the node's links would refuse a cut in an election |
+| Count the last look from the request's first byte, and not from its embargo | It covers only the few milliseconds of reading and planning, or 70 ms in a node's first refusal |

@@ -6,10 +6,10 @@ from dataclasses import dataclass, field
 from xml.etree import ElementTree
 
 from .jobs import Job
-from .known_failures import KNOWN_FAILURES, SCRIPT_FAILURE
 
 SHOWN_LINES = 60
 EXPLAINED_JOBS = 10
+SCRIPT_FAILURE = re.compile(r" FAILED in |VIOLATED|NOT EXERCISED|^  ! ", re.MULTILINE)
 
 
 @dataclass
@@ -17,11 +17,10 @@ class Outcome:
     passed: int = 0
     skips: list[str] = field(default_factory=list)  # their reasons
     failures: list[str] = field(default_factory=list)
-    known_failure: str | None = None
 
     @property
     def verdict(self) -> str:
-        return "FAILED" if self.failures else "known" if self.known_failure else "ok"
+        return "FAILED" if self.failures else "ok"
 
 
 def read_reports(job: Job) -> Outcome:
@@ -46,9 +45,6 @@ def read_reports(job: Job) -> Outcome:
 def outcome(job: Job, status: int, may_skip: list[str] | None) -> Outcome:
     """If may_skip is given, a test that skips itself for a reason that it lacks has failed."""
     result, output = read_reports(job), job.log.read_text(errors="replace")
-    known = KNOWN_FAILURES.get(job.name)
-    if status != 0 and known and known.explains(output):
-        return Outcome(known_failure=known.reason)
     if status != 0 and not result.failures:
         lines = output.strip().splitlines() or ["it printed nothing"]
         why = [line for line in lines if SCRIPT_FAILURE.search(line)] or lines[-3:]
@@ -76,8 +72,6 @@ def summarize(outcomes: dict[str, Outcome]) -> None:
     if others := list(failed.items())[EXPLAINED_JOBS:]:
         print("FAILED too:", "; ".join(f"{name} ({why[:80]})" for name, why in others))
     total = Counter[str]()
-    for name, each in outcomes.items():
+    for each in outcomes.values():
         total.update(passed=each.passed, failed=len(each.failures), skipped=len(each.skips))
-        if each.known_failure:
-            print(f"Expected failure of {name}, a known issue: {each.known_failure}")
     print(f"{total['passed']} passed, {total['failed']} failed, {total['skipped']} skipped")

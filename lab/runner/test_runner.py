@@ -74,9 +74,9 @@ class OutcomeTest(unittest.TestCase):
         self.assertEqual(self.judge("http", 0, "", skip, ["only for HTTPS"]), "ok")
         self.assertEqual(self.judge("http", 0, "", skip, ["needs 8 processors"]), "FAILED")
 
-    def test_a_known_failure_covers_only_its_own_symptom(self):
+    def test_a_slow_refusal_fails_any_job(self):
         job, failure = "promise-clients", '<failure message="no"/>'
         slow = "It says so in 0.5 s: VIOLATED in 1 of 40\n  worst 612 ms\n  ! 612 ms [status=503]\n"
-        self.assertEqual(self.judge(job, 1, slow, failure), "known")
+        self.assertEqual(self.judge(job, 1, slow, failure), "FAILED")
         self.assertEqual(self.judge(job, 1, slow + "Never a late bid: VIOLATED\n", failure), "FAILED")
         self.assertEqual(self.judge("other", 1, slow, failure), "FAILED")
