@@ -21,7 +21,7 @@ public final class Shedding {
     private static final int TURN_REQUESTS = 256;
 
     /** Spare time is saved, and lets later turns serve past their quota. That works off a pause or a swell. */
-    private static final long MOST_SAVED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MOST_SAVED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** A request with a lesser chance of a bid loses its quota sooner, by up to this factor. */
     private static final double MOST_HASTE = 8;

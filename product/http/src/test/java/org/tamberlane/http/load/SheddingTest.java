@@ -175,6 +175,16 @@ class SheddingTest {
     }
 
     @Test
+    void aNearlyFullThreadWorksOffASwell() {
+        for (int i = 0; i < 10; i++) {
+            run(1.2, 100);
+            assertThat(shed).isZero();
+            run(0.9, 1_000);
+            assertThat(shed).isZero();
+        }
+    }
+
+    @Test
     void theQueueOfALongPauseIsRefusedAtOnce() {
         run(0.7, 500);
         now += 200 * MILLIS;
