@@ -39,6 +39,12 @@ public final class FleetBenchCommand extends ConsoleCommand {
     @Option(names = "--duration", paramLabel = "D", description = "Measured, after the warm-up.")
     private Duration duration = Duration.ofSeconds(20);
 
+    @Option(
+            names = "--slow-brokers",
+            paramLabel = "D",
+            description = "Before the kill, lets every broker run for only half of this time.")
+    private Duration slowdown = Duration.ZERO;
+
     @Mixin
     private ServerOptions servers;
 
@@ -52,7 +58,7 @@ public final class FleetBenchCommand extends ConsoleCommand {
         Rig rig = Rig.up("bench-fleet", cluster.build(), console);
         WorkloadSpec workload = WorkloadSpec.standard(1);
         rig.load(new Workload(workload).campaigns(), workload);
-        boolean exact = new FleetRun(rig, console, workload, bidders, rate).measure(warmUp, duration);
+        boolean exact = new FleetRun(rig, console, workload, bidders, rate).measure(warmUp, duration, slowdown);
         if (exact) {
             rig.discard();
         }

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.tamberlane.audit.Audit;
 import org.tamberlane.audit.admin.Spend;
@@ -45,7 +46,10 @@ public final class FleetRun {
     private static final long PLAY_MILLIS = 25;
     private static final long FEW_BIDS = 2;
     private static final Duration PATIENCE = Duration.ofMinutes(5);
-    private static final Duration AFTER_KILL = Duration.ofSeconds(15);
+    private static final Duration AFTER_FAULT = Duration.ofSeconds(15);
+
+    /** A slow broker stands still for longer than a bidder waits for an answer, and for less than a permit lasts. */
+    private static final Duration SLOW_PAUSE = Duration.ofMillis(600);
 
     private record Reading(
             long nanos,
@@ -55,6 +59,10 @@ public final class FleetRun {
             long wins,
             Map<String, Long> cpuMillisByRole,
             Traffic traffic) {}
+
+    private interface Period {
+        void pass() throws InterruptedException;
+    }
 
     private final Rig rig;
     private final Console console;
@@ -85,7 +93,7 @@ public final class FleetRun {
     }
 
     /** Returns whether the ledger has exactly the wins that were sent. */
-    public boolean measure(Duration warmUp, Duration duration) throws IOException, InterruptedException {
+    public boolean measure(Duration warmUp, Duration duration, Duration slowdown) throws IOException, InterruptedException {
         LocalDate firstDay = LocalDate.now(ZoneOffset.UTC).minusDays(1);
         nodes("bidder").forEach(node -> rig.cluster().stop(node.name()));
         console.step("Starting %,d played bidders at once", size);
@@ -116,7 +124,10 @@ public final class FleetRun {
         Reading after = read();
         print(before, after);
 
-        loseABroker(after);
+        if (slowdown.isPositive()) {
+            slowEveryBroker(slowdown);
+        }
+        loseABroker();
         rateNow = 0;
         Thread.sleep(2 * PLAY_MILLIS);
         awaitAll(
@@ -180,21 +191,51 @@ public final class FleetRun {
         }
     }
 
-    private void loseABroker(Reading before) throws IOException, InterruptedException {
-        String name = nodes("broker").getFirst().name();
-        console.step("Killing %s", name);
-        List<ClusterFile.Node> others = nodes("broker").stream().skip(1).toList();
-        double leasesBefore = leasesOpened(others);
-        rig.cluster().kill(name);
-        Thread.sleep(AFTER_KILL);
-        long withoutPermit = counts.withoutPermit().sum() - before.withoutPermit;
-        long due = counts.due().sum() - before.due;
+    private void loseABroker() throws IOException, InterruptedException {
+        List<ClusterFile.Node> brokers = nodes("broker");
+        ClusterFile.Node lost = brokers.getFirst();
+        console.step(
+                "Killing %s, which has %.0f leases", lost.name(), Metrics.sum(lost, "tamberlane_broker_bidder_leases"));
+        watch("In the next " + AFTER_FAULT.toSeconds() + " s", brokers.subList(1, brokers.size()), () -> {
+            rig.cluster().kill(lost.name());
+            Thread.sleep(AFTER_FAULT);
+        });
+    }
+
+    /** They take turns, so that a bidder whose broker stands still may find another that answers. */
+    private void slowEveryBroker(Duration slowdown) throws IOException, InterruptedException {
+        List<ClusterFile.Node> brokers = nodes("broker");
+        console.step("Slowing every broker for %d s", slowdown.toSeconds());
+        watch("Meanwhile", brokers, () -> {
+            long untilNanos = System.nanoTime() + slowdown.toNanos();
+            for (int turn = 0; System.nanoTime() - untilNanos < 0; turn++) {
+                List<String> paused = IntStream.iterate(turn % 2, i -> i < brokers.size(), i -> i + 2)
+                        .mapToObj(i -> brokers.get(i).name())
+                        .toList();
+                try {
+                    paused.forEach(rig.cluster()::pause);
+                    Thread.sleep(SLOW_PAUSE);
+                } finally {
+                    paused.forEach(rig.cluster()::resume);
+                }
+            }
+        });
+        watch("In the " + AFTER_FAULT.toSeconds() + " s after that", brokers, () -> Thread.sleep(AFTER_FAULT));
+    }
+
+    private void watch(String label, List<ClusterFile.Node> brokers, Period period)
+            throws IOException, InterruptedException {
+        double leasesBefore = leasesOpened(brokers);
+        Reading before = read();
+        period.pass();
+        Reading after = read();
+        long due = after.due - before.due;
         console.figure(
-                "In the next " + AFTER_KILL.toSeconds() + " s",
+                label,
                 "%.2f%% of bids had no permit, and %.1f%% were made; %.0f leases were opened",
-                100.0 * withoutPermit / due,
-                100.0 * (counts.bids().sum() - before.bids) / due,
-                leasesOpened(others) - leasesBefore);
+                100.0 * (after.withoutPermit - before.withoutPermit) / due,
+                100.0 * (after.bids - before.bids) / due,
+                leasesOpened(brokers) - leasesBefore);
     }
 
     private void awaitAll(String state, Predicate<Uplink> isSo) throws InterruptedException {
