@@ -2,6 +2,7 @@ package org.tamberlane.simulator.world;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.flow.Lane;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Wire;
@@ -22,6 +23,7 @@ public abstract class Node {
     private long driftPerMillion;
     private long nanosPerNotice;
     private long readUntilNanos;
+    private @Nullable BusyThread thread;
 
     Node(World world, String name, int region) {
         this.world = world;
@@ -75,6 +77,7 @@ public abstract class Node {
         frozen = false;
         incarnation++;
         waiting.clear();
+        thread = null;
         onEnd();
         world.observers.forEach(observer -> observer.ended(this));
     }
@@ -124,8 +127,25 @@ public abstract class Node {
         nanosPerNotice = 1_000 * Scheduler.NANOS_PER_MILLI / perSecond;
     }
 
+    /** Until the process ends, it has one {@link BusyThread} that takes so long for each item. */
+    public final void workAt(long nanosPerItem) {
+        thread = thread == null ? new BusyThread(this, world.scheduler()) : thread;
+        thread.nanosPerItem = nanosPerItem;
+    }
+
+    final void tick() {
+        if (thread == null) {
+            onTick();
+        } else {
+            thread.tick();
+        }
+    }
+
     final void receive(Node from, Message message) {
-        if (nanosPerNotice > 0) {
+        BusyThread reader = thread;
+        if (reader != null) {
+            run(() -> reader.read(from, message));
+        } else if (nanosPerNotice > 0) {
             long nowNanos = world.scheduler().nanos();
             readUntilNanos = Math.max(readUntilNanos, nowNanos) + Work.nanos(message, nanosPerNotice);
             long waitMillis =
@@ -156,6 +176,9 @@ public abstract class Node {
     }
 
     final void send(String peer, Message message) {
+        if (thread != null) {
+            thread.payFor(message);
+        }
         if (!world.dropsMessagesTo(peer)) {
             world.network().send(this, world.node(peer), message);
         }

@@ -152,7 +152,7 @@ public final class World {
         long tickMillis = node instanceof BidderNode ? layout.bidderTickMillis() : layout.serverTickMillis();
         scheduler.every(random.nextLong(tickMillis), tickMillis, () -> {
             if (node.isRunning()) {
-                node.onTick();
+                node.tick();
             }
         });
     }
