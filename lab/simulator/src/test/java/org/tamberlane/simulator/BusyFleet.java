@@ -33,7 +33,7 @@ final class BusyFleet implements Observer {
     /** What happened in some span. */
     static final class Counts {
         int offeredLeases;
-        final Set<Long> takenLeases = new HashSet<>();
+        int filledLeases;
         final Set<Integer> fleetSizes = new HashSet<>();
         long reports;
         long grants;
@@ -46,14 +46,15 @@ final class BusyFleet implements Observer {
 
         @Override
         public String toString() {
-            return "%d leases offered, %d taken, %d reports, %d grants, fleets of %s, %.2f%% without a permit"
-                    .formatted(offeredLeases, takenLeases.size(), reports, grants, fleetSizes, percentWithoutPermit());
+            return "%d leases offered, %d filled, %d reports, %d grants, fleets of %s, %.2f%% without a permit"
+                    .formatted(offeredLeases, filledLeases, reports, grants, fleetSizes, percentWithoutPermit());
         }
     }
 
     final World world;
     private final List<String> ids;
     private final SplittableRandom random;
+    private final Set<Long> filledLeases = new HashSet<>();
     private Counts counts = new Counts();
 
     /** No bidder is up yet. */
@@ -91,8 +92,8 @@ final class BusyFleet implements Observer {
     public void said(Node from, Node to, Message message) {
         if (from instanceof BidderNode && message instanceof LeaseMessage.Renewal renewal) {
             counts.reports += renewal.reports().size();
-            if (renewal.sequence() == 1) {
-                counts.takenLeases.add(renewal.lease());
+            if (renewal.wantsStanding() && filledLeases.add(renewal.lease())) {
+                counts.filledLeases++;
             }
         } else if (to instanceof BidderNode && message instanceof LeaseMessage.Reply reply) {
             counts.grants += reply.grants().size();
@@ -114,11 +115,18 @@ final class BusyFleet implements Observer {
     /** Its budget pays for 2 to 20,000 bids at each bidder, and the busy ones have the most. */
     private CampaignWrite campaign(String id, int bidders) {
         double bids = 2 * Math.pow(10_000, 1 - Math.pow(Integer.parseInt(id.substring(1)) / (double) ids.size(), 0.25));
-        var offer = new Offer(id, new Money(10 * DOLLAR), ZoneId.of("UTC"), null, null, Targeting.EVERYTHING, List.of());
+        var offer =
+                new Offer(id, new Money(10 * DOLLAR), ZoneId.of("UTC"), null, null, Targeting.EVERYTHING, List.of());
         var budget = new Money((long) (bidders * bids) * DOLLAR / 100);
         return new CampaignWrite(
                 new Campaign(
-                        offer, "acme", Campaign.Status.ACTIVE, budget, null, Campaign.Pacing.ASAP, Campaign.UNVERSIONED),
+                        offer,
+                        "acme",
+                        Campaign.Status.ACTIVE,
+                        budget,
+                        null,
+                        Campaign.Pacing.ASAP,
+                        Campaign.UNVERSIONED),
                 CampaignWrite.ANY_VERSION);
     }
 }

@@ -93,7 +93,8 @@ public final class FleetRun {
     }
 
     /** Returns whether the ledger has exactly the wins that were sent. */
-    public boolean measure(Duration warmUp, Duration duration, Duration slowdown) throws IOException, InterruptedException {
+    public boolean measure(Duration warmUp, Duration duration, Duration slowdown)
+            throws IOException, InterruptedException {
         LocalDate firstDay = LocalDate.now(ZoneOffset.UTC).minusDays(1);
         nodes("bidder").forEach(node -> rig.cluster().stop(node.name()));
         console.step("Starting %,d played bidders at once", size);

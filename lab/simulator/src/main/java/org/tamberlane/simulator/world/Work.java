@@ -15,7 +15,8 @@ final class Work {
         return ITEMS_OF_A_MESSAGE
                 + switch (message) {
                     case LeaseMessage.Renewal renewal -> renewal.reports().size();
-                    case LeaseMessage.Reply reply -> reply.grants().size() + reply.listings().size();
+                    case LeaseMessage.Reply reply ->
+                        reply.grants().size() + reply.listings().size();
                     case NoticeMessage.Notices batch -> batch.notices().size();
                     default -> 0;
                 };

@@ -39,6 +39,12 @@ final class LeaseMutants {
                         "a lease closes only with all its use reported",
                         new Edit("escrow/broker/RegionLease", "if (isClosing()) { reportAllUse(); }", "")),
                 new Mutant(
+                        "a closing lease gives up only the reports that have no use",
+                        new Edit(
+                                "escrow/lease/Holder",
+                                "reports.forget(row -> accounts.at(row).get(Totals.USED) == 0);",
+                                "reports.forget(row -> true);")),
+                new Mutant(
                         "a row is cleared in every lease before another pool gets it",
                         new Edit(BIDDER_LEASE, "rows.clear(row);", "")),
                 new Mutant(

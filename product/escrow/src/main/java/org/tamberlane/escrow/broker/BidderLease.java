@@ -42,6 +42,9 @@ final class BidderLease {
     /** Kept by the broker: whether its bidder has had a last page of listings, here or from another broker. */
     boolean isListed;
 
+    /** Its bidder uses it or fills it, and so is counted here. One that is only offered, on trial or closing is a spare. */
+    boolean isCounted;
+
     /** By the bidder's clock, at its last renewal. */
     long wallMillis;
 
@@ -109,6 +112,7 @@ final class BidderLease {
         grants.acknowledge(Math.min(renewal.lastReply(), sequence), _ -> {});
         sequence = renewal.sequence();
         wallMillis = renewal.wallMillis();
+        isCounted = renewal.wantsStanding();
         renewedNanos = nowNanos;
         for (Report report : renewal.reports()) {
             if (!merge(report, nowNanos)) {
@@ -133,7 +137,7 @@ final class BidderLease {
         serveLarge();
         hasWantsLeftOver |= serve(otherWants, false, hasTime ? Reply.MOST_GRANTS : grants.size() + FEW_GRANTS);
         isFilled |= standingRows == ALL_ROWS && !hasWantsLeftOver && !pools.isFetchingStanding();
-        bulk.count(grants.size());
+        bulk.count(grants.size() + renewal.reports().size());
         return true;
     }
 

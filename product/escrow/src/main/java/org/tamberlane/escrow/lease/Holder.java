@@ -26,7 +26,7 @@ public abstract class Holder<A extends HeldAccount> {
     private static final long RENEW_NANOS = 100 * Terms.NANOS_PER_MILLI;
 
     /** Renewals overlap, each repeating the last. One with more reports than this waits for its reply instead. */
-    private static final int LARGE_RENEWAL = 200;
+    protected static final int LARGE_RENEWAL = 200;
 
     private static final long LARGE_RETRY_NANOS = 500 * Terms.NANOS_PER_MILLI;
 
@@ -297,6 +297,7 @@ public abstract class Holder<A extends HeldAccount> {
         progressNanos = closing ? progressNanos : repliedNanos;
         closing = true;
         oldWindowUse.forgetAll();
+        reports.forget(row -> accounts.at(row).get(Totals.USED) == 0);
         for (int row = 0; row < accounts.size(); row++) {
             A account = accounts.at(row);
             if (account.is(HeldAccount.OPEN) && !account.is(HeldAccount.RECALLED)) {

@@ -3,9 +3,11 @@ package org.tamberlane.escrow.lease;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.tamberlane.escrow.table.RowSet;
 
 /**
@@ -57,6 +59,21 @@ public final class Unacknowledged {
     /** No fewer than a message would need to carry them all. */
     public int size() {
         return changed.size() + sent.size();
+    }
+
+    /** Gives up the rows that the other end no longer needs to hear of. */
+    void forget(IntPredicate isNeedless) {
+        for (RowSet rows : List.of(changed, pressing, sent, awaited)) {
+            for (int row = rows.next(0); row != RowSet.NONE; row = rows.next(row + 1)) {
+                rows.set(row, !isNeedless.test(row));
+            }
+        }
+        for (int left = batches.size(); left > 0; left--) {
+            Batch batch = batches.remove();
+            batches.add(new Batch(
+                    batch.sequence,
+                    Arrays.stream(batch.rows).filter(sent::contains).toArray()));
+        }
     }
 
     /** The entries of a message, in the order of their rows. */

@@ -69,7 +69,7 @@ public sealed interface LeaseMessage extends Message {
      * @param watermarkMillis only in stored log entries of format 2, where it holds up the closing of periods
      * @param reports every account that changed since the last acknowledged renewal
      * @param key the nonce that opened the lease, which shows that the sender is its holder
-     * @param bidders how many a broker lends to
+     * @param bidders how many use or fill a lease from a broker
      * @param wantsStanding a bidder wants each campaign's standing money on top of what it reports, or with no report
      * @param fleetBidders the size of the fleet as the holder last heard it, or zero, for a grantor that has heard none
      * @param wallMillis the latest wall clock of the holder and those that it lends to, or zero

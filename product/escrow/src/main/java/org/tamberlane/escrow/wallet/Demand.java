@@ -118,6 +118,10 @@ final class Demand {
     }
 
     void onOpened() {
+        // By the last match, or each new lease would prolong every session that there has ever been.
+        if (nowNanos - (get(RECENT_UNTIL) - RECENT_NANOS) > SESSION_NANOS) {
+            set(PAGE_BIDS, 0);
+        }
         set(QUIET_SINCE, nowNanos);
         set(UNPAID_UNTIL, 0);
         slice.countMisses(MISSES_TO_COUNT);
