@@ -73,6 +73,7 @@ final class Bidder implements Service {
         var meters = new Meters(node.metrics());
         auctionLog = startAuctionLog(node, campaigns, meters);
         uplink = new Uplink(node.self(), node.fleet(), node.links(), campaigns::listenerFor, keys::hearLedger);
+        node.onReload(uplink::follow);
         keys.followPermits(uplink::hasPermit);
         var matches = new MatchCounts(node.fleet().shards());
         var isReady = new AtomicBoolean();
@@ -90,7 +91,7 @@ final class Bidder implements Service {
             throw new UserError("bidders.bid_port: " + e.getMessage(), e);
         }
         listener.onDeath(Node::crash);
-        new BidderReadiness(node.fleet(), region, uplink, keys, this::isLoaded, warmUp, listener)
+        new BidderReadiness(node::fleet, region, uplink, keys, this::isLoaded, warmUp, listener)
                 .addTo(node, isReady, meters);
         meters.watchExchanges(() -> node.fleet().exchanges());
         addGauges(meters);

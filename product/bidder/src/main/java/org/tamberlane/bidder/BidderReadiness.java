@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.tamberlane.bidder.fleet.Uplink;
 import org.tamberlane.bidder.metrics.Meters;
@@ -23,7 +24,7 @@ import org.tamberlane.status.NodeReport;
  * notices} fail only where another bidder may do better, and not for what befalls the whole fleet.
  */
 record BidderReadiness(
-        FleetConfig fleet,
+        Supplier<FleetConfig> fleet,
         String region,
         Uplink uplink,
         KeyCheck keys,
@@ -46,7 +47,7 @@ record BidderReadiness(
                 () -> node.readiness().problems().stream().anyMatch(NodeReport::isPlanned) ? 1 : 0);
         node.readiness().add("ledger", () -> whyNoAnswers().or(this::whyNoCommits));
         node.readiness().add("notices", () -> whyNoAnswers().or(this::whyNoNotices));
-        node.readiness().speakFor(new BidderWeight(listener, fleet.bidders()));
+        node.readiness().speakFor(new BidderWeight(listener, fleet.get().bidders()));
         Runnable tellListener = () -> {
             boolean isSound = node.readiness().passes("notices") && whyNoBids().isEmpty();
             boolean isDrained = whyDrained().isPresent();
@@ -89,11 +90,12 @@ record BidderReadiness(
 
     /** With no permit from brokers that stand beside a majority of the ledger, nobody else has one either. */
     private boolean isFleetPaused() {
-        long withinReach = fleet.ledgers().stream()
+        FleetConfig now = fleet.get();
+        long withinReach = now.ledgers().stream()
                 .filter(ledger ->
-                        fleet.brokersIn(ledger.region()).stream().anyMatch(broker -> uplink.reaches(broker.name())))
+                        now.brokersIn(ledger.region()).stream().anyMatch(broker -> uplink.reaches(broker.name())))
                 .count();
-        return 2 * withinReach > fleet.ledgers().size();
+        return 2 * withinReach > now.ledgers().size();
     }
 
     private Optional<String> whyNoCommits() {

@@ -3,11 +3,8 @@ package org.tamberlane.bidder.fleet;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -32,8 +29,8 @@ import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.escrow.spool.Spool;
 import org.tamberlane.escrow.wallet.Wallet;
 import org.tamberlane.node.Node;
+import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.BidderConfig;
-import org.tamberlane.node.config.BrokerConfig;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.link.Dialer;
 import org.tamberlane.node.link.Link;
@@ -43,6 +40,9 @@ import org.tamberlane.node.link.Links;
 /** The bidder's links to every broker, and each shard's wallet and notice committer, all run on the links' thread. */
 public final class Uplink implements AutoCloseable {
     private final ScheduledExecutorService control;
+    private final BidderConfig self;
+    private final Links links;
+    private final BrokerOrder order;
     private final Map<String, Dialer> dialersByBroker = new ConcurrentHashMap<>();
     private final List<BidderShard> shards = new ArrayList<>();
     private final List<Spool> spools = new ArrayList<>();
@@ -65,8 +65,9 @@ public final class Uplink implements AutoCloseable {
             throws IOException {
         control = links.thread();
         this.keyCheck = keyCheck;
-        List<BrokerConfig> brokers = bestFirst(fleet.brokers(), self);
-        List<String> names = brokers.stream().map(BrokerConfig::name).toList();
+        this.self = self;
+        this.links = links;
+        order = new BrokerOrder(fleet.brokers(), self.name(), self.region());
         var random = new SecureRandom();
         for (int shard = 0; shard < fleet.shards(); shard++) {
             var spool = SpoolExecutors.open(shard, self.dataDir(), new DiskFiles(), control);
@@ -75,7 +76,7 @@ public final class Uplink implements AutoCloseable {
                     shard,
                     self.name(),
                     self.region(),
-                    names,
+                    order.names(),
                     Outbox.withClock(this::send, System::currentTimeMillis),
                     listenerByShard.apply(shard),
                     new WindowNotesFile(shard, self.dataDir(), control),
@@ -88,19 +89,38 @@ public final class Uplink implements AutoCloseable {
         wallets = shards.stream().map(BidderShard::wallet).toList();
         committers = shards.stream().map(BidderShard::committer).toList();
         sources = new SourceWatch(self.region(), wallets, this::send, random, System.nanoTime());
-        for (BrokerConfig broker : brokers) {
-            dialersByBroker.put(
-                    broker.name(), links.dial(fleet.route(self, broker.linkAddress()), new FromBroker(broker.name())));
-        }
+        dial(fleet);
         control.execute(this::tick);
     }
 
-    /** The bidder's own region first. Its name shuffles the rest of the order, which spreads bidders over brokers. */
-    private static List<BrokerConfig> bestFirst(List<BrokerConfig> all, BidderConfig self) {
-        List<BrokerConfig> brokers = new ArrayList<>(all);
-        Collections.shuffle(brokers, new Random(self.name().hashCode() * 0x9E3779B97F4A7C15L));
-        brokers.sort(Comparator.comparing(broker -> !broker.region().equals(self.region())));
-        return brokers;
+    /** Takes up the brokers that the fleet file now lists. Any thread may call it. */
+    public void follow(FleetConfig fleet) {
+        control.execute(() -> {
+            if (!closed) {
+                order.follow(fleet.brokers());
+                dial(fleet);
+                wallets.forEach(wallet -> wallet.follow(order.names()));
+            }
+        });
+    }
+
+    private void dial(FleetConfig fleet) {
+        for (String broker : order.names()) {
+            Address address = fleet.route(self, fleet.broker(broker).linkAddress());
+            dialersByBroker
+                    .computeIfAbsent(broker, _ -> links.dial(address, new FromBroker(broker)))
+                    .expectAt(address);
+        }
+    }
+
+    /** A broker that has left the fleet file keeps its link until its money has gone back. */
+    private void hangUpOnUnlisted() {
+        dialersByBroker.forEach((broker, dialer) -> {
+            if (!order.names().contains(broker) && wallets.stream().noneMatch(wallet -> wallet.leasesFrom(broker))) {
+                dialersByBroker.remove(broker);
+                dialer.close();
+            }
+        });
     }
 
     public List<Wallet> wallets() {
@@ -188,6 +208,9 @@ public final class Uplink implements AutoCloseable {
             sources.tick(System.nanoTime());
             upToDate = shardsWithPermit() == wallets.size() && wallets.stream().allMatch(Wallet::isUpToDate);
             leasesReturned = wallets.stream().allMatch(Wallet::isClosed);
+            if (dialersByBroker.size() > order.names().size()) {
+                hangUpOnUnlisted();
+            }
             settled = isSettled();
             nextTick = control.schedule(
                     this::tick,

@@ -44,7 +44,7 @@ final class NoticeRoute {
 
     private String nextConnected() {
         List<String> brokers = wallet.brokers();
-        for (int step = 1, at = brokers.indexOf(broker); step < brokers.size(); step++) {
+        for (int step = 1, at = brokers.indexOf(broker); step <= brokers.size(); step++) {
             String next = brokers.get((at + step) % brokers.size());
             if (isConnected.test(next)) {
                 return next;

@@ -21,7 +21,7 @@ final class BrokerSearch {
 
     private static final int MOST_DOUBLINGS = 3;
 
-    private final List<String> brokers;
+    private List<String> brokers;
     private long askedNanos;
     private long onlyBestUntilNanos;
     private long startingUntilNanos;
@@ -78,7 +78,7 @@ final class BrokerSearch {
             turn = 0;
             urgentAsks = 0;
         }
-        int candidates = urgent || current == null ? brokers.size() : brokers.indexOf(current);
+        int candidates = urgent || current == null ? brokers.size() : rankOf(current);
         long urgentNanos = isLate && urgentAsks < brokers.size() - 1 ? LATE_NANOS : URGENT_NANOS;
         if (candidates == 0 || nowNanos - askedNanos < (urgent ? urgentNanos * patience(nowNanos) : LEISURELY_NANOS)) {
             return null;
@@ -107,7 +107,17 @@ final class BrokerSearch {
     }
 
     boolean prefers(String broker, String other) {
-        return brokers.indexOf(broker) < brokers.indexOf(other);
+        return rankOf(broker) < rankOf(other);
+    }
+
+    void follow(List<String> brokersBestFirst) {
+        brokers = List.copyOf(brokersBestFirst);
+    }
+
+    /** One that is no longer listed comes last. */
+    private int rankOf(String broker) {
+        int rank = brokers.indexOf(broker);
+        return rank < 0 ? brokers.size() : rank;
     }
 
     List<String> brokers() {
