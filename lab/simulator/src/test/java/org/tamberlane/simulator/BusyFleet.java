@@ -117,7 +117,7 @@ final class BusyFleet implements Observer {
         double bids = 2 * Math.pow(10_000, 1 - Math.pow(Integer.parseInt(id.substring(1)) / (double) ids.size(), 0.25));
         var offer =
                 new Offer(id, new Money(10 * DOLLAR), ZoneId.of("UTC"), null, null, Targeting.EVERYTHING, List.of());
-        var budget = new Money((long) (bidders * bids) * DOLLAR / 100);
+        var budget = new Money(((long) (bidders * bids)) * DOLLAR / 100);
         return new CampaignWrite(
                 new Campaign(
                         offer,

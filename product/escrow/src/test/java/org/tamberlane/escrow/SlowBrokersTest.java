@@ -44,8 +44,9 @@ class SlowBrokersTest {
         }
         broker.tick(rig.nowNanos);
 
-        assertThat(sent(Reply.class, "b", false)).hasSizeLessThan(20);
-        assertThat(sent(Reply.class, "b", false).getLast().sequence()).isEqualTo(100);
+        assertThat(sent(Reply.class, "b", false).stream().map(Reply::sequence))
+                .hasSizeLessThan(20)
+                .endsWith(100L);
     }
 
     @Test
@@ -92,13 +93,19 @@ class SlowBrokersTest {
     @Test
     void aNewLeaseAsksNothingForCampaignsThatMatchedLongAgo() {
         listAndBidOnce(1_000);
-        rig.run(30_000);
+        rig.run(10_000);
+        rig.lost = hop -> hop.broker().equals("a");
+        rig.run(2_000);
+        rig.lost = _ -> false;
+        rig.run(12_000);
+        assertThat(rig.wallet.broker()).isEqualTo("a");
+
         recordAndLose(hop -> hop.broker().equals("a"));
         rig.run(3_000);
 
-        assertThat(sent(Renewal.class, "b", false))
-                .isNotEmpty()
-                .allMatch(renewal -> renewal.reports().isEmpty());
+        assertThat(sent(Renewal.class, "b", false).stream()
+                        .map(renewal -> renewal.reports().size()))
+                .containsOnly(0);
     }
 
     @Test

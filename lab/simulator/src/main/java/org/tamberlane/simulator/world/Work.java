@@ -6,7 +6,7 @@ import org.tamberlane.escrow.message.NoticeMessage;
 
 /** What a message costs a slow node to read, or a slow ledger to commit. A report is half a notice, and a claim a quarter. */
 final class Work {
-    private static final int ITEMS_OF_A_MESSAGE = 20;
+    private static final long ITEMS_OF_A_MESSAGE = 20;
 
     private Work() {}
 
