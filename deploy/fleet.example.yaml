@@ -56,6 +56,9 @@ bidders:
 # Your id in the IAB's Global Vendor List. Without it, no segments are used where the GDPR applies.
 # tcf_vendor_id: 1234
 
+# For cookie sync: a domain under which every region's notice_url lies.
+# cookie_domain: bid.example
+
 # An exchange posts to /bid/NAME?key=KEY.
 exchanges:
   - name: default

@@ -16,7 +16,7 @@ import org.tamberlane.escrow.wire.Format;
 final class TestUsers {
     static final String KEY = "the-key-under-which-these-tests-hash-ids";
 
-    private static final String FLEET = TestApi.FLEET + """
+    static final String FLEET = TestApi.FLEET + """
             user_key_file: user-key
             profiles: [{name: profiles, region: east, host: 127.0.0.1}]
             """;
@@ -35,8 +35,12 @@ final class TestUsers {
     }
 
     static TestApi api(Path dir, int format) throws IOException {
+        return api(dir, format, FLEET);
+    }
+
+    static TestApi api(Path dir, int format, String fleet) throws IOException {
         Files.writeString(dir.resolve("user-key"), KEY);
-        var api = new TestApi(dir, new Admission(), FLEET, format);
+        var api = new TestApi(dir, new Admission(), fleet, format);
         vote(api, KEY);
         return api;
     }

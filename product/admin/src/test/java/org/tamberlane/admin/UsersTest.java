@@ -168,6 +168,19 @@ class UsersTest {
     }
 
     @Test
+    void anErasureReachesTheWinsOfAnExchangesOwnId() throws IOException {
+        api = TestUsers.api(dir, Format.NEWEST, TestUsers.FLEET.replace("[one]", "[one], uses_user_id: true"));
+        TestUsers.copy(api, Long.MAX_VALUE);
+        erase().expect(200);
+        long own = UserHasher.within(UserHasher.scopeOf("one"), BOB);
+        long unused = UserHasher.within(UserHasher.scopeOf("two"), BOB);
+        List<Erasure> erasures = api.shards
+                .getFirst()
+                .read(books -> books.state().users().erasures().after(0));
+        assertThat(erasures).map(Erasure::user).contains(BOB, own).doesNotContain(unused);
+    }
+
+    @Test
     void onlyAForcedUploadEmptiesAList() throws IOException {
         api = TestUsers.api(dir);
         upload("a", "", "Idempotency-Key", "k").expect(200);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.auction.privacy.PrivacyTerms;
 import org.tamberlane.auction.request.User;
+import org.tamberlane.auction.text.Text;
 import org.tamberlane.campaign.FrequencyCap;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.PartialCaps;
@@ -39,7 +41,7 @@ class ProfileRulesTest {
     @BeforeEach
     void useStore() {
         market.exchange =
-                market.exchange.withPrivacy(new PrivacyTerms(0, true, List.of("first.example", "second.example")));
+                market.exchange.withPrivacy(new PrivacyTerms(0, true, List.of("first.example", "second.example"), 0));
         var audiences = new User.Audiences() {
             @Override
             public boolean has(long audience) {
@@ -70,8 +72,9 @@ class ProfileRulesTest {
                         booksMillis,
                         mayLackErasures,
                         !partial.keys().isEmpty());
-                user.addProfile(0, Arrays.copyOf(profile.array(), profile.position()));
-                user.addProfile(idOfOtherSpelling, Arrays.copyOf(ofOtherSpelling.array(), ofOtherSpelling.position()));
+                user.addProfile(0, true, Arrays.copyOf(profile.array(), profile.position()));
+                user.addProfile(
+                        idOfOtherSpelling, true, Arrays.copyOf(ofOtherSpelling.array(), ofOtherSpelling.position()));
             }
         });
     }
@@ -194,6 +197,36 @@ class ProfileRulesTest {
             assertThat(answer(ids)).isEqualTo("c");
         }
         assertThat(askedIds).containsExactly("one", "later", "b", "c");
+    }
+
+    @Test
+    void anExchangesOwnIdIsTheLastChoiceInJsonAndInProtobuf() {
+        market.exchange = market.exchange.withPrivacy(new PrivacyTerms(0, true, List.of("first.example"), 7));
+        market.add("c", "2", TWICE, Market.BANNER);
+        String eids = "'eids':[{'source':'first.example','uids':[{'id':'one'}]}]";
+        assertThat(answer("'user':{'id':'theirs'," + eids + "}")).isEqualTo("c");
+        assertThat(answer("'user':{'data':[{'id':'provider'}],'buyeruid':'0','id':'theirs'}"))
+                .isEqualTo("c");
+        assertThat(answer("'user':{'id':'theirs'},'regs':{'coppa':1}")).isEqualTo("plain");
+        // A 300x250 banner, and a user whose id is "pb".
+        market.answerProtobuf(HexFormat.of().parseHex("0a0172120b0a0131120608ac0210fa0132040a027062"));
+        assertThat(askedIds).containsExactly("one", "0", "theirs", "pb");
+    }
+
+    @Test
+    void everyKindOfIdCanBeReadAfterTheFirstChoice() {
+        market.exchange = market.exchange.withPrivacy(new PrivacyTerms(0, true, List.of("a", "b", "c"), 7));
+        market.add("c", "2", TWICE, Market.BANNER).auctioneer.useProfiles((first, _, user) -> {
+            for (List<Text> ids = first; !ids.isEmpty(); ids = user.nextIds()) {
+                askedIds.add(ids + (user.readDevice() ? " of a device" : user.scopeOfIds() == 7 ? " of theirs" : ""));
+            }
+            user.identify(7, User.Status.UNAVAILABLE);
+        });
+        String eids = Stream.of("c", "z", "a")
+                .map(source -> "{'source':'%s','uids':[{'id':'%<s1'}]}".formatted(source))
+                .collect(Collectors.joining(","));
+        answer(ANN + ",'user':{'id':'u','eids':[" + eids + "],'buyeruid':'b'}");
+        assertThat(askedIds).containsExactly("[ann] of a device", "[b]", "[a1]", "[c1]", "[u] of theirs");
     }
 
     @Test

@@ -135,7 +135,7 @@ class SuppositionTest implements User.Audiences {
     private void supply(User user) {
         user.identify(7, stored);
         user.setSeal(this, 0, mayLackErasures, partialKey != 0);
-        user.addProfile(0, Arrays.copyOf(profile.array(), profile.position()));
+        user.addProfile(0, true, Arrays.copyOf(profile.array(), profile.position()));
     }
 
     private static String rules(SplittableRandom random) {

@@ -1,5 +1,6 @@
 package org.tamberlane.campaign;
 
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -39,6 +40,10 @@ public enum Macro {
     /** The text with only the macros that are not filled in it. */
     public static String without(String text, Predicate<Macro> isFilled) {
         return text.contains("${") ? ANY.matcher(text).replaceAll(macro -> isFilled.test(of(macro)) ? "" : "$0") : text;
+    }
+
+    public static String fill(String text, Function<Macro, String> values) {
+        return ANY.matcher(text).replaceAll(macro -> Matcher.quoteReplacement(values.apply(of(macro))));
     }
 
     /** Whether it has one of ours that a bidder of format 8 would serve as it is written. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Condition;
@@ -81,8 +82,15 @@ record ErasureRoute(UserShard home) {
         call.reply().json(200, Json.MAPPER.createObjectNode().put("erased", true));
     }
 
-    private static List<Long> usersOf(String id, UserHasher hasher) {
-        List<Long> users = hasher.erasedWith(id).distinct().boxed().toList();
+    private List<Long> usersOf(String id, UserHasher hasher) {
+        LongStream asExchangesOwn = home.fleet().get().exchanges().stream()
+                .filter(exchange -> exchange.users().usesUserId())
+                .mapToLong(exchange -> UserHasher.scopeOf(exchange.name()))
+                .flatMap(scope -> hasher.spellings(id, false).map(user -> UserHasher.within(scope, user)));
+        List<Long> users = LongStream.concat(hasher.erasedWith(id), asExchangesOwn)
+                .distinct()
+                .boxed()
+                .toList();
         if (users.isEmpty()) {
             throw Problem.invalid(
                     "id",

@@ -23,6 +23,7 @@ final class UserIdReader implements User.Ids {
     private int deviceId = ABSENT;
 
     private int user = ABSENT;
+    private boolean missedSome;
 
     // Places in the exchange's list of sources.
     private int firstSource;
@@ -34,6 +35,7 @@ final class UserIdReader implements User.Ids {
 
     void clear() {
         deviceId = user = ABSENT;
+        missedSome = false;
     }
 
     /** Notes the request's field whose value is ahead. A second device takes the first one's place. */
@@ -58,19 +60,27 @@ final class UserIdReader implements User.Ids {
         firstSource = kind == User.IdKind.NEXT_EXTENDED ? bestSource + 1 : 0;
         bestSource = eidSources.size();
         int object = kind == User.IdKind.DEVICE ? deviceId : user;
-        if (object != ABSENT && (kind.compareTo(User.IdKind.EXTENDED) < 0 || firstSource < bestSource)) {
+        boolean isExtended = kind == User.IdKind.EXTENDED || kind == User.IdKind.NEXT_EXTENDED;
+        if (object != ABSENT && (!isExtended || firstSource < bestSource)) {
             try {
                 in.returnTo(object);
                 switch (kind) {
                     case DEVICE -> readDeviceId();
                     case BUYER -> readField(Field.BUYERUID);
                     case EXTENDED, NEXT_EXTENDED -> readExtended(eidSources, true);
+                    case EXCHANGES_OWN -> readField(Field.ID);
                 }
             } catch (MalformedRequest _) {
                 drop(0, ids.size()); // It is past the limit of effort.
+                missedSome = true;
             }
         }
         return ids;
+    }
+
+    @Override
+    public boolean missedSome() {
+        return missedSome;
     }
 
     /** The first that is not empty. */

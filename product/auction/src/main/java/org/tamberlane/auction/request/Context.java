@@ -88,7 +88,7 @@ public final class Context {
     }
 
     /** Decodes the privacy strings, which most requests never need. */
-    boolean allowsPersonalData() {
+    public boolean allowsPersonalData() {
         if (!privacyDecided) {
             personalDataAllowed = policy.allows(terms, devicePlace.country, homePlace.country);
             privacyDecided = true;

@@ -25,19 +25,26 @@ public final class User {
         /** All those of the first source that the request has. */
         EXTENDED,
         /** Those of the source after the one last read. */
-        NEXT_EXTENDED
+        NEXT_EXTENDED,
+        /** {@code user.id}, which means nothing at another exchange. */
+        EXCHANGES_OWN
     }
 
     /** Reads the request's ids. */
     public interface Ids {
         /** Empty if it has none. Valid until the next call. */
         List<Text> read(IdKind kind, List<String> eidSources);
+
+        /** Whether a read has passed over any that the request may have. */
+        default boolean missedSome() {
+            return false;
+        }
     }
 
     /** The region's store, as far as it can be asked without waiting. */
     @FunctionalInterface
     public interface Profiles {
-        /** Calls {@link #identify}, unless the ids name nobody. */
+        /** Calls {@link #identify}, unless the ids name nobody. It may take the {@link #nextIds} too, for their audiences. */
         void find(List<Text> ids, boolean ofDevice, User user);
     }
 
@@ -79,6 +86,9 @@ public final class User {
     /** The profiles of the ids' spellings. */
     private final List<byte[]> found = new ArrayList<>();
 
+    /** So many of them, from the first, have the wins that caps count. */
+    private int counted;
+
     private final IntArrayList idOfFound = new IntArrayList();
     private final LongArrayList erasedUntilMillis = new LongArrayList();
 
@@ -90,6 +100,11 @@ public final class User {
 
     private final LongArrayList tails = new LongArrayList();
 
+    /** The place in the order of preference that is read next. */
+    private int choice;
+
+    private IdKind kind = IdKind.DEVICE;
+    private boolean lacksSomeIds;
     private boolean canBeCounted;
     private @Nullable Ids ids;
     private boolean resolved;
@@ -138,10 +153,50 @@ public final class User {
         audiences = inForce;
     }
 
-    /** @param id the place of the id that it is a spelling of */
-    public void addProfile(int id, byte[] profile) {
+    /** The request's ids of the next kind that it has, or none. Valid until the next call. */
+    public List<Text> nextIds() {
+        List<String> sources = context.terms.eidSources();
+        int lastExtended = IdKind.EXTENDED.ordinal() + Math.max(0, sources.size() - 1);
+        while (ids != null && choice <= lastExtended + (context.terms.userIdScope() == 0 ? 0 : 1)) {
+            kind = choice > lastExtended
+                    ? IdKind.EXCHANGES_OWN
+                    : ID_KINDS[Math.min(choice, IdKind.NEXT_EXTENDED.ordinal())];
+            choice++;
+            List<Text> read = ids.read(kind, sources);
+            if (!read.isEmpty()) {
+                return read;
+            }
+        }
+        return List.of();
+    }
+
+    public boolean missedIds() {
+        return ids != null && ids.missedSome();
+    }
+
+    /** Whether the ids last read are a device's. */
+    public boolean readDevice() {
+        return kind == IdKind.DEVICE;
+    }
+
+    /** The key of the exchange to which alone the ids last read belong, or 0. */
+    public long scopeOfIds() {
+        return kind == IdKind.EXCHANGES_OWN ? context.terms.userIdScope() : 0;
+    }
+
+    /** Says that the store was not asked for all of the request's ids, so that the user may be in any audience. */
+    public void lackSomeIds() {
+        lacksSomeIds = true;
+    }
+
+    /**
+     * @param id the place of the id that it is a spelling of
+     * @param isCounted whether caps count its wins, which holds for the first choice of id, whose profiles come first
+     */
+    public void addProfile(int id, boolean isCounted, byte[] profile) {
         if (profile.length > 0) {
             found.add(profile);
+            counted += isCounted ? 1 : 0;
             idOfFound.add(id);
             erasedUntilMillis.add(erasedMillis(profile));
         }
@@ -191,7 +246,7 @@ public final class User {
     }
 
     private boolean showsAudiences() {
-        return status() == Status.KNOWN && audiences != null;
+        return status() == Status.KNOWN && audiences != null && !lacksSomeIds;
     }
 
     /** For the funnel, after the auctions: has the campaigns match that only a missing profile may have kept out. */
@@ -212,7 +267,7 @@ public final class User {
             return Profile.MOST_ENTRIES;
         }
         tails.clear();
-        for (int i = 0; i < found.size(); i++) {
+        for (int i = 0; i < counted; i++) {
             byte[] profile = found.get(i);
             long fromMillis = Math.max(afterMillis, hiddenUntilMillis.getLong(i));
             for (int at = 0; at < profile.length; at += Profile.ENTRY_BYTES) {
@@ -226,7 +281,7 @@ public final class User {
             }
         }
         int count = tails.size();
-        if (found.size() > 1) { // One win may be in several.
+        if (counted > 1) { // One win may be in several.
             LongArrays.quickSort(tails.elements(), 0, count);
             for (int i = 1; i < tails.size(); i++) {
                 count -= tails.getLong(i) == tails.getLong(i - 1) ? 1 : 0;
@@ -263,6 +318,8 @@ public final class User {
         status = Status.NO_ID;
         setSeal(null, 0, false, false);
         found.clear();
+        counted = 0;
+        lacksSomeIds = false;
         idOfFound.clear();
         erasedUntilMillis.clear();
         hiddenUntilMillis.clear();
@@ -275,14 +332,13 @@ public final class User {
 
     private void resolve() {
         clear();
-        for (int choice = 0; ids != null && status == Status.NO_ID; choice++) {
-            IdKind kind = ID_KINDS[Math.min(choice, ID_KINDS.length - 1)];
-            List<Text> read = ids.read(kind, context.terms.eidSources());
-            if (!read.isEmpty() && context.allowsPersonalData()) {
-                profiles.find(read, kind == IdKind.DEVICE, this);
-            } else if (kind.compareTo(IdKind.EXTENDED) >= 0) {
+        choice = 0;
+        while (status == Status.NO_ID) {
+            List<Text> read = nextIds();
+            if (read.isEmpty() || !context.allowsPersonalData()) {
                 break;
             }
+            profiles.find(read, readDevice(), this);
         }
         readMemberships();
     }

@@ -30,6 +30,7 @@ public final class Meters {
     final Counter wins;
     private final Counter notices;
     private final Counter events;
+    private final Counter syncs;
     private final List<CounterDataPoint> winOutcomes;
     private final List<CounterDataPoint> lossOutcomes;
     private final List<CounterDataPoint> feedbackOutcomes;
@@ -52,6 +53,7 @@ public final class Meters {
                 PREFIX + "request_seconds",
                 "From the earliest that a bid request can have reached the machine to its answer.");
         registry.register(latency);
+        syncs = counter("syncs_total", "Browsers' calls of /sync, by what became of them.", "exchange", "outcome");
         events = counter(
                 "events_total", "Clicks and conversions, with repeats, by what became of them.", "event", "outcome");
         for (String event : List.of(EventUrls.CLICK, EventUrls.CONVERSION)) {
@@ -90,6 +92,10 @@ public final class Meters {
 
     public void countEvent(String event, NoticeOutcome outcome) {
         events.labelValues(event, label(outcome)).inc();
+    }
+
+    public void countSync(String exchange, boolean isAllowed) {
+        syncs.labelValues(exchange, isAllowed ? "redirected" : "opted_out").inc();
     }
 
     public void countMalformedConversion() {

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.tamberlane.auction.request.Feedback;
 import org.tamberlane.bidder.bid.BidEndpoint;
+import org.tamberlane.bidder.browser.SyncEndpoint;
+import org.tamberlane.bidder.browser.Visitors;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
 import org.tamberlane.bidder.metrics.Meters;
 import org.tamberlane.bidder.metrics.Misdirection;
@@ -59,6 +61,8 @@ public final class Router implements RequestHandler {
     private final NoticeEndpoint notices;
     private final FeedbackLosses losses;
     private final EventEndpoint events;
+    private final Visitors visitors = new Visitors();
+    private final SyncEndpoint syncs;
     private final Meters meters;
     private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
     private final List<BidRoute> knownRoutes = new ArrayList<>();
@@ -79,6 +83,7 @@ public final class Router implements RequestHandler {
                 new NoticeEndpoint(committersByShard, answers, bids::isPastWindow, bids::clockCorrectionMillis, meters);
         losses = new FeedbackLosses(committersByShard, bids::epochOf, meters);
         events = new EventEndpoint(committersByShard, answers, meters);
+        syncs = new SyncEndpoint(visitors, meters);
         this.meters = meters;
         settings = latestSettings.get();
         urls = new NoticeUrls(settings);
@@ -122,6 +127,10 @@ public final class Router implements RequestHandler {
                 // A ready_path may lie under the newer two.
                 Answer page = pages.readiness(request, settings);
                 yield page != null ? refuse(page, responder) : events.handle(target, urls.events(), request, responder);
+            }
+            case SyncEndpoint.KIND -> {
+                Answer page = pages.readiness(request, settings);
+                yield refuse(page != null ? page : syncs.answer(target.name(), request, settings.cookies()), responder);
             }
             default -> {
                 Answer page = pages.readiness(request, settings);

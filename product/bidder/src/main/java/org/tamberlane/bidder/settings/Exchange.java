@@ -14,6 +14,7 @@ import org.tamberlane.auction.notice.PriceUnit;
 import org.tamberlane.auction.privacy.PrivacyTerms;
 import org.tamberlane.auction.settings.ExchangeSettings;
 import org.tamberlane.command.UserError;
+import org.tamberlane.escrow.token.UserHasher;
 import org.tamberlane.http.framing.Request;
 import org.tamberlane.node.config.BillingConfig;
 import org.tamberlane.node.config.ExchangeConfig;
@@ -73,7 +74,11 @@ public final class Exchange {
                             PriceUnit.valueOf(config.priceUnit().name()),
                             cipher,
                             config.verificationMacro()),
-                    new PrivacyTerms(tcfVendorId, config.statesGdpr(), config.eidSources()),
+                    new PrivacyTerms(
+                            tcfVendorId,
+                            config.statesGdpr(),
+                            config.users().eidSources(),
+                            config.users().usesUserId() ? UserHasher.scopeOf(config.name()) : 0),
                     new OwnCodes(config.categoryMap()),
                     config.rules());
             return new Exchange(

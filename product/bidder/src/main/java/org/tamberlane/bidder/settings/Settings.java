@@ -30,6 +30,7 @@ public record Settings(
         Map<String, byte[]> signingSecretsById,
         String signingKeyId,
         Set<String> readyPaths,
+        CookieSettings cookies,
         List<String> agreedKeyIds,
         boolean hasEveryKey,
         BooleanSupplier pinsAreCurrent) {
@@ -45,6 +46,7 @@ public record Settings(
                 signingSecretsById,
                 signingKeyId,
                 Set.of(),
+                CookieSettings.DEFAULT,
                 List.copyOf(signingSecretsById.keySet()),
                 true,
                 () -> true);
@@ -56,7 +58,15 @@ public record Settings(
 
     Settings withKeys(String signing, List<String> agreed, boolean areAll, BooleanSupplier areCurrent) {
         return new Settings(
-                exchangesByName, noticeUrl, signingSecretsById, signing, readyPaths, agreed, areAll, areCurrent);
+                exchangesByName,
+                noticeUrl,
+                signingSecretsById,
+                signing,
+                readyPaths,
+                cookies,
+                agreed,
+                areAll,
+                areCurrent);
     }
 
     public static Settings of(FleetConfig fleet, String region) {
@@ -73,6 +83,7 @@ public record Settings(
                         .map(ExchangeConfig::readyPath)
                         .filter(Objects::nonNull)
                         .collect(Collectors.toUnmodifiableSet()),
+                CookieSettings.of(fleet),
                 fleet.signing().keys().stream()
                         .map(key -> String.valueOf(key.id()))
                         .toList(),

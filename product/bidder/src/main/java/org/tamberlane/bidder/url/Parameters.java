@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Reads a query or a form as browsers write them. Each character of a text here stands for one byte. */
-final class Parameters {
+public final class Parameters {
     /** A pixel that is pasted into a script keeps its HTML's escaped ampersands. */
     private static final Pattern SEPARATOR = Pattern.compile("&(?:amp;)?");
 
@@ -19,7 +19,7 @@ final class Parameters {
     }
 
     /** All the values of a name, decoded. */
-    static Stream<String> named(String name, String query) {
+    public static Stream<String> named(String name, String query) {
         return pairs(query)
                 .filter(pair -> pair.startsWith(name + "="))
                 .map(pair -> decode(pair.substring(name.length() + 1).replace('+', ' ')));

@@ -60,7 +60,13 @@ public final class LookUps implements User.Profiles {
     /** The place of each one's id. */
     private final IntArrayList idOfSought = new IntArrayList();
 
-    /** For each of its ids, the hash that wins are filed under. */
+    /** So many of them, from the first, have the wins that caps count. The rest only have audiences. */
+    private int counted;
+
+    private int soughtIds;
+    private boolean soughtAll;
+
+    /** For each of its first choice of ids, the hash that wins are filed under. */
     private final LongArrayList filed = new LongArrayList();
 
     public LookUps(StoreConnection store) {
@@ -84,10 +90,11 @@ public final class LookUps implements User.Profiles {
             user.identify(UserHasher.NO_USER, User.Status.UNAVAILABLE);
             return;
         }
-        hash(ids, ofDevice, keyed);
+        seekWins(ids, ofDevice, user.scopeOfIds(), keyed);
         if (sought.isEmpty()) {
             return;
         }
+        soughtAll = store.hasAudiences() && seekAudiences(ids, user, keyed);
         User.Status status;
         if (resumed != null
                 && Arrays.equals(
@@ -115,24 +122,48 @@ public final class LookUps implements User.Profiles {
         user.identify(UserHasher.NO_USER, isSameKey ? answer(question, fingerprint, user) : User.Status.UNAVAILABLE);
     }
 
-    private void hash(List<Text> ids, boolean ofDevice, UserHasher keyed) {
+    private void seekWins(List<Text> ids, boolean ofDevice, long scope, UserHasher keyed) {
         sought.clear();
         idOfSought.clear();
         filed.clear();
-        for (int i = 0; i < ids.size() && sought.size() <= USERS_PER_REQUEST; i++) {
-            Text id = ids.get(i);
+        for (soughtIds = 0; soughtIds < ids.size() && sought.size() <= USERS_PER_REQUEST; soughtIds++) {
+            Text id = ids.get(soughtIds);
             int count = keyed.spellings(id.bytes(), id.offset(), id.length(), ofDevice, spellings);
-            for (int each = 0; each < count; each++) {
-                if (!sought.contains(spellings[each])) {
-                    sought.add(spellings[each]);
-                    idOfSought.add(i);
-                }
+            for (int each = 0; scope != 0 && each < count; each++) {
+                spellings[each] = UserHasher.within(scope, spellings[each]);
             }
+            seekSpellings(count);
             if (count > 0) {
                 filed.add(spellings[keyed.placeOfWins()]);
             }
             if (keyed.placeOfDevice() >= 0) {
                 filed.add(spellings[keyed.placeOfDevice()]);
+            }
+        }
+        counted = sought.size();
+    }
+
+    /** Adds the request's other ids, unless they are too many. A list does not say which exchange its ids are of. */
+    private boolean seekAudiences(List<Text> first, User user, UserHasher keyed) {
+        for (List<Text> ids = user.scopeOfIds() != 0 ? first : user.nextIds(); !ids.isEmpty(); ids = user.nextIds()) {
+            for (int i = 0; i < ids.size(); i++, soughtIds++) {
+                Text id = ids.get(i);
+                seekSpellings(keyed.spellings(id.bytes(), id.offset(), id.length(), user.readDevice(), spellings));
+                if (sought.size() > USERS_PER_REQUEST) {
+                    sought.size(counted);
+                    idOfSought.size(counted);
+                    return false;
+                }
+            }
+        }
+        return !user.missedIds();
+    }
+
+    private void seekSpellings(int count) {
+        for (int each = 0; each < count; each++) {
+            if (!sought.contains(spellings[each])) {
+                sought.add(spellings[each]);
+                idOfSought.add(soughtIds);
             }
         }
     }
@@ -146,7 +177,10 @@ public final class LookUps implements User.Profiles {
                 return User.Status.UNAVAILABLE;
             }
             common = common.and(seal);
-            user.addProfile(question.ids[place], question.profiles[place]);
+            user.addProfile(question.ids[place], place < question.countedEnds[resumedPlace], question.profiles[place]);
+        }
+        if (!question.hasAllIds[resumedPlace]) {
+            user.lackSomeIds();
         }
         user.setSeal(
                 store.audiencesUnder(Objects.requireNonNull(common)),
@@ -164,6 +198,8 @@ public final class LookUps implements User.Profiles {
         }
         Question question = Objects.requireNonNull(open);
         int place = question.starts[question.requests];
+        question.countedEnds[question.requests] = place + counted;
+        question.hasAllIds[question.requests] = soughtAll;
         for (int i = 0; i < sought.size(); i++, place++) {
             question.seals.setPlain(place, null);
             question.users[place] = sought.getLong(i);

@@ -30,6 +30,11 @@ final class Question implements Runnable, StoreReader.Finds {
     /** Where each request's users start, and so where those of the one before end. */
     final int[] starts = new int[MOST_USERS + 1];
 
+    /** Where those of each request end whose wins count. */
+    final int[] countedEnds = new int[MOST_USERS];
+
+    final boolean[] hasAllIds = new boolean[MOST_USERS];
+
     @Nullable
     StoreReader reader;
 

@@ -159,6 +159,12 @@ public final class StoreConnection {
         return reader;
     }
 
+    /** By the latest catalog. Without any, no request needs more than its first choice of id. */
+    boolean hasAudiences() {
+        Lists known = lists;
+        return known == null || !known.audiences.isEmpty();
+    }
+
     /** Null if that catalog has yet to be fetched. */
     User.@Nullable Audiences audiencesUnder(Seal seal) {
         Lists known = lists;

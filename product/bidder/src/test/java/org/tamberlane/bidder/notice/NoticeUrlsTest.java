@@ -365,6 +365,7 @@ class NoticeUrlsTest {
                 own.signingSecretsById(),
                 "1",
                 Set.of(),
+                own.cookies(),
                 List.of("1"),
                 true,
                 () -> false));

@@ -2,6 +2,7 @@ package org.tamberlane.bidder.user;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -38,7 +39,8 @@ import org.tamberlane.profiles.store.StoreReader;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LookUpsTest implements StoreReader, Postponed {
-    private static final PrivacyTerms TERMS = new PrivacyTerms(0, true);
+    private static final long LIST = Profile.keyOf("list");
+    private static final long AUDIENCE = Profile.keyOf("buyers");
 
     private static final UserHasher HASHER = new UserHasher("key");
 
@@ -64,6 +66,7 @@ class LookUpsTest implements StoreReader, Postponed {
 
     private final Map<Long, byte[]> stored = new HashMap<>();
     private List<Text> ids = List.of(Text.of("ann"));
+    private PrivacyTerms terms = new PrivacyTerms(0, true);
     private long unsealed;
     private Supplier<Seal> seals = LookUpsTest::sound;
     private boolean frozen;
@@ -105,6 +108,63 @@ class LookUpsTest implements StoreReader, Postponed {
         unsealed = HASHER.hash("bob");
         askAndWait();
         assertThat(resumed).containsExactly(User.Status.KNOWN, User.Status.UNAVAILABLE);
+    }
+
+    @Test
+    void audiencesMatchAnyIdAndCapsCountOnlyTheFirstChoice() {
+        long cap = Profile.keyOf("cap");
+        useIds(Map.of(User.IdKind.BUYER, List.of("cookie"), User.IdKind.EXTENDED, List.of("null", "shared")));
+        stored.put(HASHER.hash("cookie"), entry(Profile.head(cap, 24), 1));
+        stored.put(HASHER.hash("shared"), Bytes.concat(entry(Profile.head(cap, 24), 2), entry(LIST, 2)));
+        askAndWait();
+        assertThat(questions.getLast()).as("in a fleet without audiences").isEqualTo(1);
+        assertThat(context.user.shows(AUDIENCE)).isFalse();
+
+        askWithAnAudience();
+        assertThat(context.user.memberships().contains(AUDIENCE)).isTrue();
+        assertThat(context.user.shows(AUDIENCE)).isTrue();
+        assertThat(context.user.impressions(cap, 0)).isEqualTo(1);
+        assertThat(List.of(context.user.hash(), context.user.otherHash(0))).containsExactly(HASHER.hash("cookie"), 0L);
+    }
+
+    @Test
+    void tooManyFurtherIdsLeaveTheCapsAndPassNoBlock() {
+        List<String> many = IntStream.range(0, 100).mapToObj(i -> "id-" + i).toList();
+        useIds(Map.of(User.IdKind.BUYER, List.of("cookie"), User.IdKind.EXTENDED, many));
+        askWithAnAudience();
+        assertThat(context.user.status()).isEqualTo(User.Status.KNOWN);
+        assertThat(context.user.shows(AUDIENCE)).isFalse();
+    }
+
+    @Test
+    void anExchangesOwnIdHasItsOwnWinsAndIsListedAsItIsSpelt() {
+        long cap = Profile.keyOf("cap");
+        useIds(Map.of(User.IdKind.EXCHANGES_OWN, List.of("u-1")));
+        stored.put(HASHER.hash("u-1"), Bytes.concat(entry(Profile.head(cap, 24), 2), entry(LIST, 2)));
+        terms = new PrivacyTerms(0, true, List.of(), UserHasher.scopeOf("one"));
+        askWithAnAudience();
+        assertThat(context.user.memberships().contains(AUDIENCE)).isTrue();
+        assertThat(context.user.impressions(cap, 0)).isZero();
+
+        stored.put(context.user.hash(), entry(Profile.head(cap, 24), 3));
+        askAndWait();
+        assertThat(context.user.impressions(cap, 0)).isEqualTo(1);
+        terms = new PrivacyTerms(0, true, List.of(), UserHasher.scopeOf("two"));
+        askAndWait();
+        assertThat(context.user.impressions(cap, 0)).isZero();
+    }
+
+    private void useIds(Map<User.IdKind, List<String>> byKind) {
+        context.user.setIds((kind, _) ->
+                byKind.getOrDefault(kind, List.of()).stream().map(Text::of).toList());
+    }
+
+    private void askWithAnAudience() {
+        var listed = new Catalog(List.of(new Catalog.Item(AUDIENCE, LIST, 1)));
+        catalog = CompletableFuture.completedFuture(listed.encode());
+        seals = () -> new Seal(HASHER.fingerprint(), listed.digest(), 0, false, System.nanoTime());
+        askAndWait(); // Its seal has the catalog fetched.
+        askAndWait();
     }
 
     @Test
@@ -377,7 +437,7 @@ class LookUpsTest implements StoreReader, Postponed {
 
     private User.Status status(long leftNanos) {
         lookUps.start(System.nanoTime() + leftNanos);
-        context.applyPrivacy(TERMS);
+        context.applyPrivacy(terms);
         return context.user.status();
     }
 

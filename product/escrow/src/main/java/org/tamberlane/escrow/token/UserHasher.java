@@ -2,9 +2,11 @@ package org.tamberlane.escrow.token;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.LongStream;
+import org.tamberlane.campaign.Profile;
 import org.tamberlane.escrow.token.UserId.Kind;
 import org.tamberlane.escrow.token.UserId.Spelling;
 
@@ -122,6 +124,17 @@ public final class UserHasher {
         }
         LongStream ofDevice = read(text) == Kind.TEXT ? LongStream.of(hashOfDevice()) : spellings(text, true);
         return LongStream.concat(spellings(text, false), ofDevice).distinct();
+    }
+
+    /** The key that keeps the ids which are one exchange's own apart from other exchanges'. */
+    public static long scopeOf(String exchange) {
+        return Profile.keyOf(exchange) | 1;
+    }
+
+    /** What the wins of an exchange's own id are filed under, given what they would be under if it were a {@code buyeruid}. */
+    public static long within(long scope, long hash) {
+        long scoped = HashCommon.murmurHash3(hash ^ scope);
+        return scoped == NO_USER ? 1 : scoped;
     }
 
     private Kind read(String text) {

@@ -15,7 +15,7 @@ public final class Answer {
 
     private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~]");
 
-    /** No answer depends on a cookie, so any site may read it. */
+    /** A script that sends cookies may read no such answer, so any site may read the rest. */
     private static final String FOR_ANY_SITE = """
             Cache-Control: no-store\r
             Access-Control-Allow-Origin: *\r
@@ -57,13 +57,22 @@ public final class Answer {
 
     /** The same for a page's pixel or script, on any site. It must have no body. */
     public Answer forBrowsers() {
+        return with(FOR_ANY_SITE);
+    }
+
+    /** The same, which also sets a cookie of printable ASCII. It must have no body. */
+    public Answer withCookie(String cookie) {
+        return with("Set-Cookie: " + cookie + "\r\n");
+    }
+
+    private Answer with(String headers) {
         String head = new String(keepingAlive, US_ASCII);
         int lineEnd = head.indexOf("\r\n");
         int status = Integer.parseInt(head, "HTTP/1.1 ".length(), "HTTP/1.1 000".length(), 10);
         return new Answer(
                 status,
                 head.substring("HTTP/1.1 000 ".length(), lineEnd),
-                head.substring(lineEnd + 2, head.length() - 2) + FOR_ANY_SITE);
+                head.substring(lineEnd + 2, head.length() - 2) + headers);
     }
 
     /** Lets a script on any site send a GET or a POST, with any headers. */

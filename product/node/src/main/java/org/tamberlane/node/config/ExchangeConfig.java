@@ -13,7 +13,6 @@ import org.tamberlane.campaign.ExchangeRules;
  * @param expectsNotices false if it is to keep all its bids when no wins come
  * @param expectsPrices false if wins without a price are usual, and no cause for an alert
  * @param statesGdpr whether it sends {@code gdpr: 1} wherever the GDPR applies
- * @param eidSources the sources in {@code user.eids} whose ids are used, in lower case
  * @param bidExt a JSON object, written as the {@code ext} of each bid
  * @param priceMacro written as it is into notice URLs, such as {@code ${AUCTION_PRICE}}
  * @param priceEncryption empty if prices are plain
@@ -31,7 +30,7 @@ public record ExchangeConfig(
         boolean expectsNotices,
         boolean expectsPrices,
         boolean statesGdpr,
-        List<String> eidSources,
+        ExchangeUsers users,
         @Nullable String seat,
         @Nullable String bidExt,
         String priceMacro,

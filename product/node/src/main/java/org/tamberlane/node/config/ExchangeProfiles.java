@@ -15,6 +15,7 @@ final class ExchangeProfiles {
             google:
               billing_window: 1h
               bid_feedback: true
+              uses_user_id: true
               price_step: 0.01
               click_macro: "%%CLICK_URL_UNESC%%"
               verification_macro: "%%?VERIFICATION:1:0%%"

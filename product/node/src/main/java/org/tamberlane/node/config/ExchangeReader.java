@@ -4,7 +4,6 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.tamberlane.campaign.Conversion;
 import org.tamberlane.campaign.Currencies;
@@ -32,6 +31,8 @@ final class ExchangeReader {
                 "expects_prices",
                 "states_gdpr",
                 "eid_sources",
+                "uses_user_id",
+                "sync_url",
                 "seat",
                 "bid_ext",
                 "price_step",
@@ -70,8 +71,7 @@ final class ExchangeReader {
                 exchange.get("expects_notices").or(true, Setting::flag),
                 exchange.get("expects_prices").or(true, Setting::flag),
                 exchange.get("states_gdpr").or(false, Setting::flag),
-                exchange.get("eid_sources")
-                        .or(List.of(), all -> all.list(each -> each.text().toLowerCase(Locale.ROOT))),
+                ExchangeUsers.read(exchange),
                 exchange.get("seat").optional(Setting::text),
                 exchange.get("bid_ext").optional(ExchangeReader::jsonObject),
                 exchange.get("price_macro").or("${AUCTION_PRICE}", s -> macro(s, "${AUCTION_PRICE}")),

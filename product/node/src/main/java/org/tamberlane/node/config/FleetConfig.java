@@ -21,6 +21,7 @@ import org.tamberlane.command.UserError;
  * @param dataDir holds a folder for each node on the machine, under the node's name
  * @param userKey under which users' ids are hashed
  * @param tcfVendorId our id in the IAB's Global Vendor List, or 0
+ * @param cookieDomain under which browsers keep their id, if not only for the host that they called
  */
 public record FleetConfig(
         int shards,
@@ -40,6 +41,7 @@ public record FleetConfig(
         List<ExchangeConfig> exchanges,
         @Nullable AuctionLogConfig auctionLog,
         int tcfVendorId,
+        @Nullable String cookieDomain,
         Signing signing,
         List<AdminToken> adminTokens) {
 

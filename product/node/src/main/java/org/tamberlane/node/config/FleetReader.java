@@ -14,6 +14,7 @@ import org.tamberlane.campaign.json.Value;
 /** Turns the fleet file into a {@link FleetConfig}: its settings, their defaults and the rules between them. */
 final class FleetReader {
     private static final String LOOPBACK = "127.0.0.1";
+    private static final String DOMAIN_FORM = "\\.?[A-Za-z0-9-]{1,63}(\\.[A-Za-z0-9-]{1,63}){1,9}";
     private static final int LEAST_SIGNING_KEY_LENGTH = 32;
     private static final int LEAST_TOKEN_LENGTH = 16;
 
@@ -52,6 +53,7 @@ final class FleetReader {
                 "exchanges",
                 "auction_log",
                 "tcf_vendor_id",
+                "cookie_domain",
                 "signing",
                 "admin_tokens");
         Setting version = root.get("version");
@@ -82,6 +84,7 @@ final class FleetReader {
                 root.get("exchanges").list(this::exchange),
                 root.get("auction_log").optional(AuctionLogConfig::read),
                 root.get("tcf_vendor_id").or(0, s -> s.number(1, 65_535)),
+                root.get("cookie_domain").optional(s -> s.matching(DOMAIN_FORM, "a domain such as ads.example")),
                 signing(root.get("signing")),
                 root.get("admin_tokens").list(this::adminToken));
         for (RegionConfig region : fleet.regions()) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +51,28 @@ class FleetConfigTest {
         assertThatThrownBy(() -> FleetConfig.read(file))
                 .hasMessageContainingAll("finance", "on-call", "same secret")
                 .hasMessageNotContaining("sixteen");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            https://x.example/match                                   | must have ${TAMBERLANE_USER_ID}
+            https://${TAMBERLANE_USER_ID}.example/                    | an address such as
+            https://x.example${GDPR}/?id=${TAMBERLANE_USER_ID}        | an address such as
+            javascript:${TAMBERLANE_USER_ID}                          | an address such as
+            https://x.example/?id=${TAMBERLANE_USER_ID}&c=${CONSENT}  | never filled
+            """)
+    void aSyncUrlThatCannotWorkIsRefused(String url, String cause) throws IOException {
+        TestFleet.edit(file, "final_losses: true", "sync_url: '" + url + "'");
+        assertThatThrownBy(() -> FleetConfig.read(file)).hasMessageContainingAll("sync_url", cause);
+    }
+
+    @Test
+    void googleNamesUsersByItsOwnId() throws IOException {
+        String url = "https://x.example/m?id=${TAMBERLANE_USER_ID}&c=${GDPR_CONSENT_755}";
+        TestFleet.edit(file, "final_losses: true", "profile: google\n    sync_url: " + url);
+        assertThat(FleetConfig.read(file).exchanges())
+                .map(ExchangeConfig::users)
+                .endsWith(new ExchangeUsers(List.of(), true, url));
     }
 
     @Test
