@@ -318,11 +318,13 @@ paths:
       summary: Find campaigns, with today's spend
       x-role: read
       parameters:
-        - {name: q, in: query, description: "An advertiser, an id or part of either, in any case", schema: {type: string}}
+        - {name: q, in: query, description: "An advertiser, an id, or part of either or of a name, in any case", schema: {type: string}}
         - name: match
           in: query
           description: "`best` finds only the advertiser, or else the id, that `q` names in full, if there is one"
           schema: {enum: [best, part], default: best}
+        - $ref: "#/components/parameters/advertiser"
+        - {name: order, in: query, description: Only that order's campaigns, schema: {type: string}}
         - {name: status, in: query, schema: {$ref: "#/components/schemas/Status"}}
         - {name: underspending, in: query, description: "Only those with a shortfall, among the 5,000 largest active budgets that are found", schema: {type: boolean}}
         - {name: sort, in: query, schema: {enum: [charged, budget, id], default: charged}}
@@ -1386,6 +1388,7 @@ components:
               id: {$ref: "#/components/schemas/Id"}
               advertiser: {type: string}
               status: {$ref: "#/components/schemas/Status"}
+              name: {type: string}
               ended: {type: boolean, description: Its end_time has passed}
               pacing: {enum: [even, asap, flight]}
               bid_cpm: {$ref: "#/components/schemas/Dollars"}

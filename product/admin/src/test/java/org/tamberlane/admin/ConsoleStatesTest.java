@@ -88,7 +88,7 @@ class ConsoleStatesTest extends BrowserTest {
         open("read", "orders/spring");
         awaitText("main", "Charged on all days\n$0.002");
         assertThat(text("main .pill")).isEqualTo("spent");
-        assertThat(text("main")).doesNotContain("$100.00", "Share of budget");
+        assertThat(text("main").replace(text(".members"), "")).doesNotContain("$100.00", "Share of budget");
 
         click("#nav-orders");
         awaitText("tbody .pill", "spent");

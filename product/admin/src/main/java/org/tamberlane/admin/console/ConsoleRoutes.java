@@ -29,6 +29,8 @@ public final class ConsoleRoutes {
             "settings",
             "history",
             "groups",
+            "audiences",
+            "faults",
             "import",
             "reports",
             "switch");

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.tamberlane.admin.http.Advertisers;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Route;
@@ -26,7 +27,7 @@ import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.json.Json;
 
-/** Finds campaigns by id or advertiser, with today's spend. It scans their terms and decodes none of them. */
+/** Finds campaigns by id, name or advertiser, with today's spend. It scans their terms and decodes none of them. */
 public record SearchRoutes(Shards shards) {
     private static final int DEFAULT_PAGE = 50;
     private static final int MAX_PAGE = 1_000;
@@ -69,7 +70,11 @@ public record SearchRoutes(Shards shards) {
             } else if (id.equals(lowerCase)) {
                 return terms.id().equals(text) ? Fit.ID : Fit.ID_IN_ANY_CASE;
             }
-            return id.contains(lowerCase) || advertiser.contains(lowerCase) ? Fit.PART : Fit.NONE;
+            String name = terms.naming().name();
+            boolean isPart = id.contains(lowerCase)
+                    || advertiser.contains(lowerCase)
+                    || (name != null && name.toLowerCase(Locale.ROOT).contains(lowerCase));
+            return isPart ? Fit.PART : Fit.NONE;
         }
     }
 
@@ -79,6 +84,8 @@ public record SearchRoutes(Shards shards) {
                         this::search,
                         "q",
                         "match",
+                        "advertiser",
+                        "order",
                         "status",
                         "underspending",
                         "sort",
@@ -92,13 +99,16 @@ public record SearchRoutes(Shards shards) {
         String text = call.query().text("q").orElse("").strip();
         Match match = call.query().choice("match", Match.values()).orElse(Match.BEST);
         Optional<Campaign.Status> status = call.query().choice("status", Campaign.Status.values());
+        Advertisers advertisers = call.askedAdvertisers();
+        String order = call.query().text("order").orElse(null);
         Sort sort = call.query().choice("sort", Sort.values()).orElse(Sort.CHARGED);
         int limit = call.query().integer("limit", DEFAULT_PAGE, MAX_PAGE);
         long skipped = (call.query().integer("page", 1, Integer.MAX_VALUE) - 1L) * limit;
         String lowerCase = text.toLowerCase(Locale.ROOT);
         Map<Fit, List<Row>> byFit = shards.onEach(shard -> rows(Shards.catchUp(shard, call.seen()))).stream()
                 .flatMap(List::stream)
-                .filter(row -> call.advertisers().includes(row.terms().advertiser()))
+                .filter(row -> advertisers.includes(row.terms().advertiser()))
+                .filter(row -> order == null || order.equals(row.terms().order()))
                 .collect(Collectors.groupingBy(row -> row.fit(text, lowerCase)));
         byFit.remove(Fit.NONE);
         // Before the status is looked at, or an advertiser with no paused campaigns would be shown another's.
@@ -212,5 +222,8 @@ public record SearchRoutes(Shards shards) {
                 .put("budget", Money.format(row.budgetNanoUsd()))
                 .put("charged", Money.format(row.chargedNanoUsd()))
                 .put("held", Money.format(row.heldNanoUsd()));
+        if (terms.naming().name() != null) {
+            json.put("name", terms.naming().name());
+        }
     }
 }

@@ -1,7 +1,8 @@
 /** The list of campaigns. The server searches and sorts, so the page holds only the rows that it shows. */
-import { call, isReader } from "./api.js";
+import { call, download, isReader } from "./api.js";
 import { bar } from "./charts.js";
 import { cell, el, figure, fill, link, set, statusPill } from "./dom.js";
+import { button } from "./editors.js";
 import { count, dollars } from "./format.js";
 
 const PAGE_ROWS = 50;
@@ -33,10 +34,12 @@ const FIRST_QUERY = {
 export function campaignsPage(root, report) {
   /** Kept through a reload, and while the user looks at one campaign. */
   const query = { ...FIRST_QUERY, ...JSON.parse(sessionStorage.getItem(QUERY)) };
-  const actions = el("div.row.actions", link("Import", "import"), link("New campaign", "new", "campaigns"));
+  const edits = [link("Import", "import"), link("New campaign", "new", "campaigns")];
+  const saveAll = button("Export all", () => report(download("campaigns?format=csv", "campaigns.csv")));
+  const actions = el("div.row.actions", saveAll, ...edits);
   const totals = el("div.columns");
   const scope = set(el("div.row.muted"), { id: "scope" });
-  const rows = el("tbody");
+  const list = el("div.card.table", campaignTable([]));
   const pager = el("div.row.apart");
   let latest = 0;
   let typing = 0;
@@ -57,8 +60,8 @@ export function campaignsPage(root, report) {
         el("div.card", figure("Charged today", dollars(result.charged))),
         el("div.card", figure("Held", dollars(result.held))),
       );
-      fill(rows, ...result.campaigns.map(row));
-      actions.hidden = isReader();
+      fill(list, campaignTable(result.campaigns));
+      for (const each of edits) each.hidden = isReader();
       showScope(result);
       showPager(result.found, result.unjudged);
     }
@@ -74,11 +77,11 @@ export function campaignsPage(root, report) {
   /** Says what the list and its totals cover. @type {(result: any) => void} */
   function showScope({ matched, others }) {
     const text = query.q.trim();
-    const more = el("button", `Include ${count(others)} more with “${text}” in the id or advertiser`);
+    const more = el("button", `Include ${count(others)} more with “${text}” in the id, name or advertiser`);
     const covered = {
       advertiser: `Only the advertiser “${text}”.`,
       id: `Only the campaign “${text}”.`,
-      part: `Every campaign with “${text}” in its id or advertiser.`,
+      part: `Every campaign with “${text}” in its id, name or advertiser.`,
     };
     more.onclick = () => ask({ match: "part" });
     fill(scope, el("span", covered[matched]), others > 0 && more).hidden = text === "";
@@ -121,7 +124,7 @@ export function campaignsPage(root, report) {
     id: "search",
     type: "search",
     value: query.q,
-    placeholder: "Search by id or advertiser",
+    placeholder: "Search by id, name or advertiser",
     "aria-label": "Search",
   });
   search.oninput = () => {
@@ -140,12 +143,16 @@ export function campaignsPage(root, report) {
       choice("sort", { charged: "Most charged", budget: "Largest budget", id: "By id" }),
       scope,
     ),
-    el("div.card.table", el("table", el("thead", el("tr", ...HEADINGS.map((text) => el("th", text)))), rows)),
+    list,
     pager,
   );
   fill(root, part);
   return { refreshes: [{ about: "the campaigns", part, everyMillis: 5000, run: refresh }] };
 }
+
+/** Of what a search has found. @type {(campaigns: any[]) => HTMLElement} */
+export const campaignTable = (campaigns) =>
+  el("table", el("thead", el("tr", ...HEADINGS.map((text) => el("th", text)))), el("tbody", ...campaigns.map(row)));
 
 /** @type {(campaign: any) => HTMLElement} */
 function row(campaign) {
@@ -156,7 +163,7 @@ function row(campaign) {
   return el(
     "tr",
     ...[
-      link(campaign.id, "campaigns", campaign.id),
+      el("div", link(campaign.id, "campaigns", campaign.id), campaign.name && el("div.muted", campaign.name)),
       campaign.advertiser,
       statusPill(campaign.status, campaign.ended && "ended"),
       el("span.muted", campaign.pacing),

@@ -1,5 +1,6 @@
 /** What follows from a setting, where the form does not show it. */
 import { call, isLimited } from "./api.js";
+import { dollars } from "./format.js";
 
 /** Of a save that made `saved` of `before`. @type {(before: any, entered: any, saved: any) => string[]} */
 export function effectsOfSave(before, entered, saved) {
@@ -25,6 +26,26 @@ export async function checkAdvertiser(id) {
   const found = matched === "advertiser" ? campaigns[0].advertiser : undefined;
   const warning = `No campaign has the advertiser “${id}”, so this record limits nothing yet.`;
   return found === id ? {} : { warning: found ? `${warning} Some have “${found}”.` : warning, lookalike: found };
+}
+
+/** What a campaign has spent counts against the order that it joins. @type {(id: string, orderId: string) => Promise<string[]>} */
+export async function questionsAboutJoining(id, orderId) {
+  const path = `orders/${encodeURIComponent(orderId)}`;
+  const order = await call(path).catch((error) => (error.status === 404 ? undefined : Promise.reject(error)));
+  if (!order) {
+    return [];
+  }
+  const [own, its] = await Promise.all([call(`campaigns/${encodeURIComponent(id)}/money`), call(`${path}/spend`)]);
+  return [
+    ["total budget", order.total_budget, its.total_charged, own.charged_all_days, ""],
+    ["daily budget", order.daily_budget, its.charged, own.charged, " for today"],
+  ]
+    .filter(([, budget, spent, joins]) => budget && joins > 0 && Number(spent) + Number(joins) >= Number(budget))
+    .slice(0, 1)
+    .map(
+      ([label, budget, , joins, until]) =>
+        `The ${dollars(joins)} that ${id} has been charged uses up the ${label} of ${orderId}, which is ${dollars(budget)}. That stops all its campaigns${until}, and ${id} can't leave it again. Add it?`,
+    );
 }
 
 /** Of a campaign, order or advertiser. @type {(stored: any) => Promise<string | undefined>} */

@@ -24,6 +24,7 @@ const REASONS = {
 const REGION_STATES = {
   healthy: "Healthy",
   degraded: "Degraded",
+  drained: "Drained",
   stopped: "Stopped",
   not_bidding: "Not bidding",
   unknown: "Unknown",

@@ -1,10 +1,11 @@
 /** The lists of orders and of advertisers, and the page of one. */
 import { call, isReader } from "./api.js";
+import { campaignTable } from "./campaigns.js";
 import { checkAdvertiser, warningOfCaps } from "./consequences.js";
 import { el, figure, fill, link, statusPill, table } from "./dom.js";
 import { button } from "./editors.js";
-import { dollars } from "./format.js";
-import { pastDays } from "./history.js";
+import { count, dollars } from "./format.js";
+import { pastChanges, pastDays } from "./history.js";
 
 const PAGE_ROWS = 50;
 
@@ -94,10 +95,12 @@ export function groupPage(root, collection, id) {
   const part = el("div.stack");
   async function run() {
     const group = await call(path);
-    const [spend, days, ...warnings] = await Promise.all([
+    const [spend, days, members, changes, ...warnings] = await Promise.all([
       call(`${path}/spend`),
       // For a group with no daily budget, the API gives the sum of its members'.
       pastDays(path, Boolean(group.daily_budget)),
+      call(`campaign-search?${new URLSearchParams({ [collection.slice(0, -1)]: group.id, limit: PAGE_ROWS })}`),
+      pastChanges(`${collection}/${group.id}`, group.time_zone),
       warningOfCaps(group),
       collection === "advertisers" && checkAdvertiser(group.id).then((found) => found.warning),
     ]);
@@ -120,7 +123,14 @@ export function groupPage(root, collection, id) {
         el("div.card", figure("Total budget", limit(group.total_budget))),
         el("div.card", figure("Charged on all days", dollars(spend.total_charged))),
       ),
+      el(
+        "section.card.members",
+        el("h2", `Campaigns: ${count(members.found)}`),
+        members.found > PAGE_ROWS && el("p.muted", `These are the ${PAGE_ROWS} that were charged most today.`),
+        members.found > 0 && el("div.table", campaignTable(members.campaigns)),
+      ),
       days,
+      changes,
     );
   }
   fill(root, part);

@@ -51,39 +51,37 @@ export async function pastDays(path, withBudgets = true) {
   );
 }
 
+/** `subject` is a campaign's id, or as in `orders/spring`. @type {(subject: string, zone: string) => Promise<HTMLElement>} */
+export async function pastChanges(subject, zone) {
+  const changes = await callLines(`changes?${new URLSearchParams({ campaign: subject })}`, MOST_CHANGES);
+  const shown = changes.lines.slice(-SHOWN_CHANGES).reverse();
+  return el(
+    "section.card.changes",
+    el("h2", "Who changed what"),
+    shown.length < changes.lines.length &&
+      el(
+        "p.muted",
+        `These are the last ${SHOWN_CHANGES} of ${changes.isCut ? "the first " : ""}${count(changes.lines.length)}. /v1/changes has them all.`,
+      ),
+    table(
+      [`Time in ${zone}`, "By", "Field", "From", "To"],
+      shown.map((change) => [
+        localTime(change.time, zone).replace("T", " "),
+        change.actor,
+        change.field,
+        ...difference(String(change.previous ?? ""), String(change.value ?? "")),
+      ]),
+    ),
+  );
+}
+
 /** @type {(root: HTMLElement, id: string) => import("./main.js").Page} */
 export function historyPage(root, id) {
   const path = `campaigns/${encodeURIComponent(id)}`;
   const part = el("div.stack");
   async function run() {
-    const [campaign, days, changes] = await Promise.all([
-      call(path),
-      pastDays(path),
-      callLines(`changes?${new URLSearchParams({ campaign: id })}`, MOST_CHANGES),
-    ]);
-    const shown = changes.lines.slice(-SHOWN_CHANGES).reverse();
-    fill(
-      part,
-      days,
-      el(
-        "section.card.changes",
-        el("h2", "Who changed what"),
-        shown.length < changes.lines.length &&
-          el(
-            "p.muted",
-            `These are the last ${SHOWN_CHANGES} of ${changes.isCut ? "the first " : ""}${count(changes.lines.length)}. /v1/changes has them all.`,
-          ),
-        table(
-          [`Time in ${campaign.time_zone}`, "By", "Field", "From", "To"],
-          shown.map((change) => [
-            localTime(change.time, campaign.time_zone).replace("T", " "),
-            change.actor,
-            change.field,
-            ...difference(String(change.previous ?? ""), String(change.value ?? "")),
-          ]),
-        ),
-      ),
-    );
+    const campaign = await call(path);
+    fill(part, ...(await Promise.all([pastDays(path), pastChanges(id, campaign.time_zone)])));
   }
   fill(root, el("h1", link(id, "campaigns", id), ": history"), part);
   return { refreshes: [{ about: "this campaign", part, everyMillis: 30_000, run }] };

@@ -1,5 +1,6 @@
 /** Signs in, picks the page that the address names, and keeps it fresh. */
 import { isLimited, isSignedIn, signIn, signOut } from "./api.js";
+import { audiencesPage } from "./audiences.js";
 import { campaignPage } from "./campaign.js";
 import { campaignsPage } from "./campaigns.js";
 import { fleetPage } from "./fleet.js";
@@ -92,6 +93,9 @@ function pageAt(section, id, view) {
   if (section === "new" && COLLECTIONS.includes(id)) {
     return settingsPage(main, id);
   }
+  if (section === "audiences") {
+    return audiencesPage(main);
+  }
   if (!COLLECTIONS.includes(section)) {
     return section === "import" ? importPage(main) : section === "spend" ? reportsPage(main, report) : fleetPage(main);
   }
@@ -158,10 +162,11 @@ async function report(work, source = "user") {
       signOut();
       show();
     }
-    const fleetLink = document.getElementById("nav-fleet");
-    fleetLink.hidden = isLimited();
-    if (isLimited() && fleetLink.ariaCurrent) {
-      location.replace("#/campaigns");
+    for (const tab of document.querySelectorAll("#nav-fleet, #nav-audiences")) {
+      tab.hidden = isLimited();
+      if (isLimited() && tab.ariaCurrent) {
+        location.replace("#/campaigns");
+      }
     }
     troubles.delete("user");
     showTrouble(source, error?.message);

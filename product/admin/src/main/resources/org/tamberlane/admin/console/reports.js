@@ -7,11 +7,17 @@ import { daysBefore } from "./format.js";
 import { spendTable } from "./spend-table.js";
 
 const SHOWN_LINES = 500;
+
+/** A campaign's day may be this far ahead of UTC's. */
+const FURTHEST_EAST_MILLIS = 14 * 3_600_000;
+
 const GROUPS = { "": "Nothing", advertiser: "Advertiser", order: "Order", exchange: "Exchange", creative: "Creative" };
 
 /** @type {(root: HTMLElement, report: (work: Promise<void>) => void) => import("./main.js").Page} */
 export function reportsPage(root, report) {
-  const today = new Date().toISOString().slice(0, 10);
+  const [today, latestToday] = [0, FURTHEST_EAST_MILLIS].map((ahead) =>
+    new Date(Date.now() + ahead).toISOString().slice(0, 10),
+  );
   /** @type {(label: string, name: string, control: HTMLElement) => HTMLElement} */
   const field = (label, name, control) => el("label", el("span.muted", label), set(control, { name }));
   /** @type {(labels: Record<string, string>) => HTMLElement} */
@@ -23,7 +29,7 @@ export function reportsPage(root, report) {
     el(
       "div.fields",
       field("From", "from", date(daysBefore(today, 6))),
-      field("To", "to", date(today)),
+      field("To", "to", date(latestToday)),
       field("Group by", "group", select(GROUPS)),
       field("For each", "period", select({ day: "Day", month: "Month", hour: "Hour" })),
       field("Only this advertiser", "advertiser", el("input")),

@@ -1,7 +1,8 @@
 /** Creates a campaign, order or advertiser, or edits all of one. */
 import { call, callLines, isReader, positionOf, Refusal } from "./api.js";
-import { checkAdvertiser, effectsOfSave, warningOfCaps } from "./consequences.js";
+import { checkAdvertiser, effectsOfSave, questionsAboutJoining, warningOfCaps } from "./consequences.js";
 import { el, fill, link } from "./dom.js";
+import { faultIn } from "./faults.js";
 import { formOf } from "./fields.js";
 import { dollars } from "./format.js";
 import { MOST_CHANGES } from "./history.js";
@@ -58,6 +59,8 @@ export function settingsPage(root, collection, id) {
   let stored;
   /** @type {import("./editors.js").Editor} */
   let editor;
+  /** The control that the last refusal named. @type {HTMLElement | undefined} */
+  let faulty;
   /** Others' changes of fields in which the form shows the user's own. @type {Map<string, any>} */
   const covered = new Map();
 
@@ -153,8 +156,19 @@ export function settingsPage(root, collection, id) {
     if (!entered?.id) {
       throw new Error("it needs an id.");
     }
-    const found = collection === "advertisers" ? await checkAdvertiser(entered.id) : {};
+    const advertiser = { advertisers: entered.id, orders: entered.advertiser }[collection];
+    const found = advertiser ? await checkAdvertiser(advertiser) : {};
     return found.lookalike ? [`${found.warning} It can't be deleted. Create it?`] : [];
+  }
+
+  /** @type {(error: any) => never} */
+  function pointAtFault(error) {
+    if (error.status !== 400) {
+      throw error;
+    }
+    const { text, control } = faultIn(fields, error.problem);
+    faulty = control;
+    throw new Refusal({ ...error.problem, detail: text });
   }
 
   async function submit() {
@@ -165,12 +179,15 @@ export function settingsPage(root, collection, id) {
     const entered = editor.read();
     const patch = patchOf(stored, entered);
     const questions = id ? questionsAbout(stored, patch) : await questionsAboutNew(entered);
+    if (id && patch.order) {
+      questions.push(...(await questionsAboutJoining(id, patch.order)));
+    }
     const replaced = id ? replacedBy(entered, [...covered]) : [];
     if (replaced.length > 0) {
       questions.unshift(`Someone else changed ${described(replaced)}. Replace that with yours?`);
     }
     if (questions.every((question) => confirm(question))) {
-      await outcome.send(() => (id ? change(entered, patch) : create(entered)));
+      await outcome.send(() => (id ? change(entered, patch) : create(entered)).catch(pointAtFault));
     } else {
       outcome.say("blue", "Not saved.");
     }
@@ -180,9 +197,15 @@ export function settingsPage(root, collection, id) {
     event.preventDefault();
     if (!fields.disabled) {
       // What was typed meanwhile would be lost when the answer is shown.
+      const place = [...fields.elements].indexOf(document.activeElement);
+      faulty = undefined;
       fields.disabled = true;
       await submit().catch((error) => outcome.say("bad", `Not saved: ${error.message}`));
       fields.disabled = false;
+      // A control loses the focus when it is disabled, or replaced by what was saved.
+      if ([document.body, save].includes(document.activeElement) || fields.contains(document.activeElement)) {
+        (faulty ?? fields.elements[place])?.focus({ preventScroll: !faulty });
+      }
     }
   };
   form.oninput = outcome.withdraw;

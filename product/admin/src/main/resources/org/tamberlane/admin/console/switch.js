@@ -36,18 +36,37 @@ export function stopSwitch() {
       ...bidding.stopped_regions.map((/** @type {string} */ region) => ({ region })),
       ...bidding.stopped_exchanges.map((/** @type {string} */ exchange) => ({ exchange })),
     ];
-    banner.hidden = stopped.length === 0;
-    fill(banner, !banner.hidden && el("p.banner.bad", `Bidding is stopped ${stopped.map(where).join(", and ")}.`));
+    /** @type {string[]} */
+    const drained = bidding.drained_regions ?? [];
+    banner.hidden = stopped.length + drained.length === 0;
+    fill(
+      banner,
+      stopped.length > 0 && el("p.banner.bad", `Bidding is stopped ${stopped.map(where).join(", and ")}.`),
+      ...drained.map((region) =>
+        el(
+          "p.banner.amber",
+          `${region} is drained: its bidders send their clients away, and bid on what still arrives.`,
+        ),
+      ),
+    );
+    /** @type {(label: string, scope: Scope) => HTMLElement} */
+    const start = (label, scope) => button(label, () => turn(label, true, scope, positionOf(bidding)));
+    // One start ends both a region's stop and its drain.
+    const lifting = (/** @type {Scope} */ scope) =>
+      `Lift the stop ${drained.includes(scope.region) ? "and the drain " : ""}${where(scope)}`;
     fill(
       starts,
-      ...stopped.map((scope) => button(`Lift the stop ${where(scope)}`, () => turn(true, scope, positionOf(bidding)))),
+      ...stopped.map((scope) => start(lifting(scope), scope)),
+      ...drained
+        .filter((region) => !bidding.stopped_regions.includes(region))
+        .map((region) => start(`End the drain of ${region}`, { region })),
     );
     controls.hidden = !isOperator();
   }
 
-  /** @type {(enabled: boolean, scope: Scope, fence?: string | null) => void} */
-  function turn(enabled, scope, fence) {
-    if (!confirm(`${enabled ? "Lift the stop" : "Stop all bidding"} ${where(scope)}?`)) {
+  /** @type {(what: string, enabled: boolean, scope: Scope, fence?: string | null) => void} */
+  function turn(what, enabled, scope, fence) {
+    if (!confirm(`${what}?`)) {
       return;
     }
     // Each has its own, so that no stop waits for an earlier turn's answer.
@@ -64,7 +83,8 @@ export function stopSwitch() {
   kind.onchange = () => Object.assign(name, { hidden: !kind.value, required: Boolean(kind.value) });
   form.onsubmit = (event) => {
     event.preventDefault();
-    turn(false, kind.value ? { [kind.value]: name.value.trim() } : {});
+    const scope = kind.value ? { [kind.value]: name.value.trim() } : {};
+    turn(`Stop all bidding ${where(scope)}`, false, scope);
   };
   return { banner, controls, refresh: async () => show(await call("bidding")) };
 }
