@@ -55,6 +55,31 @@ class DoctoredRecordsTest {
     @TempDir
     Path folder;
 
+    /** They double what a bid takes of the budget, which then covers five. */
+    @TestFactory
+    List<DynamicTest> fees() {
+        Consumer<Story> set = s -> s.campaignFields = "\"fee_percent\": \"75\", \"fee_cpm\": \"1\",";
+        return List.of(
+                story("both are charged", Rule.WINS_CHARGED_ONCE, HELD, set.andThen(s -> s.winWithFees(1, PRICE))),
+                story(
+                        "a nano-dollar short",
+                        Rule.WINS_CHARGED_ONCE,
+                        VIOLATED,
+                        set.andThen(s -> s.winWithFees(1, PRICE - 1))),
+                story("none is charged", Rule.WINS_CHARGED_ONCE, VIOLATED, set.andThen(s -> s.win(1))),
+                story("none was set", Rule.WINS_CHARGED_ONCE, VIOLATED, s -> s.winWithFees(1, 1)),
+                story(
+                        "five bids",
+                        Rule.WITHIN_BUDGET,
+                        HELD,
+                        set.andThen(s -> IntStream.rangeClosed(1, 5).forEach(s::bid))),
+                story(
+                        "six bids",
+                        Rule.WITHIN_BUDGET,
+                        VIOLATED,
+                        set.andThen(s -> IntStream.rangeClosed(1, 6).forEach(s::bid))));
+    }
+
     @TestFactory
     List<DynamicTest> lateBids() {
         return List.of(

@@ -137,6 +137,24 @@ final class Story implements Ledger {
                 List.of(flags)));
     }
 
+    /** A win at its bid that is acknowledged, and logged with these fees. */
+    void winWithFees(double at, long fees) {
+        Bid bid = wonBid(at);
+        notice(Notice.Kind.WIN, bid, PRICE, at + 1, 204);
+        winLog.add(new WinLine(
+                bid.id(),
+                part.requestIdPrefix() + 1,
+                DAY,
+                "2027-01-04T12:00:01Z",
+                PRICE,
+                PRICE + fees,
+                0,
+                List.of(),
+                "USD",
+                false,
+                fees));
+    }
+
     void setBudget(long newBudget, double sent, double acknowledged) {
         witnessed.add(new Edit("c", newBudget, null, false, nanos(sent), nanos(sent), nanos(acknowledged)));
     }
@@ -219,8 +237,19 @@ final class Story implements Ledger {
         long charged = winLog.stream().mapToLong(WinLine::charged).sum();
         long writtenOff = winLog.stream().mapToLong(WinLine::writtenOff).sum();
         long wins = winLog.stream().filter(line -> !line.has("correction")).count();
-        return List.of(reportedSpend.apply(
-                new Spend("c", DAY.day(), budget, Math.max(budget, charged), charged, 0, writtenOff, 0, wins, 0, 0)));
+        return List.of(reportedSpend.apply(new Spend(
+                "c",
+                DAY.day(),
+                budget,
+                Math.max(budget, charged),
+                charged,
+                0,
+                writtenOff,
+                0,
+                wins,
+                0,
+                0,
+                winLog.stream().mapToLong(WinLine::fees).sum())));
     }
 
     @Override

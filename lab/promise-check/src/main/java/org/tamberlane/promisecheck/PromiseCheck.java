@@ -32,9 +32,13 @@ public final class PromiseCheck {
             .filter(scenario -> scenario != Scenario.SILENCE && scenario != Scenario.CONVERSIONS)
             .toList();
 
+    private static final String FEES = "--fees";
+
     private PromiseCheck() {}
 
-    public static void main(String[] arguments) throws IOException, InterruptedException {
+    public static void main(String[] words) throws IOException, InterruptedException {
+        boolean withFees = List.of(words).contains(FEES);
+        String[] arguments = Stream.of(words).filter(word -> !word.equals(FEES)).toArray(String[]::new);
         String line = String.join(" ", arguments);
         boolean held = false;
         if (arguments.length == 1 && line.endsWith(".json")) {
@@ -49,21 +53,22 @@ public final class PromiseCheck {
                     .map(name -> Scenario.valueOf(name.toUpperCase(Locale.ROOT)))
                     .toList();
             held = named.size() == 1
-                    ? judge(record(named.getFirst(), seed, shards))
-                    : runSideBySide(named.isEmpty() ? BY_DEFAULT : named, seed, shards);
+                    ? judge(record(named.getFirst(), seed, shards, withFees))
+                    : runSideBySide(named.isEmpty() ? BY_DEFAULT : named, seed, shards, withFees);
         } else {
             System.err.println(
-                    "Usage: lab/promise-check/run [SEED [SHARDS [crashes|links|spools|days|clients|conversions|silence ...]]] | HISTORY.json");
+                    "Usage: lab/promise-check/run [--fees] [SEED [SHARDS [crashes|links|spools|days|clients|conversions|silence ...]]] | HISTORY.json");
             System.exit(2);
         }
         System.exit(held ? 0 : 1);
     }
 
-    private static boolean runSideBySide(List<Scenario> scenarios, long seed, int shards) {
+    private static boolean runSideBySide(List<Scenario> scenarios, long seed, int shards, boolean withFees) {
         int atOnce = Math.max(1, Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_SCENARIO);
         List<Scenario> failed = scenarios.stream()
                 .gather(Gatherers.mapConcurrent(
-                        atOnce, each -> holdsInOwnProcess(each, seed, shards) ? List.<Scenario>of() : List.of(each)))
+                        atOnce,
+                        each -> holdsInOwnProcess(each, seed, shards, withFees) ? List.<Scenario>of() : List.of(each)))
                 .flatMap(List::stream)
                 .toList();
         System.out.println(failed.isEmpty() ? "Every check held." : "Failed, on seed " + seed + ": " + failed);
@@ -71,12 +76,13 @@ public final class PromiseCheck {
     }
 
     /** Each has its own process, so that one's collector or judging can't pause another's clock readings. */
-    private static boolean holdsInOwnProcess(Scenario scenario, long seed, int shards) {
+    private static boolean holdsInOwnProcess(Scenario scenario, long seed, int shards, boolean withFees) {
         String name = scenario.name().toLowerCase(Locale.ROOT);
         List<String> command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/java"));
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), PromiseCheck.class.getName()));
         command.addAll(List.of(Long.toString(seed), Integer.toString(shards), name));
+        command.addAll(withFees ? List.of(FEES) : List.of());
         try {
             Process process =
                     new ProcessBuilder(command).redirectErrorStream(true).start();
@@ -96,14 +102,15 @@ public final class PromiseCheck {
         return verdicts.stream().allMatch(Verdict::held);
     }
 
-    private static History record(Scenario scenario, long seed, int shards) throws IOException, InterruptedException {
+    private static History record(Scenario scenario, long seed, int shards, boolean withFees)
+            throws IOException, InterruptedException {
         Path runs = Files.createDirectories(Path.of("lab/promise-check/target/runs"));
         Path folder = Files.createTempDirectory(runs.toAbsolutePath(), seed + "-");
         System.out.println(scenario + ", seed " + seed + ", " + shards + " shard(s), in " + folder);
         var cluster = new Cluster(folder.resolve("cluster"));
         var onExit = new Thread(() -> stop(cluster));
         Runtime.getRuntime().addShutdownHook(onExit);
-        History history = Run.record(cluster, scenario, seed, shards);
+        History history = Run.record(cluster, scenario, seed, shards, withFees);
         stop(cluster);
         Runtime.getRuntime().removeShutdownHook(onExit);
         JSON.writeValue(folder.resolve("history.json").toFile(), history);

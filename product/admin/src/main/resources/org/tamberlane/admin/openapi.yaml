@@ -973,6 +973,8 @@ components:
         bid_cpm: {$ref: "#/components/schemas/GivenDollars", description: The most that it ever bids}
         bid_strategy: {enum: [fixed, lowest_cost], default: fixed}
         min_bid_cpm: {$ref: "#/components/schemas/GivenDollars", description: "The lowest paced price, before any factors"}
+        fee_percent: {type: [string, number], description: "The platform's margin, from 0 to 500 percent of the media cost, with two decimals. A token that is limited to advertisers neither sees nor names it"}
+        fee_cpm: {$ref: "#/components/schemas/GivenDollars", description: "A fee for a thousand billed impressions, from 0 to 1,000 with four decimals. A token that is limited to advertisers neither sees nor names it"}
         bid_model: {$ref: "#/components/schemas/Id"}
         bid_modifiers:
           type: array
@@ -1186,7 +1188,8 @@ components:
         clicks: {$ref: "#/components/schemas/Count"}
         conversions: {$ref: "#/components/schemas/Count"}
         conversion_value: {$ref: "#/components/schemas/Dollars"}
-        cost: {$ref: "#/components/schemas/Dollars", description: What the exchanges bill}
+        cost: {$ref: "#/components/schemas/Dollars", description: What the exchanges bill. A token that is limited to advertisers does not see it}
+        fees: {$ref: "#/components/schemas/SignedDollars", description: The part of charged that is fees. A token that is limited to advertisers does not see it}
         budget: {$ref: "#/components/schemas/Dollars", description: What was asked for}
         limit: {oneOf: [{$ref: "#/components/schemas/Dollars"}, {type: "null"}], description: "What is in force. Null for a group's month whose days have expired, if they are needed to tell it"}
         held: {$ref: "#/components/schemas/Dollars", description: "Leased out, or awaiting an outcome"}
@@ -1220,7 +1223,8 @@ components:
     Win:
       type: object
       additionalProperties: false
-      required: [bid_id, campaign, creative, day, exchange, request_id, imp_id, bid_time, notice_time, cost, charged, written_off, flags, cursor]
+      required: [bid_id, campaign, creative, day, exchange, request_id, imp_id, bid_time, notice_time, charged, written_off, flags, cursor]
+      description: "Each has cost, exchange_cost and fees, unless the token is limited to advertisers"
       properties:
         exchange_cost: {type: string, description: The cost in the currency that was bid in}
         exchange_currency: {type: string}
@@ -1233,7 +1237,8 @@ components:
         imp_id: {type: string}
         bid_time: {$ref: "#/components/schemas/Time"}
         notice_time: {$ref: "#/components/schemas/Time"}
-        cost: {$ref: "#/components/schemas/SignedDollars", description: charged + written_off}
+        cost: {$ref: "#/components/schemas/SignedDollars", description: charged - fees + written_off}
+        fees: {$ref: "#/components/schemas/SignedDollars", description: The part of charged that is fees}
         charged: {$ref: "#/components/schemas/SignedDollars"}
         written_off: {$ref: "#/components/schemas/SignedDollars"}
         flags: {type: array, items: {type: string}}

@@ -7,7 +7,9 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
 import org.tamberlane.books.command.NoticeCommand;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.escrow.message.Bid;
+import org.tamberlane.escrow.message.ForeignBid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.escrow.message.ShownBid;
@@ -19,9 +21,16 @@ final class TestWins {
 
     private final TestApi api;
     private int bids;
+    private Fees fees = Fees.NONE;
 
     TestWins(TestApi api) {
         this.api = api;
+    }
+
+    /** From now on, each bid has these on top of its $2.50 CPM. */
+    TestWins with(Fees newFees) {
+        fees = newFees;
+        return this;
     }
 
     void add(String id, String exchange, long costNanoUsd) {
@@ -77,7 +86,7 @@ final class TestWins {
                 0,
                 bids++,
                 1,
-                2_500_000,
+                Fees.grossNanoUsd(fees.packed(), 2_500_000, 1_000_000),
                 1_000_000,
                 millis,
                 exchange,
@@ -85,7 +94,11 @@ final class TestWins {
                 "=cmd(\"a\",1)",
                 "\r1",
                 epoch,
-                Bid.NO_SOURCE);
+                Bid.NO_SOURCE,
+                0,
+                ForeignBid.NONE,
+                List.of(),
+                fees.packed());
         var notice = new Notice(Notice.Kind.WIN, bid, costNanoUsd, millis + 1);
         shard.commit(new NoticeCommand.Settle("broker", new NoticeMessage.Notices(index, bids, List.of(notice))));
     }

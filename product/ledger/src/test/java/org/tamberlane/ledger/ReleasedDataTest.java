@@ -73,7 +73,8 @@ class ReleasedDataTest {
             "charged_earlier",
             "clicks",
             "conversions",
-            "conversion_value");
+            "conversion_value",
+            "fees");
 
     @Parameter(0)
     private String release;

@@ -40,7 +40,8 @@ public record Terms(
         Set<String> segments,
         Set<String> exchanges,
         Map<String, Creative> creativesById,
-        List<GroupTerms> groups) {
+        List<GroupTerms> groups,
+        FeeTerms fees) {
 
     public record Creative(String domain, Set<String> sizes, Set<String> categories) {
         public boolean fits(Request request, Request.Imp imp) {
@@ -86,7 +87,8 @@ public record Terms(
                 GroupTerms.namesOver(json)
                         .map(groupsByName::get)
                         .filter(Objects::nonNull)
-                        .toList());
+                        .toList(),
+                FeeTerms.from(json));
     }
 
     /** A domain or bundle in the spelling by which it is compared. */

@@ -14,7 +14,8 @@ public record WinLine(
         long writtenOff,
         List<String> flags,
         String currency,
-        boolean changesOnlyBill) {
+        boolean changesOnlyBill,
+        long fees) {
     public WinLine(
             String bidId,
             String requestId,
@@ -24,7 +25,7 @@ public record WinLine(
             long charged,
             long writtenOff,
             List<String> flags) {
-        this(bidId, requestId, campaignDay, noticeTime, cost, charged, writtenOff, flags, "USD", false);
+        this(bidId, requestId, campaignDay, noticeTime, cost, charged, writtenOff, flags, "USD", false, 0);
     }
 
     public WinLine(
@@ -36,6 +37,11 @@ public record WinLine(
             long charged,
             long writtenOff) {
         this(bidId, requestId, campaignDay, noticeTime, cost, charged, writtenOff, List.of());
+    }
+
+    /** What it charges beside fees. */
+    public long media() {
+        return charged - fees;
     }
 
     public boolean has(String flag) {
@@ -54,7 +60,8 @@ public record WinLine(
                 Dollars.nanoUsd(json.required("written_off")),
                 json.required("flags").valueStream().map(JsonNode::asText).toList(),
                 json.path("exchange_currency").asText("USD"),
-                isZero(json, "cost") && isZero(json, "charged") && !isZero(json, "exchange_cost"));
+                isZero(json, "cost") && isZero(json, "charged") && !isZero(json, "exchange_cost"),
+                json.has("fees") ? Dollars.nanoUsd(json.get("fees")) : 0);
     }
 
     private static boolean isZero(JsonNode json, String amount) {

@@ -54,7 +54,7 @@ final class Corrections {
         boolean allowed = win != null
                 && fitsDay(win, correction)
                 && (correction.cost() == 0
-                        ? correction.charged() > 0 && (win.charged() == 0 || paysLatePrice(win, correction))
+                        ? correction.charged() > 0 && (win.media() == 0 || paysLatePrice(win, correction))
                         : correction.has("unpriced")
                                 ? win.has("unpriced") && correction.cost() < 0
                                 : mayBeRepriced(win));
@@ -72,12 +72,15 @@ final class Corrections {
                         win.cost() + correction.cost(),
                         win.charged() + correction.charged(),
                         win.writtenOff() + correction.writtenOff(),
-                        correction.flags()));
+                        correction.flags(),
+                        "USD",
+                        false,
+                        win.fees() + correction.fees()));
     }
 
     /** What a price added after the day was final may have had to wait for a line with room. */
     private static boolean paysLatePrice(WinLine win, WinLine correction) {
-        return win.has("after_final_day") && correction.charged() <= win.writtenOff();
+        return win.has("after_final_day") && correction.media() <= win.writtenOff();
     }
 
     private boolean fitsDay(WinLine win, WinLine correction) {

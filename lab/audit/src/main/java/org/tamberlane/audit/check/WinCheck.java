@@ -27,19 +27,23 @@ import org.tamberlane.audit.witness.Event.Fault;
 
 /** Compares the ledger's win log, streamed once, with the wins that the exchange sent. */
 final class WinCheck {
-    private record Totals(long wins, long charged, long writtenOff) {
-        static final Totals NONE = new Totals(0, 0, 0);
+    private record Totals(long wins, long charged, long fees, long writtenOff) {
+        static final Totals NONE = new Totals(0, 0, 0, 0);
 
         static Totals of(Spend spend) {
-            return new Totals(spend.wins(), spend.charged(), spend.writtenOff());
+            return new Totals(spend.wins(), spend.charged(), spend.fees(), spend.writtenOff());
         }
 
         Totals plus(Totals other) {
-            return new Totals(wins + other.wins, charged + other.charged, writtenOff + other.writtenOff);
+            return new Totals(
+                    wins + other.wins, charged + other.charged, fees + other.fees, writtenOff + other.writtenOff);
         }
 
         boolean atMost(Totals other) {
-            return wins <= other.wins && charged <= other.charged && writtenOff <= other.writtenOff;
+            return wins <= other.wins
+                    && charged <= other.charged
+                    && fees <= other.fees
+                    && writtenOff <= other.writtenOff;
         }
     }
 
@@ -76,10 +80,10 @@ final class WinCheck {
         }
         logTotals.merge(
                 line.campaignDay(),
-                new Totals(line.has("correction") ? 0 : 1, line.charged(), line.writtenOff()),
+                new Totals(line.has("correction") ? 0 : 1, line.charged(), line.fees(), line.writtenOff()),
                 Totals::plus);
-        if (line.cost() != line.charged() + line.writtenOff()) {
-            offences.add(() -> "cost is not charged plus written off in " + line);
+        if (line.cost() != line.media() + line.writtenOff()) {
+            offences.add(() -> "cost is not charged, less fees, plus written off in " + line);
         }
         ListedWin listed = listedByBidId.get(line.bidId());
         if (line.has("after_final_day") && listed != null && listed.day() != null) {
@@ -101,7 +105,9 @@ final class WinCheck {
         } else if (isOfTheseRuns(line)) {
             charged += line.charged();
             unlistedInLog.merge(
-                    line.campaignDay(), WinDigest.of(line.bidId(), line.cost(), line.charged()), WinDigest::plus);
+                    line.campaignDay(),
+                    WinDigest.of(line.bidId(), line.cost(), line.charged(), line.fees()),
+                    WinDigest::plus);
             writeOffs.addPriceAboveBid(line.writtenOff());
         } else if (OffsetDateTime.parse(line.noticeTime()).toInstant().isBefore(start)) {
             chargedBeforeRun.merge(line.campaignDay(), line.charged(), Long::sum);
@@ -192,7 +198,11 @@ final class WinCheck {
         if (!listedAndLogged.add(line.bidId())) {
             offences.add(() -> describe(win) + " is in the win log twice");
         } else if (line.cost() != win.cost()
-                || line.charged() > win.chargeable()
+                || line.media() > win.chargeable()
+                || line.charged()
+                        != (line.charged() == 0 && line.fees() == 0
+                                ? 0
+                                : win.fees().gross(line.media()))
                 || !line.campaignDay().campaign().equals(win.campaign())
                 || !isOnItsDay(listed, line)) {
             offences.add(() -> "%s cost %s on a bid of %s, but the win log has %s"

@@ -49,8 +49,8 @@ final class WriteOffCheck {
     /** @param ofBid not the line's day if it was final, and then both must have the money */
     void check(Settlement win, WinLine line, CampaignDay ofBid) {
         priceAboveBid += win.cost() - win.chargeable();
-        long uncharged = win.chargeable() - line.charged();
-        if (uncharged == 0) {
+        long uncharged = win.chargeable() - line.media();
+        if (line.charged() == win.chargeableWithFees()) {
             return;
         }
         if (line.has("restore")) {

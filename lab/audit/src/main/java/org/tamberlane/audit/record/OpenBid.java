@@ -64,6 +64,7 @@ final class OpenBid {
                 deferred,
                 acknowledged,
                 refusal,
-                statedWindowNanos);
+                statedWindowNanos,
+                campaign.fees());
     }
 }

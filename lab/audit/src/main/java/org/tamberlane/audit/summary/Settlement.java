@@ -2,6 +2,9 @@ package org.tamberlane.audit.summary;
 
 import static org.tamberlane.audit.witness.Event.NEVER;
 
+import java.util.Objects;
+import org.tamberlane.audit.admin.FeeTerms;
+
 /**
  * What became of one bid, as the exchange saw it. Money is in nano-dollars.
  *
@@ -27,7 +30,13 @@ public record Settlement(
         long deferred,
         long acknowledged,
         int refusal,
-        long statedWindowNanos) {
+        long statedWindowNanos,
+        FeeTerms fees) {
+    /** An older summary has no fees. */
+    public Settlement {
+        fees = Objects.requireNonNullElse(fees, FeeTerms.NONE);
+    }
+
     /** Its billing window, under this win window. */
     public long windowNanos(long winWindowNanos) {
         return Math.max(winWindowNanos, statedWindowNanos);
@@ -37,8 +46,17 @@ public record Settlement(
         return winSent != NEVER;
     }
 
+    /** The media that its campaign pays for. */
     public long chargeable() {
         return Math.min(cost, reserved);
+    }
+
+    public long chargeableWithFees() {
+        return fees.gross(chargeable());
+    }
+
+    public long reservedWithFees() {
+        return fees.gross(reserved);
     }
 
     /** Whether the ledger may have heard of the loss before the win. */

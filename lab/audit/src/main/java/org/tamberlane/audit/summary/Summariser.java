@@ -49,7 +49,7 @@ public final class Summariser {
             latestDayByCampaign.put(campaign.id(), day);
         }
         Account account = day.account();
-        account.bidMoney += bid.reserved();
+        account.bidMoney += bid.reservedWithFees();
         account.longestWindowNanos = Math.max(account.longestWindowNanos, bid.statedWindowNanos());
         if (day.contains(bid)) {
             expose(bid, account);
@@ -60,7 +60,8 @@ public final class Summariser {
         }
         boolean plain = day.contains(bid) && bid.mustBeCharged(run.windowNanos()) && bid.refusal() == 0;
         if (plain && listedWins.size() >= detail.plainWinsListed()) {
-            account.unlistedWins = account.unlistedWins.plus(WinDigest.of(bid.bidId(), bid.cost(), bid.chargeable()));
+            account.unlistedWins = account.unlistedWins.plus(WinDigest.of(
+                    bid.bidId(), bid.cost(), bid.chargeableWithFees(), bid.chargeableWithFees() - bid.chargeable()));
         } else {
             listedWins.add(new ListedWin(bid, day.contains(bid) ? account.campaignDay.day() : null));
         }
@@ -84,12 +85,12 @@ public final class Summariser {
         Exposure exposure = account.exposure;
         long windowEnd = bid.asked() + bid.windowNanos(run.windowNanos());
         long outcome = Math.max(bid.received(), Math.min(windowEnd, Math.min(bid.lossSent(), bid.winSent())));
-        exposure.addBid(bid.asked(), bid.received(), bid.reserved());
-        exposure.change(outcome, -bid.reserved());
+        exposure.addBid(bid.asked(), bid.received(), bid.reservedWithFees());
+        exposure.change(outcome, -bid.reservedWithFees());
         if (bid.winSent() <= windowEnd && !bid.wonAfterLoss()) {
-            exposure.change(outcome, bid.chargeable());
+            exposure.change(outcome, bid.chargeableWithFees());
             if (!bid.mustBeCharged(run.windowNanos())) {
-                exposure.change(Math.max(outcome, windowEnd), -bid.chargeable());
+                exposure.change(Math.max(outcome, windowEnd), -bid.chargeableWithFees());
             }
         }
         boolean edited = editedCampaigns.contains(account.campaignDay.campaign());

@@ -6,8 +6,8 @@ import it.unimi.dsi.fastutil.HashCommon;
 public record WinDigest(long wins, long charged, long hash) {
     public static final WinDigest EMPTY = new WinDigest(0, 0, 0);
 
-    public static WinDigest of(String bidId, long cost, long charged) {
-        long hash = HashCommon.murmurHash3(HashCommon.murmurHash3(cost + 1) + charged);
+    public static WinDigest of(String bidId, long cost, long charged, long fees) {
+        long hash = HashCommon.murmurHash3(HashCommon.murmurHash3(cost + 1) + charged) + HashCommon.murmurHash3(fees);
         for (int i = 0; i < bidId.length(); i++) {
             hash = HashCommon.murmurHash3(hash + bidId.charAt(i));
         }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tamberlane.audit.admin.FeeTerms;
 import org.tamberlane.audit.admin.Terms;
 import org.tamberlane.exchange.workload.Campaign;
 import org.tamberlane.exchange.workload.Request;
@@ -79,6 +80,7 @@ class CandidatesTest {
                         "c",
                         new Terms.Creative(
                                 campaign.domain(), Set.copyOf(campaign.sizes()), Set.of(campaign.category()))),
-                List.of());
+                List.of(),
+                FeeTerms.NONE);
     }
 }

@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.exchange.Json;
 import org.tamberlane.exchange.workload.Campaign;
@@ -17,17 +18,23 @@ public final class CampaignLines {
 
     /** For a campaign that is made now. */
     public static String line(Campaign campaign) {
-        return inOrder(campaign, null, 0, false);
+        return inOrder(campaign, null, 0, false, 0);
     }
 
     public static String line(Campaign campaign, Instant made) {
         return json(campaign, made) + "\n";
     }
 
-    static String inOrder(Campaign campaign, @Nullable String order, int frequencyCap, boolean countsClicks) {
+    static String inOrder(
+            Campaign campaign, @Nullable String order, int frequencyCap, boolean countsClicks, double feeShare) {
         ObjectNode json = json(campaign, Instant.now().truncatedTo(ChronoUnit.SECONDS));
         if (countsClicks) {
             json.withArrayProperty("creatives").forEach(creative -> countClicks((ObjectNode) creative));
+        }
+        var ofCampaign = new SplittableRandom(campaign.id().hashCode());
+        if (ofCampaign.nextDouble() < feeShare) {
+            json.put("fee_percent", decimal(ofCampaign.nextInt(500, 4_000), 2))
+                    .put("fee_cpm", decimal(ofCampaign.nextInt(15_000), 4));
         }
         if (frequencyCap > 0) {
             json.putArray("frequency_caps")

@@ -48,7 +48,8 @@ public record Campaigns(AdminClient admin) {
                             campaign,
                             groups.orderByCampaign().get(campaign.id()),
                             workload.frequencyCap(),
-                            workload.clickShare() > 0))
+                            workload.clickShare() > 0,
+                            workload.feeShare()))
                     .collect(Collectors.joining());
             long startNanos = System.nanoTime();
             admin.write("POST", "/v1/campaigns", lines);

@@ -29,6 +29,7 @@ import org.tamberlane.exchange.Json;
  * @param uuidUsers those people's ids are UUIDs
  * @param frequencyCap the impressions a day that each campaign allows a user, or 0 for any number
  * @param clickShare of wins, which are clicked and may convert. Above 0, each ad is loaded with a click address
+ * @param feeShare of campaigns, which are loaded with a {@code fee_percent} and a {@code fee_cpm} of their own
  * @param field present in the {@code field} workload
  */
 public record WorkloadSpec(
@@ -52,6 +53,7 @@ public record WorkloadSpec(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean uuidUsers,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int frequencyCap,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) double clickShare,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) double feeShare,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldSpec field) {
     public static final int VERSION = 1;
     public static final int MAX_CAMPAIGNS = 1_000_000;
@@ -81,6 +83,8 @@ public record WorkloadSpec(
                         groupBudgetShare,
                         "click_share",
                         clickShare,
+                        "fee_share",
+                        feeShare,
                         "overdue_share",
                         overdueShare)
                 .forEach((name, share) -> require(share >= 0 && share <= 1, name + " must be from 0 to 1"));
@@ -89,7 +93,7 @@ public record WorkloadSpec(
     /** The default workload. Benchmarks of different versions are compared on it, so it must not change. */
     public static WorkloadSpec standard(long seed) {
         return new WorkloadSpec(
-                VERSION, seed, 40_000, false, 0.055, 0.25, 8, 0.02, 0.1, 0.15, 0, 0, false, 0, 0, 0, 0, false, 0, 0,
+                VERSION, seed, 40_000, false, 0.055, 0.25, 8, 0.02, 0.1, 0.15, 0, 0, false, 0, 0, 0, 0, false, 0, 0, 0,
                 null);
     }
 

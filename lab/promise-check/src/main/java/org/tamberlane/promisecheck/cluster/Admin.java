@@ -145,7 +145,8 @@ public final class Admin {
                         Dollars.read(line.path("held")),
                         Dollars.read(line.path("written_off")),
                         line.path("wins").asLong(),
-                        line.has("held_long") ? Dollars.read(line.path("held_long")) : 0))
+                        line.has("held_long") ? Dollars.read(line.path("held_long")) : 0,
+                        fees(line)))
                 .toList();
     }
 
@@ -196,9 +197,14 @@ public final class Admin {
                             sum.cost() + Dollars.read(line.path("cost")),
                             sum.charged() + Dollars.read(line.path("charged")),
                             sum.writtenOff() + Dollars.read(line.path("written_off")),
-                            sum.repricings() + (corrects && Dollars.read(line.path("cost")) != 0 ? 1 : 0)));
+                            sum.repricings() + (corrects && Dollars.read(line.path("cost")) != 0 ? 1 : 0),
+                            sum.fees() + fees(line)));
         }
         return wins;
+    }
+
+    private static long fees(JsonNode line) {
+        return line.has("fees") ? Dollars.read(line.path("fees")) : 0;
     }
 
     /** The name of the first shard's leader, as this node sees it. */

@@ -37,9 +37,11 @@ public final class Campaigns {
     private final RandomGenerator random;
     private final History history;
     private final String zone;
+    private final boolean withFees;
     private final Instant flightEnd = Instant.now().plus(Duration.ofDays(30)).truncatedTo(ChronoUnit.SECONDS);
 
-    public Campaigns(RandomGenerator random, History history, String zone) {
+    public Campaigns(RandomGenerator random, History history, String zone, boolean withFees) {
+        this.withFees = withFees;
         this.zone = zone;
         int winnerBids = history.scenario() == Scenario.DAYS ? 100 : 400;
         this.random = random;
@@ -114,15 +116,21 @@ public final class Campaigns {
     /** A budget of 0 bids stands for one that never runs out. */
     private void add(String id, int share, int budgetInBids, boolean alwaysWins, String tightField) {
         long cost = random.nextLong(500_000, 9_000_000);
-        long budget = budgetInBids == 0 ? PLENTY : budgetInBids * cost + random.nextLong(cost);
-        var campaign = new Campaign(id, cost, budget, tightField.equals("daily_budget"), alwaysWins);
+        long basisPoints = withFees ? random.nextLong(10_000) : 0;
+        long perImpression = withFees ? 100 * random.nextLong(20_000) : 0;
+        long gross = new Campaign(id, cost, 0, false, false, basisPoints, perImpression).gross(cost);
+        long budget = budgetInBids == 0 ? PLENTY : budgetInBids * gross + random.nextLong(cost);
+        var campaign = new Campaign(
+                id, cost, budget, tightField.equals("daily_budget"), alwaysWins, basisPoints, perImpression);
         history.campaigns().put(id, campaign);
         for (int i = 0; i < share; i++) {
             byShareOfTraffic.add(campaign);
         }
         String budgets = "\"%s\":\"%s\"".formatted(tightField, Dollars.write(budget))
                 + (tightField.equals("total_budget") ? ",\"daily_budget\":\"100000\"" : "");
-        define(id, budgets, cost);
+        String fees = ",\"fee_percent\":%d.%02d,\"fee_cpm\":\"%s\""
+                .formatted(basisPoints / 100, basisPoints % 100, Dollars.cpmOfCost(perImpression));
+        define(id, withFees ? budgets + fees : budgets, cost);
     }
 
     private void define(String id, String budgets, long cost) {

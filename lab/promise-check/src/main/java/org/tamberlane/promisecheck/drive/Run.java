@@ -21,7 +21,7 @@ public final class Run {
 
     private Run() {}
 
-    public static History record(Cluster cluster, Scenario scenario, long seed, int shards)
+    public static History record(Cluster cluster, Scenario scenario, long seed, int shards, boolean withFees)
             throws IOException, InterruptedException {
         History history = History.empty(scenario);
         var random = new SplittableRandom(seed);
@@ -35,7 +35,7 @@ public final class Run {
         var admin = new Admin(cluster.adminToken());
         List<Node> ledgers = cluster.nodes("ledger");
         var calendar = Calendar.begin(cluster, history);
-        var campaigns = new Campaigns(random.split(), history, calendar.zone().getId());
+        var campaigns = new Campaigns(random.split(), history, calendar.zone().getId(), withFees);
         admin.write(ledgers, "POST", "/v1/campaigns", "application/x-ndjson", campaigns.jsonLines());
         var notices = new Notices(cluster.nodes("bidder"), history, tasks);
         for (Node bidder : cluster.nodes("bidder")) {

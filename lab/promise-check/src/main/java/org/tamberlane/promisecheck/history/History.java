@@ -79,7 +79,23 @@ public record History(
      * @param daily that budget starts afresh each day
      * @param alwaysWins every bid wins at its full price, so the whole budget must get spent
      */
-    public record Campaign(String id, long bidCost, long budget, boolean daily, boolean alwaysWins) {}
+    public record Campaign(
+            String id,
+            long bidCost,
+            long budget,
+            boolean daily,
+            boolean alwaysWins,
+            long feeBasisPoints,
+            long feePerImpression) {
+        public Campaign(String id, long bidCost, long budget, boolean daily, boolean alwaysWins) {
+            this(id, bidCost, budget, daily, alwaysWins, 0, 0);
+        }
+
+        /** What one impression at this media cost takes of its budget. */
+        public long gross(long media) {
+            return media + media * feeBasisPoints / 10_000 + feePerImpression;
+        }
+    }
 
     /**
      * The client can pause between any two steps, so each moment is known only as an interval. The request was written
@@ -199,7 +215,22 @@ public record History(
             long held,
             long writtenOff,
             long wins,
-            long heldLong) {}
+            long heldLong,
+            long fees) {
+        public Spend(
+                String campaign,
+                String day,
+                long asked,
+                long budget,
+                long limit,
+                long charged,
+                long held,
+                long writtenOff,
+                long wins,
+                long heldLong) {
+            this(campaign, day, asked, budget, limit, charged, held, writtenOff, wins, heldLong, 0);
+        }
+    }
 
     /** A win with its corrections added in. {@code repricings} counts those that changed its cost. */
     public record WinLine(
@@ -210,7 +241,20 @@ public record History(
             long cost,
             long charged,
             long writtenOff,
-            int repricings) {}
+            int repricings,
+            long fees) {
+        public WinLine(
+                String bid,
+                String request,
+                String campaign,
+                String day,
+                long cost,
+                long charged,
+                long writtenOff,
+                int repricings) {
+            this(bid, request, campaign, day, cost, charged, writtenOff, repricings, 0);
+        }
+    }
 
     /** The {@code exp} that a request states, or zero. */
     public static long statedWindow(String requestId, String campaign) {

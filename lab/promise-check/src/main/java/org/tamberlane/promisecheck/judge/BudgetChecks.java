@@ -88,7 +88,7 @@ final class BudgetChecks {
                 long usedUp = Story.NEVER;
                 long billed = 0;
                 for (Story win : wins) {
-                    billed += win.owed();
+                    billed += win.charged() < win.owed() ? win.media() : win.owed();
                     usedUp = billed >= campaign.budget() ? Math.min(usedUp, win.acknowledged()) : usedUp;
                 }
                 long since = usedUp;
@@ -190,8 +190,8 @@ final class BudgetChecks {
             long closed = Math.max(
                     opened,
                     Math.min(story.windowEnd(), Math.min(story.firstSent(Kind.WIN), story.firstSent(Kind.LOSS))));
-            changes.add(new Change(opened, story.bid().cost(), story));
-            changes.add(new Change(closed, -story.bid().cost(), null));
+            changes.add(new Change(opened, story.reserved(), story));
+            changes.add(new Change(closed, -story.reserved(), null));
             if (story.acknowledged() <= story.windowEnd() && !story.mayHaveLostFirst()) {
                 changes.add(new Change(closed, story.owed(), null));
             } else if (story.acknowledged() != Story.NEVER) {

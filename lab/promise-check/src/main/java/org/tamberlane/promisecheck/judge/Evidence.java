@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.tamberlane.promisecheck.history.History;
 import org.tamberlane.promisecheck.history.History.Attempt;
 import org.tamberlane.promisecheck.history.History.Bid;
+import org.tamberlane.promisecheck.history.History.Campaign;
 import org.tamberlane.promisecheck.history.History.Condition;
 import org.tamberlane.promisecheck.history.History.Cut;
 import org.tamberlane.promisecheck.history.History.Day;
@@ -45,11 +46,13 @@ final class Evidence {
         for (Request request : history.requests()) {
             Bid bid = request.bid();
             if (bid != null) {
+                Campaign campaign = history.campaigns().get(request.campaign());
                 stories.add(new Story(
                         request,
                         bid,
                         notices.getOrDefault(request.id(), List.of()),
-                        lines.getOrDefault(request.id(), List.of())));
+                        lines.getOrDefault(request.id(), List.of()),
+                        media -> campaign == null ? media : campaign.gross(media)));
             }
         }
         storiesByCampaign =

@@ -34,7 +34,10 @@ final class LogChecks {
                             && line.bid().equals(story.bid().id())
                             && line.campaign().equals(story.bid().campaign())
                             && line.cost() == story.billed()
-                            && line.cost() == line.charged() + line.writtenOff(),
+                            && line.cost() == line.charged() - line.fees() + line.writtenOff()
+                            && (line.charged() == 0
+                                    ? line.fees() == 0
+                                    : line.charged() == story.withFees().applyAsLong(line.charged() - line.fees())),
                     () -> line + " against " + story);
         }
         return verdict;
@@ -58,7 +61,11 @@ final class LogChecks {
             long charged = lines.stream().mapToLong(WinLine::charged).sum();
             long writtenOff = lines.stream().mapToLong(WinLine::writtenOff).sum();
             verdict.expect(
-                    spend.wins() == lines.size() && spend.charged() == charged && spend.writtenOff() == writtenOff,
+                    spend.wins() == lines.size()
+                            && spend.charged() == charged
+                            && spend.writtenOff() == writtenOff
+                            && spend.fees()
+                                    == lines.stream().mapToLong(WinLine::fees).sum(),
                     () -> spend + " against " + lines.size() + " lines, " + charged + " and " + writtenOff);
         }
         unreported.forEach(key -> verdict.expect(false, () -> key + " has wins and no spend"));

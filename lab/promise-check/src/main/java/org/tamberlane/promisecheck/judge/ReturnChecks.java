@@ -124,7 +124,7 @@ final class ReturnChecks {
                         .filter(story -> !campaign.daily() || story.loggedDay().equals(lastDay))
                         .mapToLong(Story::charged)
                         .sum();
-                long bidsLeft = (campaign.budget() - charged) / campaign.bidCost();
+                long bidsLeft = (campaign.budget() - charged) / campaign.gross(campaign.bidCost());
                 mostLeft = Math.max(mostLeft, bidsLeft);
                 verdict.expect(bidsLeft <= BIDS_LEFT_OVER, () -> campaign + " has " + bidsLeft + " bids' worth left");
             }

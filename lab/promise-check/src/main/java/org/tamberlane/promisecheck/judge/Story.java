@@ -2,6 +2,7 @@ package org.tamberlane.promisecheck.judge;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.tamberlane.promisecheck.history.History;
 import org.tamberlane.promisecheck.history.History.Bid;
@@ -11,7 +12,7 @@ import org.tamberlane.promisecheck.history.History.Request;
 import org.tamberlane.promisecheck.history.History.WinLine;
 
 /** One bid, with its notices and its lines in the win log. */
-record Story(Request request, Bid bid, List<Notice> notices, List<WinLine> lines) {
+record Story(Request request, Bid bid, List<Notice> notices, List<WinLine> lines, LongUnaryOperator withFees) {
     static final long NEVER = Long.MAX_VALUE;
 
     Stream<Notice> notices(Kind kind) {
@@ -65,8 +66,23 @@ record Story(Request request, Bid bid, List<Notice> notices, List<WinLine> lines
         return notice.status() != 0 || lines.stream().anyMatch(line -> line.cost() == notice.cost());
     }
 
-    long owed() {
+    /** The media that its campaign pays for. */
+    long media() {
         return Math.min(billed(), bid.cost());
+    }
+
+    /** The same with fees. */
+    long owed() {
+        return wins().findAny().isEmpty() ? 0 : withFees.applyAsLong(media());
+    }
+
+    long reserved() {
+        return withFees.applyAsLong(bid.cost());
+    }
+
+    /** Whether it has paid for no media, and for its impression only if a notice at zero came. */
+    boolean isUnpaid() {
+        return charged() == 0 || (charged() == withFees.applyAsLong(0) && firstSent(Kind.ZERO) != NEVER);
     }
 
     String loggedDay() {

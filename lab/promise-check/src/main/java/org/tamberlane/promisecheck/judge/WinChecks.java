@@ -124,16 +124,15 @@ final class WinChecks {
         for (Campaign campaign : evidence.history.campaigns().values()) {
             List<Story> stories = evidence.stories(campaign.id());
             boolean alwaysHadFreeMoney = !evidence.cutByCampaign.containsKey(campaign.id())
-                    && campaign.budget() > 10L * stories.size() * campaign.bidCost();
+                    && campaign.budget() > 10L * stories.size() * campaign.gross(campaign.bidCost());
             for (Story story : stories) {
                 if (story.lines().size() != 1) {
                     continue;
                 }
                 long unpaid = story.owed() - story.charged();
                 boolean mayBeLate = story.mayHaveLostFirst() || !reachedConnectedRegion(story, evidence);
-                verdict.expect(
-                        unpaid == 0 || (story.charged() == 0 && mayBeLate && !alwaysHadFreeMoney), story::toString);
-                aboveBid += story.billed() - story.owed();
+                verdict.expect(unpaid == 0 || (story.isUnpaid() && mayBeLate && !alwaysHadFreeMoney), story::toString);
+                aboveBid += story.billed() - story.media();
                 afterLoss += story.mayHaveLostFirst() ? unpaid : 0;
                 afterWindow += story.mayHaveLostFirst() ? 0 : unpaid;
             }

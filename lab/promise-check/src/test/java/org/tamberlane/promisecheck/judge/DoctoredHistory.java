@@ -113,7 +113,19 @@ abstract class DoctoredHistory {
                     .toList();
             long charged = lines.stream().mapToLong(WinLine::charged).sum();
             long writtenOff = lines.stream().mapToLong(WinLine::writtenOff).sum();
-            history.finalSpend().add(new Spend(campaign, TODAY, 0, 0, 0, charged, 0, writtenOff, lines.size(), 0));
+            history.finalSpend()
+                    .add(new Spend(
+                            campaign,
+                            TODAY,
+                            0,
+                            0,
+                            0,
+                            charged,
+                            0,
+                            writtenOff,
+                            lines.size(),
+                            0,
+                            lines.stream().mapToLong(WinLine::fees).sum()));
         }
         return Judge.judge(history);
     }

@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.tamberlane.admin.http.Advertisers;
 import org.tamberlane.admin.http.Download;
 import org.tamberlane.admin.http.Reply;
 import org.tamberlane.admin.http.Table;
@@ -26,10 +27,15 @@ final class CampaignExport {
 
     private CampaignExport() {}
 
-    static void send(Stream<PackedCampaign> campaigns, Table.Format format, boolean withWarnings, Reply reply)
+    static void send(
+            Stream<PackedCampaign> campaigns,
+            Table.Format format,
+            boolean withWarnings,
+            Advertisers reader,
+            Reply reply)
             throws IOException {
         OutputStream out = reply.stream(format.contentType());
-        new Table(format, headings(withWarnings), out)
+        new Table(format, headings(withWarnings), out, reader)
                 .byteOrderMark()
                 .headings()
                 .finish();
@@ -37,15 +43,16 @@ final class CampaignExport {
                 out,
                 BATCH_BYTES,
                 format == Table.Format.CSV
-                        ? (batch, text) -> printCsv(batch, withWarnings, text)
-                        : (batch, text) -> printLines(batch, withWarnings, text));
+                        ? (batch, text) -> printCsv(batch, withWarnings, reader, text)
+                        : (batch, text) -> printLines(batch, withWarnings, reader, text));
         for (Iterator<PackedCampaign> each = campaigns.iterator(); each.hasNext(); ) {
             add(each.next(), download);
         }
         download.finish();
     }
 
-    static void sendPage(Iterator<PackedCampaign> campaigns, int limit, Reply reply) throws IOException {
+    static void sendPage(Iterator<PackedCampaign> campaigns, int limit, Advertisers reader, Reply reply)
+            throws IOException {
         OutputStream out = reply.stream("application/json");
         out.write("{\"campaigns\":[".getBytes(UTF_8));
         var first = new AtomicReference<String>();
@@ -54,7 +61,7 @@ final class CampaignExport {
                 if (!campaign.id().equals(first.get())) {
                     text.write(',');
                 }
-                Json.MAPPER.writeValue(text, CampaignView.json(campaign.unpack()));
+                Json.MAPPER.writeValue(text, reader.shown(CampaignView.json(campaign.unpack())));
             }
         });
         String last = null;
@@ -80,9 +87,10 @@ final class CampaignExport {
                 : CampaignCells.HEADINGS;
     }
 
-    private static void printCsv(List<PackedCampaign> campaigns, boolean withWarnings, OutputStream text)
+    private static void printCsv(
+            List<PackedCampaign> campaigns, boolean withWarnings, Advertisers reader, OutputStream text)
             throws IOException {
-        var table = new Table(Table.Format.CSV, headings(withWarnings), text);
+        var table = new Table(Table.Format.CSV, headings(withWarnings), text, reader);
         for (PackedCampaign packed : campaigns) {
             Campaign campaign = packed.unpack();
             for (String cell : CampaignCells.of(campaign)) {
@@ -96,13 +104,14 @@ final class CampaignExport {
         table.finish();
     }
 
-    private static void printLines(List<PackedCampaign> campaigns, boolean withWarnings, OutputStream text)
+    private static void printLines(
+            List<PackedCampaign> campaigns, boolean withWarnings, Advertisers reader, OutputStream text)
             throws IOException {
         SerializerProvider serializers = Json.MAPPER.getSerializerProviderInstance();
         try (JsonGenerator json = Json.MAPPER.createGenerator(text).setRootValueSeparator(null)) {
             for (PackedCampaign packed : campaigns) {
                 Campaign campaign = packed.unpack();
-                (withWarnings ? CampaignView.json(campaign) : CampaignJson.write(campaign))
+                reader.shown(withWarnings ? CampaignView.json(campaign) : CampaignJson.write(campaign))
                         .serialize(json, serializers);
                 json.writeRaw('\n');
             }

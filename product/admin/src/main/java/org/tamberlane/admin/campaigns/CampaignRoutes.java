@@ -172,7 +172,7 @@ public record CampaignRoutes(Shards shards, Map<Shard, BulkGate> gates) {
 
     private static void send(Call call, int status, Campaign campaign) throws IOException {
         call.reply().header("ETag", "\"" + campaign.version() + "\"");
-        call.reply().json(status, CampaignView.json(campaign));
+        call.reply().json(status, call.advertisers().shown(CampaignView.json(campaign)));
     }
 
     private void list(Call call) throws IOException {
@@ -195,9 +195,9 @@ public record CampaignRoutes(Shards shards, Map<Shard, BulkGate> gates) {
                                 () -> !Flaws.of(campaign.unpack()).isEmpty()));
         if (format.isEmpty()) {
             call.ticket().moveTo(Lane.PAGE, 0);
-            CampaignExport.sendPage(campaigns.iterator(), limit, call.reply());
+            CampaignExport.sendPage(campaigns.iterator(), limit, call.advertisers(), call.reply());
         } else {
-            CampaignExport.send(campaigns.limit(limit), format.get(), flagged, call.reply());
+            CampaignExport.send(campaigns.limit(limit), format.get(), flagged, call.advertisers(), call.reply());
         }
     }
 }

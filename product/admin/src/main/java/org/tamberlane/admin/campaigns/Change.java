@@ -41,6 +41,8 @@ record Change(
             "daily_budget",
             "total_budget",
             "bid_cpm",
+            "fee_percent",
+            "fee_cpm",
             "pacing",
             "time_zone",
             "start_time",

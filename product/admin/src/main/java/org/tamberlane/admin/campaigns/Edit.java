@@ -12,14 +12,18 @@ import org.tamberlane.admin.http.VersionCondition;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Merge;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.campaign.UserRules;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.Approvals;
 import org.tamberlane.campaign.json.CampaignJson;
+import org.tamberlane.campaign.json.FeesJson;
 import org.tamberlane.campaign.json.InvalidFieldException;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.campaign.json.Value;
+import org.tamberlane.escrow.wire.Format;
 
 /**
  * What a user asked to write to one campaign.
@@ -45,7 +49,7 @@ record Edit(Mode mode, ObjectNode json, VersionCondition condition, Advertisers 
         if (stored != null) {
             advertisers.require(stored.outline().advertiser());
         }
-        PackedCampaign asked = wanted(stored);
+        PackedCampaign asked = advertisers.isLimited() ? wantedWithFeesKept(stored) : wanted(stored);
         PackedCampaign wanted = new Approvals(json, versionNamed(stored, asked)).after(stored, asked);
         advertisers.require(wanted.outline().advertiser());
         if (advertisers.isLimited() && addsAudience(rulesOf(stored), rulesOf(wanted))) {
@@ -67,6 +71,13 @@ record Edit(Mode mode, ObjectNode json, VersionCondition condition, Advertisers 
                 && !stored.outline().advertiser().equals(wanted.outline().advertiser())) {
             throw new InvalidFieldException(
                     "advertiser", "cannot change; it is '" + stored.outline().advertiser() + "'");
+        }
+        if (!feesOf(wanted).equals(feesOf(stored))
+                && !shards.of(wanted.id())
+                        .read(books -> books.state().timeline().hasRevision(Format.FEES_REVISION))) {
+            throw new InvalidFieldException(
+                    feesOf(wanted).basisPoints() > 0 ? FeesJson.PERCENT : FeesJson.CPM,
+                    "needs `ledger upgrade` first, as an older node would not reserve or charge fees");
         }
         if (stored == null || !CampaignCodec.sameDetails(stored.offer(), wanted.offer())) {
             CapLengths.requireRetained(rulesOf(stored).caps(), rulesOf(wanted).caps(), shards);
@@ -90,9 +101,20 @@ record Edit(Mode mode, ObjectNode json, VersionCondition condition, Advertisers 
                 || !before.blockedAudiences().containsAll(after.blockedAudiences());
     }
 
-    /** The copy that it was checked against may be behind an edit that took one away. */
-    private boolean couldPutAudienceBack(PackedCampaign wanted) {
-        return mode == Mode.REPLACE && advertisers.isLimited() && addsAudience(UserRules.NONE, rulesOf(wanted));
+    private static Fees feesOf(@Nullable PackedCampaign campaign) {
+        return campaign == null
+                ? Fees.NONE
+                : campaign.outline().offer().pricing().fees();
+    }
+
+    private PackedCampaign wantedWithFeesKept(@Nullable PackedCampaign stored) {
+        FeesJson.FIELDS.stream().filter(json::has).findFirst().ifPresent(field -> {
+            throw new Problem(Status.FORBIDDEN, "fees are the platform's, so this token can't name " + field)
+                    .about(field);
+        });
+        PackedCampaign wanted = wanted(stored);
+        Campaign outline = wanted.outline();
+        return wanted.withOutline(outline.withOffer(outline.offer().withFees(feesOf(stored))));
     }
 
     private Approvals.Version versionNamed(@Nullable PackedCampaign stored, PackedCampaign asked) {
@@ -120,7 +142,8 @@ record Edit(Mode mode, ObjectNode json, VersionCondition condition, Advertisers 
         if (stored == null || condition.mindsChanges() || json.hasNonNull("version")) {
             return new CampaignWrite(wanted, stored == null ? CampaignWrite.ABSENT : stored.version());
         }
-        return mode == Mode.REPLACE && !couldPutAudienceBack(wanted)
+        // The copy that it was checked against may be behind an edit of the fees, or one that took an audience away.
+        return mode == Mode.REPLACE && !advertisers.isLimited()
                 ? new CampaignWrite(wanted, CampaignWrite.ANY_VERSION)
                 : Merge.write(named(format), stored, wanted, format);
     }

@@ -116,6 +116,10 @@ final class ReconcileCommand extends AdminCommand {
                         Json.MAPPER.readerFor(JsonNode.class).readValues(body)) {
             while (wins.hasNextValue()) {
                 JsonNode win = wins.nextValue();
+                if (!win.has("cost")) {
+                    throw new UserError(
+                            "this token is limited to some advertisers, so it can't see what exchanges bill");
+                }
                 String id = win.path("bid_id").asText();
                 currencies.add(win.path("exchange_currency").asText("USD"));
                 if (win.path("flags")

@@ -32,6 +32,7 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
             "budget",
             "limit",
             "charged",
+            "fees",
             "charged_earlier",
             "held",
             "held_long",
@@ -48,6 +49,7 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
             "budget",
             "limit",
             "charged",
+            "fees",
             "charged_earlier",
             "held",
             "held_long",
@@ -57,7 +59,14 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
             "conversion_value");
     private static final Set<String> COUNTS = Set.of("wins", "clicks", "conversions");
     private static final Set<String> RARE = Set.of(
-            "charged_earlier", "held_long", "refused", "refused_earlier", "clicks", "conversions", "conversion_value");
+            "fees",
+            "charged_earlier",
+            "held_long",
+            "refused",
+            "refused_earlier",
+            "clicks",
+            "conversions",
+            "conversion_value");
 
     @Option(names = "--from", paramLabel = "DATE", description = "The first day. Default: the current day or month.")
     private @Nullable String from;

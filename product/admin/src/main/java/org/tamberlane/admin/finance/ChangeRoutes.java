@@ -60,7 +60,8 @@ public record ChangeRoutes(Shards shards) {
         Table all = send(call, WHAT, (campaign, change, table) -> {
             if (onlyActor.map(change.actor()::equals).orElse(true)) {
                 for (FieldChange field : FieldChange.of(campaign, change)) {
-                    if (onlyField.map(field::isWithin).orElse(true)) {
+                    if (call.advertisers().maySee(field.name())
+                            && onlyField.map(field::isWithin).orElse(true)) {
                         begin(campaign, change, table)
                                 .text(field.name())
                                 .text(field.previous())

@@ -146,7 +146,7 @@ public record GroupSpend(GroupId.Kind kind, Shards shards, Function<GroupId, Opt
         List<String> columns = new ArrayList<>(kind == GroupId.Kind.ORDER ? List.of("order") : List.of());
         columns.addAll(List.of("advertiser", "total_budget", "total_charged", "total_held", "day"));
         columns.addAll(Sum.COLUMNS);
-        var table = new Table(Table.Format.JSONL, columns, line);
+        var table = new Table(Table.Format.JSONL, columns, line, call.advertisers());
         if (kind == GroupId.Kind.ORDER) {
             table.text(id.name());
         }

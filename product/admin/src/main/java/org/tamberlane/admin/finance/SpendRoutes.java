@@ -45,7 +45,7 @@ public record SpendRoutes(Shards shards) {
                 call.readCampaign(shards, call.id(), books -> books.reports().history(call.id()));
         DaySpend spend = day == null ? history.today() : history.spend(day).orElseThrow(() -> noRecord(day));
         var line = new ByteArrayOutputStream();
-        var table = new Table(Table.Format.JSONL, COLUMNS, line);
+        var table = new Table(Table.Format.JSONL, COLUMNS, line, call.advertisers());
         write(spend, table);
         table.finish();
         call.reply().send(200, "application/json", line.toByteArray());

@@ -28,8 +28,9 @@ record Sum(
         BigInteger refused,
         BigInteger refusedEarlier,
         BigInteger chargedEarlier,
-        Events events) {
-    private static final List<String> EVENT_COLUMNS = List.of("clicks", "conversions", "conversion_value");
+        Events events,
+        BigInteger fees) {
+    private static final List<String> LAST_COLUMNS = List.of("clicks", "conversions", "conversion_value", "fees");
 
     private static final List<String> SHARED_COLUMNS = List.of(
             "charged",
@@ -42,7 +43,7 @@ record Sum(
             "final");
 
     /** The columns of an exchange. A new one goes last in both lists, for readers that count them. */
-    static final List<String> WIN_COLUMNS = Stream.of(SHARED_COLUMNS, List.of("written_off_restore"), EVENT_COLUMNS)
+    static final List<String> WIN_COLUMNS = Stream.of(SHARED_COLUMNS, List.of("written_off_restore"), LAST_COLUMNS)
             .flatMap(List::stream)
             .toList();
 
@@ -50,7 +51,7 @@ record Sum(
                     List.of("budget", "limit", "held"),
                     SHARED_COLUMNS,
                     List.of("refused", "refused_earlier", "written_off_restore", "held_long", "charged_earlier"),
-                    EVENT_COLUMNS)
+                    LAST_COLUMNS)
             .flatMap(List::stream)
             .toList();
 
@@ -91,7 +92,8 @@ record Sum(
                 spend.refused(),
                 spend.refusedEarlier(),
                 spend.chargedEarlier(),
-                wins.events());
+                wins.events(),
+                wins.feesNanoUsd());
     }
 
     private static Sum of(
@@ -111,7 +113,8 @@ record Sum(
                 BigInteger.valueOf(refused.nanoUsd()),
                 BigInteger.valueOf(refused.earlierNanoUsd()),
                 BigInteger.valueOf(chargedEarlier),
-                totals.events());
+                totals.events(),
+                totals.feesNanoUsd());
     }
 
     Sum plus(Sum other) {
@@ -130,7 +133,8 @@ record Sum(
                 refused.add(other.refused),
                 refusedEarlier.add(other.refusedEarlier),
                 chargedEarlier.add(other.chargedEarlier),
-                events.plus(other.events));
+                events.plus(other.events),
+                fees.add(other.fees));
     }
 
     /** With a group's own daily budget, if it has one, in place of the sum of its campaigns'. */
@@ -158,7 +162,8 @@ record Sum(
                 refused,
                 refusedEarlier,
                 chargedEarlier,
-                events);
+                events,
+                fees);
     }
 
     /** Writes {@link #COLUMNS}. */
@@ -175,22 +180,26 @@ record Sum(
                 .money(restore)
                 .money(heldLong)
                 .money(chargedEarlier);
-        writeEvents(table);
+        writeLast(table);
     }
 
     /** Writes {@link #WIN_COLUMNS}. */
     void writeWins(Table table, boolean isFinal) throws IOException {
         writeShared(table).flag(isFinal);
-        writeEvents(table.money(restore));
+        writeLast(table.money(restore));
     }
 
     /** Writes {@link #INVOICE_COLUMNS}. */
     void writeInvoice(Table table) throws IOException {
-        writeEvents(writeShared(table.money(charged.add(writtenOff()))).money(restore));
+        writeLast(writeShared(table.money(charged.subtract(fees).add(writtenOff())))
+                .money(restore));
     }
 
-    private void writeEvents(Table table) throws IOException {
-        table.number(events.clicks()).number(events.conversions()).money(events.valueNanoUsd());
+    private void writeLast(Table table) throws IOException {
+        table.number(events.clicks())
+                .number(events.conversions())
+                .money(events.valueNanoUsd())
+                .money(fees);
     }
 
     private BigInteger writtenOff() {

@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.tamberlane.admin.http.Advertisers;
 import org.tamberlane.admin.http.Download;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.books.wins.WinRow;
@@ -13,7 +14,7 @@ import org.tamberlane.campaign.Currencies;
 import org.tamberlane.escrow.message.Bid;
 
 /** Wins as the rows of a table. */
-record WinPrinter(Table.Format format) implements Download.Printer<WinPrinter.Line> {
+record WinPrinter(Table.Format format, Advertisers reader) implements Download.Printer<WinPrinter.Line> {
     static final List<String> COLUMNS = List.of(
             "bid_id",
             "campaign",
@@ -30,13 +31,14 @@ record WinPrinter(Table.Format format) implements Download.Printer<WinPrinter.Li
             "flags",
             "cursor",
             "exchange_cost",
-            "exchange_currency");
+            "exchange_currency",
+            "fees");
 
     record Line(WinRow win, String creative, String cursor) {}
 
     @Override
     public void print(List<Line> lines, OutputStream text) throws IOException {
-        var table = new Table(format, COLUMNS, text);
+        var table = new Table(format, COLUMNS, text, reader);
         var times = new TimeText();
         Map<LocalDate, String> days = new HashMap<>();
         for (Line line : lines) {
@@ -57,7 +59,8 @@ record WinPrinter(Table.Format format) implements Download.Printer<WinPrinter.Li
                     .words(win.flags())
                     .text(line.cursor())
                     .money(win.exchangeCostNanos())
-                    .text(Currencies.code(bid.foreign().currency()));
+                    .text(Currencies.code(bid.foreign().currency()))
+                    .money(win.feesNanoUsd());
         }
         table.finish();
     }

@@ -59,11 +59,11 @@ public record WinRoutes(Shards shards) {
 
         Table.Format format = call.format().orElse(Table.Format.JSONL);
         OutputStream out = call.reply().stream(format.contentType());
-        new Table(format, ofEvents ? EventPrinter.COLUMNS : WinPrinter.COLUMNS, out)
+        new Table(format, ofEvents ? EventPrinter.COLUMNS : WinPrinter.COLUMNS, out, call.advertisers())
                 .headings()
                 .finish();
         var download = new Download<WinPrinter.Line>(
-                out, BATCH_ROWS, ofEvents ? new EventPrinter(format) : new WinPrinter(format));
+                out, BATCH_ROWS, ofEvents ? new EventPrinter(format) : new WinPrinter(format, call.advertisers()));
         var last = new Last();
         Map<String, Boolean> isOwn = new HashMap<>();
         for (Shard shard : asked) {

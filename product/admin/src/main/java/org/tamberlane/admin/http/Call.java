@@ -191,6 +191,6 @@ public record Call(
 
     private Table start(List<String> columns) throws IOException {
         Table.Format format = format().orElse(Table.Format.JSONL);
-        return new Table(format, columns, reply.stream(format.contentType()));
+        return new Table(format, columns, reply.stream(format.contentType()), advertisers);
     }
 }

@@ -50,11 +50,21 @@ public final class Table {
 
     private final boolean csv;
     private final SerializedString[] columns;
+    private final boolean[] isHidden;
     private final OutputStream stream;
     private final JsonGenerator out;
     private int column;
 
     public Table(Format format, List<String> columns, OutputStream stream) throws IOException {
+        this(format, columns, stream, Advertisers.ALL);
+    }
+
+    /** It takes the cells of all its columns, and leaves out those that its reader may not see. */
+    public Table(Format format, List<String> columns, OutputStream stream, Advertisers reader) throws IOException {
+        isHidden = new boolean[columns.size()];
+        for (int i = 0; i < isHidden.length; i++) {
+            isHidden[i] = !reader.maySee(columns.get(i));
+        }
         this.csv = format == Format.CSV;
         this.columns = columns.stream().map(SerializedString::new).toArray(SerializedString[]::new);
         this.stream = stream;
@@ -79,8 +89,9 @@ public final class Table {
 
     /** Null is an empty cell. */
     public Table text(@Nullable String text) throws IOException {
-        startCell();
-        out.writeString(csv ? FormulaGuard.add(text == null ? "" : text) : text);
+        if (startCell()) {
+            out.writeString(csv ? FormulaGuard.add(text == null ? "" : text) : text);
+        }
         return endCell();
     }
 
@@ -94,14 +105,16 @@ public final class Table {
     }
 
     public Table number(long number) throws IOException {
-        startCell();
-        out.writeNumber(number);
+        if (startCell()) {
+            out.writeNumber(number);
+        }
         return endCell();
     }
 
     public Table flag(boolean flag) throws IOException {
-        startCell();
-        out.writeBoolean(flag);
+        if (startCell()) {
+            out.writeBoolean(flag);
+        }
         return endCell();
     }
 
@@ -110,12 +123,13 @@ public final class Table {
         if (csv) {
             return text(String.join("|", words));
         }
-        startCell();
-        out.writeStartArray();
-        for (String word : words) {
-            out.writeString(word);
+        if (startCell()) {
+            out.writeStartArray();
+            for (String word : words) {
+                out.writeString(word);
+            }
+            out.writeEndArray();
         }
-        out.writeEndArray();
         return endCell();
     }
 
@@ -124,8 +138,9 @@ public final class Table {
         if (csv) {
             return text(json);
         }
-        startCell();
-        out.writeRawValue(json);
+        if (startCell()) {
+            out.writeRawValue(json);
+        }
         return endCell();
     }
 
@@ -138,20 +153,23 @@ public final class Table {
     }
 
     private Table amount(String digits) throws IOException {
-        startCell();
-        out.writeString(digits);
+        if (startCell()) {
+            out.writeString(digits);
+        }
         return endCell();
     }
 
-    private void startCell() throws IOException {
+    /** Returns whether to write its value. */
+    private boolean startCell() throws IOException {
         if (csv && column == 0) {
             out.writeStartArray();
-        } else if (!csv) {
-            if (column == 0) {
-                out.writeStartObject();
-            }
+        } else if (column == 0) {
+            out.writeStartObject();
+        }
+        if (!csv && !isHidden[column]) {
             out.writeFieldName(columns[column]);
         }
+        return !isHidden[column];
     }
 
     private Table endCell() throws IOException {

@@ -1,4 +1,5 @@
 /** The fields of campaigns, orders and advertisers. */
+import { isLimited } from "./api.js";
 import { el } from "./dom.js";
 import {
   choice,
@@ -136,6 +137,10 @@ export function formOf(collection, stored, zone = "UTC") {
       bid_cpm: ["Highest bid, $ CPM", price],
       bid_strategy: ["Strategy", choice("fixed", "lowest_cost")],
       min_bid_cpm: ["Lowest bid, $ CPM", price],
+      ...(!isLimited() && {
+        fee_percent: ["Fee, % of media", price],
+        fee_cpm: ["Fee, $ CPM", price],
+      }),
       bid_model: ["Model", text],
       bid_modifiers: [
         "Modifiers",

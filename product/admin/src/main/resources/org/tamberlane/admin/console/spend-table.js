@@ -40,6 +40,7 @@ const NAMES = [
 
 const FIGURES = [
   figure("charged", "Charged", dollars),
+  figure("fees", "Fees", dollars),
   figure("written_off", "Written off", dollars),
   figure("cost", "Cost", dollars),
   figure("held", "Held", dollars),
@@ -61,12 +62,14 @@ function textOf(column, line) {
 function totalOf(lines) {
   const sum = (/** @type {string} */ field) => lines.reduce((all, line) => all + Number(line[field] ?? 0), 0);
   const total = Object.fromEntries(FIGURES.map(({ field }) => [field, sum(field)]));
-  return { ...total, cost: total.charged + total.written_off };
+  return { ...total, cost: total.charged - total.fees + total.written_off };
 }
 
 /** `whole` has all of the same spend, though `lines` may be cut short. Without it there is no total. @type {(lines: any[], whole: any[]) => HTMLElement} */
 export function spendTable(lines, whole) {
-  const columns = [...NAMES, ...FIGURES].filter(({ field }) => field in lines[0]);
+  const columns = [...NAMES, ...FIGURES].filter(
+    ({ field }) => field in lines[0] && (field !== "fees" || [...lines, ...whole].some(({ fees }) => Number(fees))),
+  );
   const element = el("div");
 
   /** @type {(by?: Column, sign?: number) => HTMLElement} */

@@ -18,7 +18,7 @@ class SumTest {
         var table = new Table(Table.Format.CSV, Sum.COLUMNS, csv);
         BigInteger credit = BigInteger.valueOf(-1_500_000);
 
-        new Sum(ZERO, ZERO, ZERO, ZERO, credit, ZERO, ZERO, credit, ZERO, 0, 0, ZERO, ZERO, ZERO, Events.NONE)
+        new Sum(ZERO, ZERO, ZERO, ZERO, credit, ZERO, ZERO, credit, ZERO, 0, 0, ZERO, ZERO, ZERO, Events.NONE, ZERO)
                 .write(table, false);
         table.finish();
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.escrow.Terms;
@@ -15,6 +16,7 @@ import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.DefinitionMessage;
 import org.tamberlane.escrow.message.Feed;
 import org.tamberlane.escrow.message.Grant;
+import org.tamberlane.escrow.message.GroupKeys;
 import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Listing;
@@ -88,24 +90,19 @@ public final class PlayMoney {
                     offer.creatives());
         }
         definitions.add(new Definition(sequence, campaign, CampaignCodec.encode(offer)));
-        listings.add(new Listing(
-                sequence,
-                campaign,
-                generation,
-                0,
-                true,
-                sequence,
-                offer.bidCostNanoUsd(),
-                isShort(campaign),
-                0,
-                Standing.ONE));
+        list(sequence, campaign, sequence, offer.bidCostNanoUsd());
     }
 
     /** Lists the campaign at another price, under the same definition. */
     public void reprice(int campaign, long bidNanoUsd) {
         long revision = Objects.requireNonNull(definitions.get(campaign)).sequence();
+        list(++lastSequence, campaign, revision, bidNanoUsd);
+    }
+
+    private void list(long sequence, int campaign, long revision, long bidNanoUsd) {
+        long gross = Fees.grossNanoUsd(offers.get(campaign).pricing().fees().packed(), bidNanoUsd, Fees.ONE_IMPRESSION);
         listings.add(new Listing(
-                ++lastSequence,
+                sequence,
                 campaign,
                 generation,
                 0,
@@ -114,7 +111,11 @@ public final class PlayMoney {
                 bidNanoUsd,
                 isShort(campaign),
                 0,
-                Standing.ONE));
+                Standing.ONE,
+                0,
+                GroupKeys.UNKNOWN,
+                0,
+                gross - bidNanoUsd));
     }
 
     /** Leaves every campaign without money for a moment, as in a bidder that has just started. */
@@ -153,7 +154,7 @@ public final class PlayMoney {
     /** What the wallet wants, and the one standing bid that it does not ask for. */
     private Grant grant(int campaign, int itsGeneration, long wantedNanoUsd) {
         long nanoUsd =
-                wantedNanoUsd + Objects.requireNonNull(listings.get(campaign)).bidNanoUsd();
+                wantedNanoUsd + Objects.requireNonNull(listings.get(campaign)).grossNanoUsd();
         return new Grant(
                 campaign,
                 itsGeneration,

@@ -18,6 +18,7 @@ record Column(String field, Kind kind, boolean optional) {
         WORD,
         NUMBER,
         MONEY,
+        PERCENT,
         ZONE,
         TIME,
         JSON,
@@ -75,7 +76,9 @@ record Column(String field, Kind kind, boolean optional) {
             textList("audiences"),
             textList("blocked_audiences"),
             new Column("frequency_caps", Kind.JSON, false),
-            new Column("unknown_users", Kind.WORD, false));
+            new Column("unknown_users", Kind.WORD, false),
+            new Column("fee_percent", Kind.PERCENT, false),
+            new Column("fee_cpm", Kind.MONEY, false));
 
     private static final Map<String, Column> BY_HEADING = byHeading();
 

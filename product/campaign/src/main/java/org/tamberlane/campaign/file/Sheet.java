@@ -34,6 +34,7 @@ final class Sheet {
     private static final byte CELL_END = (byte) 0xff;
 
     private static final Pattern WHOLE_NUMBER = Pattern.compile("(\\d{1,18})(?:[.,]0{1,2})?");
+    private static final Pattern PERCENT_SIGN = Pattern.compile("\\h?%$");
     private static final Pattern OBJECTS = Pattern.compile("\\[\\s*\\{");
     private static final Map<String, String> ZONES_BY_LOWER_CASE =
             TimeZones.names().stream().collect(Collectors.toMap(Sheet::lowerCase, zone -> zone));
@@ -199,6 +200,9 @@ final class Sheet {
             case WORD -> word(cell);
             case NUMBER -> number(cell);
             case MONEY -> TextNode.valueOf(amounts.plain(cell, column.path()));
+            // It is under a thousand, so a comma is its decimal mark.
+            case PERCENT ->
+                TextNode.valueOf(PERCENT_SIGN.matcher(cell).replaceFirst("").replace(',', '.'));
             case ZONE -> TextNode.valueOf(ZONES_BY_LOWER_CASE.getOrDefault(lowerCase(cell), cell));
             case TIME -> Times.read(cell, column.path());
             case JSON -> Json.parse(cell, column.path());

@@ -5,7 +5,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Factor;
-import org.tamberlane.campaign.Fees;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.Pricing;
@@ -27,7 +26,7 @@ final class PricingJson {
                 fields.optional("min_bid_cpm", Money.ZERO, CampaignJson::cpm),
                 fields.optional("bid_model", "", Value::id),
                 List.of(),
-                Fees.NONE);
+                FeesJson.read(fields));
     }
 
     static List<Modifier> readModifiers(Fields fields) {
@@ -64,6 +63,7 @@ final class PricingJson {
         if (!pricing.model().isEmpty()) {
             json.put("bid_model", pricing.model());
         }
+        FeesJson.write(pricing.fees(), json);
         for (Modifier modifier : pricing.modifiers()) {
             ObjectNode entry = json.withArrayProperty(MODIFIERS).addObject();
             TargetingJson.write(modifier.targeting(), entry.putObject("targeting"));
