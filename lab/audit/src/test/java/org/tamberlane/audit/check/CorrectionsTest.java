@@ -72,7 +72,7 @@ class CorrectionsTest {
 
         corrections.read(new WinLine(bid, "r", new CampaignDay("c", day), "", 5, 5, 0, List.of(), currency, false, 0));
         corrections.read(new WinLine(
-                "b", "r", new CampaignDay("c", "2027-01-04"), "", 0, 0, 0, List.of("correction"), "EUR", true));
+                "b", "r", new CampaignDay("c", "2027-01-04"), "", 0, 0, 0, List.of("correction"), "EUR", true, 0));
 
         assertThat(offences.count).isEqualTo(offenceCount);
     }

@@ -1,0 +1,55 @@
+# Fees inside the hard budget
+
+## The problem
+
+A platform lives on its margin, and an advertiser's budget covers media and fees. Netting fees off by hand is no hard limit: a $1 CPM fee that is planned on $5 media overspends by a quarter if media clears at $2.
+The fees must also stay hidden from exchanges, which could read every field of a token, and from advertisers' tokens.
+
+## What happens in each case
+
+`Fees.grossNanoUsd` gives media plus both fees, rounded down once. The *gross* is what a bid reserves and what a budget is charged. A win's `cost` and its write-offs stay media.
+
+| Case | What happens | Runs in |
+|---|---|---|
+| Fees are edited between a bid and its win | The token has the terms, so the win pays those. An edit is a new definition, which the wallet enforces as it does a cut | `FEES` |
+| A price above the bid | Fees are on the bid's media. The excess is written off and earns none, though the reserved gross might cover it | `FEES` |
+| A price of zero | The impression pays `fee_cpm`. The rest of the reserved gross is kept, and counts as doubted | `FEES` |
+| A correction | The gross is worked out anew. If only a part can be paid, the win is charged the most media whose gross that covers | `FEES` |
+| A multiplier | `fee_cpm` is for the impressions stated, up to those bid for, so the gross never passes the reservation | `FEES_MULTIPLIED` |
+| Another currency | The cost is converted and rounded up first. Fees are on those dollars | `FEES_MULTIPLIED` |
+| A late win | It needs free money for its gross, or is charged nothing | `FEES`, `FEES_IN_LONG_WINDOWS` |
+| A write-off, or a refused win | It counts against the budgets for its media, which is all that anyone is billed | `FEES` |
+| A win of a final day | That day's rest and a later line must each cover the gross | `FEES_OF_FINAL_DAYS` |
+| `ledger settle` | The stated budget must cover the gross. The win's note has the terms, so nothing is looked up | `FEES_RESTORED` |
+| A deferred win of an order on several shards | Each round allows for its gross | `FEES_BILLED_LATE`, `FEES_IN_GROUPS` |
+| A spool | Its notices have the terms, and its claims the gross. [An earlier build leaves it on disk](revision-2.md) | `FEES` |
+| A restore | The win pays its token's terms, even if the backup lacks them | `FEES_RESTORED` |
+| A bid from before the upgrade | Its token has no terms, so it pays no fees | `FeesTest` in the books, since the simulator has one format. `FEES` has bids from before a campaign's first fees |
+
+The scenarios are older ones with fees added, and run only by name, so no seed has changed. They check fees in exact fractions. `FeeMutants` removes 14 rules.
+
+## Options
+
+None but the chosen ones was built.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| What a notice carries | The gross and the terms. Escrow, claims and the pacer then need no change, and the media is found by the exact inverse | The media as a third number, which is 3 more bytes in each such win. Or only the media, and every user of a reservation would have had to learn fees |
+| Rounding a reservation | Down, as a win's. The gross rises with the media, so no win can pass it | Up, which needs a second function and has no exact inverse |
+| How terms reach a bidder | In the definition, and in a word at the end of the campaign's row, flagged in a word that a match reads anyway. Listings carry only the fees of one bid, to size slices | In the listing, as prices do. A thread could then pair old terms with a new slice, and each slice would grow |
+| What a win's record keeps | The terms and the impressions. Its fees follow from its charge | The amount, which can't be split again when a correction is paid in part |
+| Hiding them in a token | One AES block of the bid's id, as a mask over 13 bytes of fixed width. A feedback token has no room, so only its amount is masked in place | A second HMAC. Or numbers of varying length, which tell their size |
+| Hiding them from a limited token | `Table` drops the columns by name, for every report at once | A list of columns for each route, which the next report would forget |
+
+## What nearly went wrong
+
+- The loss address and the feedback token hold the reserved amount too. Beside the price, that alone gives the margin away.
+- A limited token's `PUT` replaced the campaign at any version, with the fees of the replica's copy. A copy that lagged would have undone a change of fees. All its replacements now merge on the digest of the other settings.
+- An empty CSV cell first removed a fee, as it does `min_bid_cpm`. A margin that vanishes unnoticed is worse than one that stays.
+- Escrow did not depend on the campaign module. It now does, for this one function.
+
+## What is not solved
+
+- An advertiser who sees `charged` and `bid_cpm` can estimate the fees, and at first price almost exactly. Hiding `charged` would hide its own bill.
+- A limited token can create a campaign without fees.
+- The audit takes each campaign's fees from the start of its record, so it can't judge a run in which they change. Its comparison of delivery with a central counter leaves fees out.
