@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.http.Places.Place;
+import org.tamberlane.http.arrival.Bookmarks;
 import org.tamberlane.http.framing.Gunzip;
 import org.tamberlane.http.framing.KnownHeads;
 import org.tamberlane.http.framing.RequestReader;
@@ -66,6 +67,7 @@ final class Worker implements Postponed {
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final List<Worker> all;
     private final BusyMeter busy;
+    private final Bookmarks bookmarks = new Bookmarks(sockets.poller, sockets.clock);
     private final Gunzip gunzip = new Gunzip();
     private final KnownHeads knownHeads = new KnownHeads();
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -132,6 +134,7 @@ final class Worker implements Postponed {
                 round.clear();
             }
         }
+        bookmarks.close();
         sockets.close();
     }
 
@@ -142,6 +145,7 @@ final class Worker implements Postponed {
         long startNanos = System.nanoTime();
         rations.startTurn(handler.hasRoom() || stopping);
         shedding.startTurn(ready);
+        bookmarks.startTurn(startNanos);
         unread = false;
 
         for (Connection setAside; (setAside = rations.next()) != null; ) {
@@ -159,6 +163,7 @@ final class Worker implements Postponed {
                 receive(connection);
             }
         }
+        sockets.clock.endReport();
         finishRound();
         sendDeferred(rations.answers());
         doChores(startNanos);
@@ -181,7 +186,9 @@ final class Worker implements Postponed {
     }
 
     private @Nullable Connection readyConnection(int index) {
-        return connectionOf(sockets.poller.file(index));
+        int file = sockets.poller.file(index);
+        bookmarks.pass(file);
+        return connectionOf(file);
     }
 
     private @Nullable Connection connectionOf(int fd) {
@@ -307,6 +314,7 @@ final class Worker implements Postponed {
         boolean bulk = end - start > Connection.PROBE_BYTES && !connection.traffic.isUrgent();
         if (round.size() == ROUND_SOCKETS || end > 2 * ClientSocket.MOST_RECEIVED_BYTES || bulk) {
             finishRound();
+            bookmarks.leave(System.nanoTime());
         }
     }
 

@@ -65,6 +65,7 @@ abstract class ListenerRig {
     final BlockingQueue<Integer> bodyLengths = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> echoedLengths = new LinkedBlockingQueue<>();
     final BlockingQueue<RefusedLine> refusedLines = new LinkedBlockingQueue<>();
+    final BlockingQueue<Long> dates = new LinkedBlockingQueue<>();
     final AtomicInteger wins = new AtomicInteger();
     final AtomicInteger patientHandled = new AtomicInteger();
     final BlockingQueue<Integer> patientCounts = new LinkedBlockingQueue<>();
@@ -166,6 +167,10 @@ abstract class ListenerRig {
                 }
                 case "/count" -> {
                     patientCounts.add(patientHandled.get());
+                    responder.send(Answer.NO_CONTENT);
+                }
+                case "/date" -> {
+                    dates.add(responder.arrivalNanos());
                     responder.send(Answer.NO_CONTENT);
                 }
                 case "/die" -> throw new StackOverflowError("planned");

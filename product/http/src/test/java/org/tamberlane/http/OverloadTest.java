@@ -3,6 +3,7 @@ package org.tamberlane.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.http.RawClient.post;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -16,6 +17,41 @@ import org.junit.jupiter.params.provider.CsvSource;
 @CsvSource({"false, true", "true, true"})
 @Timeout(60)
 class OverloadTest extends ListenerRig {
+    @Test
+    void aRequestThatComesDuringALongTurnIsDatedFromTheRoundBeforeItAndNoLater() throws Exception {
+        int roundSockets = 32;
+        for (int i = 0; i < roundSockets + 3; i++) {
+            connect().send(echo("a")).read();
+        }
+        RawClient early = clients.get(roundSockets + 1);
+        RawClient late = clients.get(roundSockets + 2);
+
+        // More turns than there are bells, each of which stops in its first round and in its second.
+        for (int turn = 0; turn < 12; turn++) {
+            freeze();
+            for (int i = 0; i <= roundSockets; i++) {
+                clients.get(i).send(i % roundSockets == 0 ? post("/freeze", "", "") : echo("a"));
+            }
+            thaw.release();
+            frozen.acquire();
+            long earlyNanos = System.nanoTime();
+            early.send(post("/date", "", ""));
+            sleep(Duration.ofMillis(10));
+            long betweenNanos = System.nanoTime();
+            thaw.release();
+            frozen.acquire();
+            long lateNanos = System.nanoTime();
+            late.send(post("/date", "", ""));
+            thaw.release();
+
+            assertThat(dates.take()).isLessThan(earlyNanos);
+            assertThat(dates.take()).isBetween(betweenNanos, lateNanos);
+            for (RawClient client : clients.subList(0, roundSockets + 3)) {
+                client.read();
+            }
+        }
+    }
+
     @Test
     void aThreadThatCannotRefuseAllStillServesAndAnswersEachRequestOnce() throws Exception {
         // Refusing one request of each takes longer than any may wait.

@@ -17,11 +17,16 @@ public final class SocketClock {
         watchedSinceNanos = emptyAtNanos + NEVER_NANOS;
     }
 
+    /** For a read that is under way. */
     public long earliestArrivalNanos(PollClock polls) {
-        if (polls.emptyAtNanos() - watchedSinceNanos > 0) {
-            emptyAtNanos = polls.emptyAtNanos();
-        }
-        return emptyAtNanos;
+        return follow(polls) ? polls.reportedAfterNanos() : emptyAtNanos;
+    }
+
+    /** Returns whether the polls speak for this socket. */
+    private boolean follow(PollClock polls) {
+        boolean isCovered = polls.emptyAtNanos() - watchedSinceNanos > 0;
+        emptyAtNanos = isCovered ? polls.emptyAtNanos() : emptyAtNanos;
+        return isCovered;
     }
 
     public void setEmptyAt(long nanos) {
@@ -30,7 +35,7 @@ public final class SocketClock {
 
     /** Says whether the polls include this socket from now on. Old bytes may be in it until one has started after this. */
     public void setWatched(PollClock polls, boolean watched, long nowNanos) {
-        earliestArrivalNanos(polls);
+        follow(polls);
         watchedSinceNanos = nowNanos + (watched ? 0 : NEVER_NANOS);
     }
 }

@@ -14,10 +14,11 @@ public final class Poller implements AutoCloseable {
     /** Report a file only when something new has happened to it, which saves looking at it again in the next poll. */
     public static final int EDGE_TRIGGERED = 1 << 31;
 
+    public static final int NO_FILE = -1;
+
     private static final int ADD = 1;
     private static final int DELETE = 2;
     private static final int MODIFY = 3;
-    private static final int NO_FILE = -1;
 
     /** An {@code epoll_event} is packed only on x86-64. */
     private static final int DATA_AT = Libc.X86 ? 4 : 8;
@@ -30,19 +31,38 @@ public final class Poller implements AutoCloseable {
     private static final MemorySegment EVENTFD = Libc.find("eventfd");
     private static final MemorySegment WRITE_EVENT = Libc.find("eventfd_write");
 
+    /** A file that one poll reports after it has rung, behind those that were ready by then. */
+    public record Bell(int fd) {
+        public void ring() {
+            Libc.call(WRITE_EVENT, fd, 1, 0, 0, 0);
+        }
+
+        public void close() {
+            Libc.close(fd);
+        }
+    }
+
     private final int epoll = Libc.require(Libc.call(CREATE, Libc.CLOEXEC, 0, 0, 0, 0), "epoll_create1");
-    private final int bell = Libc.require(Libc.call(EVENTFD, 0, Libc.CLOEXEC | Libc.NONBLOCK, 0, 0, 0), "eventfd");
+    private final Bell bell;
     private final MemorySegment change = Arena.ofAuto().allocate(JAVA_LONG, 2);
     private final TimerFile alarm = new TimerFile();
 
     private MemorySegment events = MemorySegment.NULL;
-    private int watchedFiles = 2;
+    private int watchedFiles = 1;
     private long alarmNanos;
     private boolean closed;
 
     public Poller() {
-        control(ADD, bell, READ | EDGE_TRIGGERED, NO_FILE);
+        bell = addBell(NO_FILE);
         control(ADD, Libc.require(alarm.fd, "timerfd_create"), READ | EDGE_TRIGGERED, NO_FILE);
+    }
+
+    /** The polls report it as {@code name}, which must be negative. The caller closes it. */
+    public Bell addBell(int name) {
+        int fd = Libc.require(Libc.call(EVENTFD, 0, Libc.CLOEXEC | Libc.NONBLOCK, 0, 0, 0), "eventfd");
+        control(ADD, fd, READ | EDGE_TRIGGERED, name);
+        watchedFiles++;
+        return new Bell(fd);
     }
 
     /** Changes what a file is watched for, where 0 is nothing, not even a hang-up. */
@@ -75,7 +95,7 @@ public final class Poller implements AutoCloseable {
         return poll(nanos == alarmNanos && nanos - System.nanoTime() > 0 ? -1 : 0);
     }
 
-    /** A file that the last poll found, or a negative number for a {@link #wake} or the end of a wait. */
+    /** A file that the last poll found, or a negative number for a bell, a {@link #wake} or the end of a wait. */
     public int file(int index) {
         return events.get(JAVA_INT, (long) index * EVENT_BYTES + DATA_AT);
     }
@@ -88,7 +108,7 @@ public final class Poller implements AutoCloseable {
     /** Ends the current or the next poll. Any thread may call it. */
     public synchronized void wake() {
         if (!closed) {
-            Libc.call(WRITE_EVENT, bell, 1, 0, 0, 0);
+            bell.ring();
         }
     }
 
@@ -96,7 +116,7 @@ public final class Poller implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         alarm.close();
-        Libc.close(bell);
+        bell.close();
         Libc.close(epoll);
     }
 }

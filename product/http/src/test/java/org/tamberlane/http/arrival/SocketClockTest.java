@@ -51,4 +51,25 @@ class SocketClockTest {
         socket.setWatched(polls, true, nowNanos);
         return socket;
     }
+
+    @Test
+    void aBookmarkDatesOnlyAReadThatFollowsItOfASocketThatThePollsCover() {
+        var clock = new PollClock(0);
+        var covered = new SocketClock(0);
+        var leftWithBytes = new SocketClock(0);
+        var setAside = new SocketClock(0);
+        covered.setWatched(clock, true, 1);
+        setAside.setWatched(clock, true, 1);
+        clock.polled(10, 1);
+        leftWithBytes.setWatched(clock, true, 11);
+        clock.polled(50, 3);
+
+        clock.passed(30);
+        assertThat(covered.earliestArrivalNanos(clock)).isEqualTo(30);
+        assertThat(leftWithBytes.earliestArrivalNanos(clock)).isZero();
+        setAside.setWatched(clock, false, 51);
+        assertThat(setAside.earliestArrivalNanos(clock)).isEqualTo(10);
+        clock.endReport();
+        assertThat(covered.earliestArrivalNanos(clock)).isEqualTo(10);
+    }
 }
