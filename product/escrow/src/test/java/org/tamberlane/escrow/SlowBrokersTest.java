@@ -30,6 +30,21 @@ class SlowBrokersTest {
     }
 
     @Test
+    void aBidderIsCountedOnceWhileItFillsALeaseAtABetterBroker() {
+        rig.listMore(100);
+        rig.run(1_000);
+        rig.delayMillis =
+                hop -> hop.broker().equals("b") && hop.withLedger() && hop.message() instanceof Reply ? 2_000 : 0;
+        recordAndLose(_ -> false);
+        rig.wallet.follow(List.of("b", "a"));
+        rig.run(1_500);
+
+        assertThat(List.of("a", "b")).allMatch(rig.wallet::leasesFrom);
+        assertThat(sent(Renewal.class, "a", true).getLast().bidders()).isZero();
+        assertThat(sent(Renewal.class, "b", true).getLast().bidders()).isOne();
+    }
+
+    @Test
     void inALongTurnABrokerAnswersOnlyTheNewestRenewalOfALease() {
         rig.listMore(9_000);
         rig.run(3_000);
