@@ -2,8 +2,8 @@
 """`ledger lead` and deploy/roll.py lose no win under load. The bids that each costs are printed, and not judged.
 
 Every request should get a bid. They go to the bidders that pass /readyz/bids, as through a balancer.
---full has four regions and ten times the load. With --generator, `tamberlane exchange` sends 20,000 requests a second
-straight to the bidders, so those are not rolled, and `tamberlane audit` judges the run.
+--full has 13 nodes in two regions 150 ms apart, and ten times the load. With --generator, `tamberlane exchange` sends
+those 20,000 requests a second straight to the bidders, which are then not rolled, and `tamberlane audit` is the judge.
 """
 
 import random
@@ -23,7 +23,7 @@ from lib.fixtures import campaign
 GENERATOR = "--generator" in sys.argv
 FULL = GENERATOR or "--full" in sys.argv
 RATE, SENDERS = (500 if FULL else 50), 16
-GENERATED_S = 150
+GENERATED_S = 120
 
 
 @contextmanager
@@ -83,13 +83,13 @@ def generated_load(cluster):
 
 
 def check() -> str:
-    shape = (4, 2, "70-150", 300, ["--shards", "2"]) if FULL else (2, 1, "0", 300, [])
-    with local_cluster(*shape[:4], [*shape[4], "--brokers", "2" if FULL else "1"]) as cluster:
+    size = ["--shards", "2", "--ledgers", "5", "--brokers", "2"] if FULL else []
+    with local_cluster(2, 2 if FULL else 1, "150" if FULL else "0", 300, size) as cluster:
         roles = ["ledger", "profiles", "broker"] + ([] if GENERATOR else ["bidder"])
         rolled = [node for node in cluster.nodes if node.role in roles]
         each = f"{TAMBERLANE} cluster $action {{name}} --dir {cluster.dir}"
         roll = ["deploy/roll.py", "--restart", f"sh -ec 'for action in stop start; do {each}; done'"]
-        far = cluster.ledgers[-1].region
+        far = cluster.regions[-1]
         steps = {
             "nothing": lambda: time.sleep(5 if FULL else 1),
             "lead": lambda: cluster.cli("ledger", "lead", far, "--wait", "300", seconds=330),
