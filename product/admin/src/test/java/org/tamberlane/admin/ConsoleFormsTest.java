@@ -6,6 +6,7 @@ import static org.tamberlane.admin.TestApi.campaign;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -13,13 +14,36 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.campaign.json.Json;
+import org.tamberlane.escrow.wire.Format;
 
 /** The settings forms save what they show, and say truly what came of it. */
 @Tag("slow")
 class ConsoleFormsTest extends BrowserTest {
     private static final String SALE = "/v1/campaigns/sale";
     private static final String SETTINGS = "campaigns/sale/settings";
+
+    @Test
+    void feesAreSetAndShownButNotToAnAgency() {
+        api.commit(new TimeCommand.Step(0, 1, false, true, Format.REVISION));
+        api.shards.forEach(Shard::catchUp);
+        api.put(TestApi.campaign("ours")).expect(201);
+        open("write", "campaigns/ours/settings");
+        type("fee_percent", "12.5", "fee_cpm", "0.75");
+        assertThat(save()).doesNotStartWith("Not saved");
+        open("write", "campaigns/ours");
+        awaitText("main", "12.5% fee");
+
+        open("agency", "campaigns/ours/settings");
+        type("daily_budget", "120");
+        assertThat(text("main")).doesNotContain("Fee");
+        assertThat(save()).doesNotStartWith("Not saved");
+        TestApi.Answer stored = api.get("/v1/campaigns/ours");
+        assertThat(List.of(stored.text("daily_budget"), stored.text("fee_percent"), stored.text("fee_cpm")))
+                .containsExactly("120.00", "12.50", "0.75");
+    }
 
     @ParameterizedTest
     @CsvSource({

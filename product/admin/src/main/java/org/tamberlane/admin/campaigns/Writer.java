@@ -73,7 +73,9 @@ record Writer(Shards shards, Call call, Map<Shard, BulkGate> gates, boolean refu
         // The stored one also differs in fields that only the others have changed.
         PackedCampaign before = change.before() == null || change.kind() == Change.Kind.NONE ? stored : change.before();
         return Difference.contestedField(
-                Difference.between(before.unpack(), change.after().unpack()),
+                Difference.between(before.unpack(), change.after().unpack()).stream()
+                        .filter(each -> call.advertisers().maySee(each.field()))
+                        .toList(),
                 Merge.loosened(change.named(), stored, change.after(), Format.NEWEST),
                 shard.read(books -> books.state().setSince(id, fence)));
     }

@@ -34,6 +34,8 @@ export function campaignPage(root, id) {
       campaign.name,
       campaign.advertiser,
       `${dollars(campaign.bid_cpm)} CPM`,
+      campaign.fee_percent && `${Number(campaign.fee_percent)}% fee`,
+      campaign.fee_cpm && `${dollars(campaign.fee_cpm)} CPM fee`,
       `${campaign.pacing} pacing`,
       campaign.time_zone + zoneRules,
     ];

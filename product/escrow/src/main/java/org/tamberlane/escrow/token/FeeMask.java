@@ -14,7 +14,7 @@ import org.tamberlane.escrow.message.NoticeFields;
  * them tells nothing. It makes no garbage. For one thread.
  */
 final class FeeMask {
-    /** No token or click id starts with a zero, so no signature gives the key away. */
+    /** No token or click id is this short, so no signature gives the key away. */
     private static final byte[] PURPOSE = "\0fees".getBytes(US_ASCII);
 
     private static final int BLOCK_BYTES = 16;
