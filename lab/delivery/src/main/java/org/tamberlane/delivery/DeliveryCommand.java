@@ -39,9 +39,9 @@ public final class DeliveryCommand implements Subcommand, Runnable {
 
     @Option(
             names = "--seconds",
-            defaultValue = "600",
+            defaultValue = "1000",
             description =
-                    "How long MIXED, FIELD, SCARCE, LOST_REGION, EDITS and COLD_START run. Default: ${DEFAULT-VALUE}.")
+                    "How long MIXED, FIELD, SCARCE, LOST_REGION, CROWDS, EDITS and COLD_START run. Default: ${DEFAULT-VALUE}.")
     int seconds;
 
     @Option(names = "--seed", defaultValue = "1")

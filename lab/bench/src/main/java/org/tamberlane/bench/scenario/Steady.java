@@ -30,9 +30,8 @@ final class Steady implements Scenario {
             run.printSpeed(console);
             console.figure(
                     "Delivered",
-                    "%.1f%% of what a central counter would have spent, or %.1f%% with no campaign counted above it",
-                    100 * report.delivery().total().share(),
-                    100 * report.delivery().total().cappedShare());
+                    "%.1f%% of what a central counter would have spent",
+                    100 * report.delivery().total().share());
             console.figure("", "(it frees a lost bid's money about 20 s sooner, which a short win window magnifies)");
             console.figure(
                     "Money bid",

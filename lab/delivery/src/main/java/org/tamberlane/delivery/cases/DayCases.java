@@ -88,6 +88,10 @@ final class DayCases {
         }
     }
 
+    static double volumeAt(long wallMillis) {
+        return volume((int) (wallMillis / SLOT_MILLIS % SLOTS));
+    }
+
     static double volume(int slot) {
         return 1 + 0.45 * Math.cos(2 * Math.PI * (slot - SLOTS * 16 / 24.0) / SLOTS);
     }

@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import org.tamberlane.audit.reference.CentralCounter;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.pacing.AwaitedWins;
 import org.tamberlane.books.pacing.BiddingHours;
 import org.tamberlane.books.pacing.DayMoney;
 import org.tamberlane.books.pacing.Plan;
@@ -159,6 +160,11 @@ public final class Market {
                         money.winWindowMillis()));
     }
 
+    /** What the ledger expects of its open bids. */
+    public AwaitedWins awaited(Line line) {
+        return money(line).awaited();
+    }
+
     private DayMoney money(Line line) {
         return DayMoney.of(
                 book(line), shard().books().state().timeline(), shard().books().estimator());
@@ -177,6 +183,11 @@ public final class Market {
             days[line.number] = book.today().epochDay();
             line.plan = null;
         }
+    }
+
+    /** A region's bidders, each repeated by its share of the traffic. {@link Fleet#REGIONS} stands for all regions. */
+    public List<BidderNode> picks(int region) {
+        return picks.get(region);
     }
 
     BidderNode anyBidder() {
