@@ -16,7 +16,7 @@ import org.tamberlane.escrow.table.Rows;
  * What a bidder has seen of one campaign's demand in one billing window, whatever its leases and generations, and so how much a slice should
  * hold: the standing bids, because asking after a rare match is too late, plus about a second of the demand, paid for or
  * missed. A campaign that can afford few standing bids gets a page's worth where a user is browsing. While its money is
- * scarce, a slice that has gone unusually long without a match gives its money back.
+ * scarce, a slice that has gone unusually long without a match, or whose session is over, gives its money back.
  *
  * <p>This is a view of a row, at one moment of a clock that runs only under a permit. Without one no request is matched,
  * and demand that faded meanwhile would have to be learned anew, by running dry.
@@ -151,7 +151,7 @@ final class Demand {
         long inUse = Math.max(bid, forLarge - saved) + flowNanoUsd();
         long target = inUse + standing - bid;
         long most = target + inUse;
-        if (holdsScarceMoney() && nowNanos - get(QUIET_SINCE) > LEAST_IDLE_NANOS + IDLE_GAPS * get(USUAL_GAP)) {
+        if (holdsScarceMoney() && nowNanos - get(QUIET_SINCE) > longestIdleNanos()) {
             slice.giveBack(slice.unspentNanoUsd() - large.keptNanoUsd());
             slice.countMisses(missesToCount());
             set(MATCHED, 0);
@@ -233,6 +233,12 @@ final class Demand {
         } else if (misses > 0 && nowNanos > get(UNPAID_UNTIL)) {
             slice.countMisses(0);
         }
+    }
+
+    /** Where matches come in sessions, the usual gap takes in the time between those, when the user has gone. */
+    private long longestIdleNanos() {
+        long usual = LEAST_IDLE_NANOS + IDLE_GAPS * get(USUAL_GAP);
+        return get(REPEATED) != 0 ? Math.min(usual, SESSION_NANOS) : usual;
     }
 
     private long flowNanoUsd() {
