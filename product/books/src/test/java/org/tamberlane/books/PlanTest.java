@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.pacing.BiddingHours;
 import org.tamberlane.books.pacing.Plan;
 import org.tamberlane.books.pacing.WinRates;
@@ -37,6 +39,27 @@ class PlanTest {
                 .map(plan -> plan.shareSpentBy(MONDAY + DAY / 2))
                 .isSorted()
                 .doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.2, 0.3, 0.6, 0.9})
+    void aDayThatWinsOftenGivesUpLittle(double won) {
+        assertThat(day(won).shareSpentBy(MONDAY + DAY)).isGreaterThan(0.999);
+        assertThat(IntStream.range(0, 96).mapToLong(quarter -> MONDAY + quarter * DAY / 96))
+                .allMatch(time -> day(won).shareSpentBy(time) < day(1).shareSpentBy(time) + 0.06);
+    }
+
+    @Test
+    void itsRestGivesUpAsLittleButAShortPlanDoesNotHurryForThat() {
+        long end = MONDAY + DAY;
+        long from = end - 7_200_000;
+        var hours = new BiddingHours(new BiddingHours.Schedule(MONDAY, end, end, ZoneOffset.UTC.getRules(), List.of()));
+        var rates = new WinRates(0.5, 1, 2_000);
+        var rest = new Plan(hours, new Plan.Basis(from, 0, DOLLAR, Long.MAX_VALUE, rates, 300_000, MONDAY));
+        var brief = new Plan(hours, new Plan.Basis(from, 0, DOLLAR, Long.MAX_VALUE, rates, 300_000));
+        assertThat(rest.shareSpentBy(end)).isGreaterThan(0.999);
+        assertThat(brief.shareSpentBy(end)).isBetween(0.995, 0.997);
+        assertThat(day(0.05).shareSpentBy(end)).isBetween(0.995, 0.997);
     }
 
     /** Six minutes are just over one hold, so a tail would spend a quarter in the first 40 s, to gain 0.4%. */

@@ -19,6 +19,12 @@ public final class Plan {
     /** A tail never ends, so the plan gives up this share of the money. */
     private static final double LEFT_SHARE = 0.004;
 
+    /** It gives up only this share where that lengthens the tail little, as on a day that wins a fifth of its bids. */
+    private static final double SMALL_LEFT_SHARE = 0.0005;
+
+    /** That is by so much of the whole plan's time. A longer tail would bring too much of the spending forward. */
+    private static final double MOST_LENGTHENING = 0.04;
+
     private static final int MOST_TAILS_TRIED = 24;
 
     /** A tail must gain a dollar for every so many that it brings forward. Or a few late notices would start a rush. */
@@ -29,6 +35,7 @@ public final class Plan {
      * @param plannedNanoUsd what today should have been charged by then
      * @param dailyLeftNanoUsd what can still be spent today
      * @param totalLeftNanoUsd and over all days
+     * @param openedMillis when the whole plan started, if this is the rest of it
      */
     public record Basis(
             long fromMillis,
@@ -36,7 +43,19 @@ public final class Plan {
             long dailyLeftNanoUsd,
             long totalLeftNanoUsd,
             WinRates rates,
-            long winWindowMillis) {}
+            long winWindowMillis,
+            long openedMillis) {
+        /** Of a whole plan. */
+        public Basis(
+                long fromMillis,
+                long plannedNanoUsd,
+                long dailyLeftNanoUsd,
+                long totalLeftNanoUsd,
+                WinRates rates,
+                long winWindowMillis) {
+            this(fromMillis, plannedNanoUsd, dailyLeftNanoUsd, totalLeftNanoUsd, rates, winWindowMillis, fromMillis);
+        }
+    }
 
     private final BiddingHours hours;
     private final long plannedBefore;
@@ -70,8 +89,10 @@ public final class Plan {
         }
         goalShare = Math.min(1, (double) basis.totalLeftNanoUsd / money * traffic / (traffic + hours.laterTraffic()));
         double leastLeft = Math.pow(unspentPerHold, Math.max(1, millis / holdMillis));
-        leftShare =
-                Math.clamp(Math.max(LEFT_SHARE * (1 + (double) plannedBefore / money), leastLeft), 1 - goalShare, 1);
+        double spareHolds = MOST_LENGTHENING * hours.millisLeftAt(basis.openedMillis) / holdMillis;
+        double givenUp =
+                LEFT_SHARE * Math.pow(unspentPerHold, spareHolds) <= SMALL_LEFT_SHARE ? SMALL_LEFT_SHARE : LEFT_SHARE;
+        leftShare = Math.clamp(Math.max(givenUp * (1 + (double) plannedBefore / money), leastLeft), 1 - goalShare, 1);
 
         int longest =
                 (int) Math.min(Math.ceil(millis / holdMillis) - 1, Math.log(leftShare) / Math.log(unspentPerHold));
@@ -135,7 +156,15 @@ public final class Plan {
         double lost = (double) money.awaiting() - coming;
         long left = Math.min(money.budget(), money.total()) - planned - (long) (lost * Math.clamp(lateShare, 0, 1));
         return new Plan(
-                hours, new Basis(fromMillis, planned, left, money.total() - planned, rates, money.winWindowMillis()));
+                hours,
+                new Basis(
+                        fromMillis,
+                        planned,
+                        left,
+                        money.total() - planned,
+                        rates,
+                        money.winWindowMillis(),
+                        money.openedMillis()));
     }
 
     public long plannedNanoUsd(long wallMillis) {
