@@ -22,6 +22,9 @@ final class CampaignResults {
     /** A win is not missed until it is a step and this much late, and later than its batch. */
     private static final double LATE_MILLIS = 2_000;
 
+    /** The bids of one report may be this far apart. */
+    private static final double REPORT_MILLIS = 16_000;
+
     private static final double TELLING_WINS = 4;
 
     /** The mean delay from which an exchange counts as slow. */
@@ -212,9 +215,11 @@ final class CampaignResults {
         double won = 0;
         int first = -1;
         for (int i = cohorts.count() - 1; i >= 0 && cohorts.fromMillis(i) > (double) fromStampMillis; i--) {
-            expected += cohorts.bid(i) * at(usual, Math.max(0, hold.stepAt(cohorts.ageMillis(i, byMillis)) - 1));
+            double more = cohorts.bid(i) * at(usual, Math.max(0, hold.stepAt(cohorts.ageMillis(i, byMillis)) - 1));
+            double surelyExpected = expected + (endsCrowd(i) ? 0 : more);
+            expected += more;
             won += cohorts.won(i);
-            if (expected > MISSING_WINS * (won + win) && (first < 0 || cohorts.won(i) == 0)) {
+            if (surelyExpected > MISSING_WINS * (won + win) && (first < 0 || cohorts.won(i) == 0)) {
                 first = i;
             } else if (first >= 0) {
                 break;
@@ -228,6 +233,19 @@ final class CampaignResults {
             closed = 0;
         }
         return first >= 0;
+    }
+
+    /** A report has the newest stamp of its bids. So as a crowd ends, the wins of its last cohort are in those before. */
+    private boolean endsCrowd(int cohort) {
+        double from = cohorts.fromMillis(cohort);
+        if (cohort == 0 || cohorts.won(cohort - 1) == 0 || from - cohorts.fromMillis(cohort - 1) > REPORT_MILLIS) {
+            return false;
+        }
+        double later = 0;
+        for (int i = cohort + 1; i < cohorts.count() && cohorts.fromMillis(i) - from <= REPORT_MILLIS / 2; i++) {
+            later += cohorts.bid(i);
+        }
+        return later < cohorts.bid(cohort) / 4;
     }
 
     private static double[] plus(double[] byExchange, int exchange, double nanoUsd) {

@@ -19,6 +19,8 @@ final class Throttle {
     /** The lead is this share of the money that is left, which pays for clumps of matches and for chance in the wins. */
     static final double LEAD_SHARE = 0.005;
 
+    static final long NOT_RESTED = -1;
+
     /** It is also this long of the plan, since money takes a while to reach a request. */
     private static final double LEAD_MILLIS = 6_000;
 
@@ -53,6 +55,9 @@ final class Throttle {
 
     /** That speed is measured over so long. */
     private static final double SLOWED_MILLIS = 24_000;
+
+    /** A campaign is at rest if it has bid less than its plan for this long. */
+    private static final double REST_MILLIS = 24_000;
 
     /** Money is leased for about this long before it is bid. */
     private static final double LEASED_MILLIS = 2_000;
@@ -146,14 +151,22 @@ final class Throttle {
      * @param roomNanoUsd how much more may be leased now
      * @param largeRoomNanoUsd the same for a large bid, with what the plan has saved up for it
      * @param recall what stands ready could take the campaign well past its lead
+     * @param usedAtRest what it had bid when it last had hardly any matches, or {@link #NOT_RESTED} once the money that stood ready then is gone
      */
-    record Limit(long standingNanoUsd, boolean keepsPages, long roomNanoUsd, long largeRoomNanoUsd, boolean recall) {}
+    record Limit(
+            long standingNanoUsd,
+            boolean keepsPages,
+            long roomNanoUsd,
+            long largeRoomNanoUsd,
+            boolean recall,
+            long usedAtRest) {}
 
     /**
      * @param holders how many bidders and brokers there are
      * @param bidInLast what the campaign has bid in the last so many milliseconds, as {@link Cohorts#recentBids} counts it
+     * @param usedAtRest as its last limit said
      */
-    Limit limit(DayMoney money, long holders, DoubleUnaryOperator bidInLast) {
+    Limit limit(DayMoney money, long holders, DoubleUnaryOperator bidInLast, long usedAtRest) {
         long now = money.wallMillis();
         double share = money.awaited().chargedShare();
         double planned = plannedNow(money);
@@ -173,12 +186,22 @@ final class Throttle {
         double pages = (double) money.bid() * Standing.PAGE * (double) holders;
         // Standing bids may wait until the next day, when a lead that was right for the end of this one is a rush.
         double lastingLead = money.midnightMillis() == Long.MAX_VALUE ? lead : Math.min(lead, openingLead(money));
-        double standing = isQuiet ? 2 * lastingLead : 0;
+        boolean isAtRest = isQuiet
+                && now - money.openedMillis() >= QUIET_START_MILLIS
+                && bidInLast.applyAsDouble(REST_MILLIS) <= mark.perMilli() * REST_MILLIS / 2;
+        // A crowd counts as won at first. What stood ready for it is not taken back until its real wins say so.
+        boolean keepsForCrowd = usedAtRest != NOT_RESTED
+                && usedAtRest <= money.used()
+                && isLong
+                && !isSilent
+                && (double) money.owed() <= quietLevel + lastingLead / 2;
+        double forCrowd = keepsForCrowd ? Math.max(0, 2 * lastingLead - (double) (money.used() - usedAtRest)) : 0;
+        double standing = isQuiet ? 2 * lastingLead : forCrowd;
         double mostStanding = 2 * lastingLead / weight;
         boolean isEve = now >= money.midnightMillis() - EVE_MILLIS;
         byPlan = isEve ? Math.min(byPlan, mostStanding) : byPlan;
         // The count of holders may be a fifth short, and one that meets a crowd must still be refilled.
-        double most = Math.max(byPlan, isQuiet ? Math.max(1.25 * pages, standing) : 0);
+        double most = Math.max(byPlan, Math.max(isQuiet ? 1.25 * pages : 0, standing));
 
         double leased = (double) money.leased();
         double room = (now - money.openedMillis() < QUIET_START_MILLIS ? byPlan : most) - leased;
@@ -192,7 +215,8 @@ final class Throttle {
                 (long) Math.max(0, Math.max(room, isEve || isSilent ? 0 : largeRoom)),
                 (isLong || isEve)
                         && share * (leased - most - (isEve ? 0 : saved(mark, money)))
-                                > 2 * (isEve ? lastingLead : lead));
+                                > 2 * (isEve ? lastingLead : lead),
+                isAtRest ? money.used() : forCrowd > 0 ? usedAtRest : NOT_RESTED);
     }
 
     /** How much of its lead the campaign has taken, with or without what is only leased. */

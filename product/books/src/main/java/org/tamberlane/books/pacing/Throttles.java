@@ -1,6 +1,7 @@
 package org.tamberlane.books.pacing;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +17,7 @@ import org.tamberlane.escrow.lease.ShowingDelay;
 /** Says how much each campaign may lease now, by its pacing, and has the books mark each plan. */
 final class Throttles {
     private static final Throttle.Limit UNPACED =
-            new Throttle.Limit(Long.MAX_VALUE, true, Long.MAX_VALUE, Long.MAX_VALUE, false);
+            new Throttle.Limit(Long.MAX_VALUE, true, Long.MAX_VALUE, Long.MAX_VALUE, false, Throttle.NOT_RESTED);
 
     /** A campaign's latest throttle, which saves working it out again. Its mark may not be in the books yet. */
     private record Latest(
@@ -41,9 +42,13 @@ final class Throttles {
     private final List<Command> commands = new ArrayList<>();
     private final Int2IntOpenHashMap delaySecondsByCampaign = new Int2IntOpenHashMap();
 
+    /** By their latest limits. A new leader knows of none, which only holds a campaign back sooner. */
+    private final Int2LongOpenHashMap usedAtRest = new Int2LongOpenHashMap();
+
     Throttles(FleetSize fleet, WinEstimator estimator) {
         this.estimator = estimator;
         this.fleet = fleet;
+        usedAtRest.defaultReturnValue(Throttle.NOT_RESTED);
         delaySecondsByCampaign.defaultReturnValue(ShowingDelay.UNKNOWN);
     }
 
@@ -84,7 +89,15 @@ final class Throttles {
     }
 
     private Throttle.Limit limit(CampaignBook book, Throttle throttle, DayMoney money) {
-        return throttle.limit(money, fleet.holders(), millis -> estimator.bidInLast(book.number(), millis));
+        int number = book.number();
+        Throttle.Limit limit = throttle.limit(
+                money, fleet.holders(), millis -> estimator.bidInLast(number, millis), usedAtRest.get(number));
+        usedAtRest.put(number, limit.usedAtRest());
+        return limit;
+    }
+
+    boolean hasStoppedBidding(CampaignBook book) {
+        return estimator.bidInLast(book.number(), AwaitedWins.YOUNG_MILLIS) == 0;
     }
 
     /** Whether a paced campaign has been edited since its limit was last worked out. */
