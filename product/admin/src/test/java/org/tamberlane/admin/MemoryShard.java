@@ -16,8 +16,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.UnavailableException;
+import org.tamberlane.admin.shard.WinSpan;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
@@ -207,6 +209,12 @@ final class MemoryShard implements Shard {
 
     @Override
     public void scanWins(long askedRow, WinVisitor visitor) throws IOException {
+        scanWins(askedRow, _ -> true, visitor);
+    }
+
+    /** Each row is a span, so that every test shows whether a report passes over a row that it needs. */
+    @Override
+    public void scanWins(long askedRow, Predicate<WinSpan> isWanted, WinVisitor visitor) throws IOException {
         long fromRow = Math.max(askedRow, firstKeptRow);
         List<WinRow> rows;
         synchronized (this) {
@@ -216,7 +224,9 @@ final class MemoryShard implements Shard {
             if (row == failingWinRow) {
                 throw new UnavailableException("the win log is damaged");
             }
-            visitor.visit(row, rows.get((int) row));
+            if (row == rows.size() - 1 || isWanted.test(WinSpan.EMPTY.with(rows.get((int) row)))) {
+                visitor.visit(row, rows.get((int) row));
+            }
         }
     }
 }

@@ -18,11 +18,13 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.admin.shard.WinSpan;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.report.OrderOfDays;
 import org.tamberlane.books.state.CampaignBook;
@@ -35,6 +37,8 @@ import org.tamberlane.books.wins.WinRow;
 final class LoggedSpend {
     /** They are all in memory until the scan ends. */
     private static final int MOST_LINES = 200_000;
+
+    private static final int CAMPAIGNS_PER_READ = 10_000;
 
     private static final ZoneOffset EASTERNMOST = ZoneOffset.ofHours(14);
 
@@ -86,7 +90,7 @@ final class LoggedSpend {
     void add(Shard shard) throws IOException {
         var isFirst = new AtomicBoolean(true);
         var creatives = new CreativeIds(shard);
-        shard.scanWins(0, (_, row) -> {
+        shard.scanWins(0, spansInRange(shard), (_, row) -> {
             // Only now can no more expire unread. The newest wins never do, so there is always a first.
             if (isFirst.getAndSet(false)) {
                 requireKept(shard);
@@ -99,6 +103,25 @@ final class LoggedSpend {
                 }
             }
         });
+    }
+
+    private Predicate<WinSpan> spansInRange(Shard shard) {
+        if (zone != null) {
+            return span -> span.mostMillis() >= fromMillis && span.leastMillis() < untilMillis;
+        }
+        long first = onlyCurrentDays ? earliestCurrentDay(shard) : range.first().toEpochDay();
+        return span ->
+                span.mostDay() >= first && span.leastDay() <= range.last().toEpochDay();
+    }
+
+    private static long earliestCurrentDay(Shard shard) {
+        int count = shard.read(books -> books.state().campaigns().size());
+        return IntStream.iterate(0, from -> from < count, from -> from + CAMPAIGNS_PER_READ)
+                .mapToLong(from -> shard.read(books ->
+                        books.state().campaigns().subList(from, Math.min(count, from + CAMPAIGNS_PER_READ)).stream()
+                                .mapToLong(book -> book.today().epochDay())
+                                .reduce(Long.MAX_VALUE, Math::min)))
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     private boolean isInRange(WinRow row) {

@@ -20,6 +20,7 @@ import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Query;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.admin.shard.WinSpan;
 import org.tamberlane.books.command.Zone;
 import org.tamberlane.books.history.CampaignHistory;
 import org.tamberlane.books.report.DaySpend;
@@ -142,6 +143,15 @@ final class WinFilter {
                                     .zoneName())));
             return names.stream().map(Zone::onThisNode).toList();
         }
+    }
+
+    /** The spans that may have rows which {@link #of} picks. */
+    static Predicate<WinSpan> spansOf(Query query, boolean ofEvents) {
+        List<Bound> starts = bounds(query, "from").toList();
+        List<Bound> ends = bounds(query, "to").toList();
+        return span -> (span.hasEvents() || !ofEvents)
+                && starts.stream().allMatch(start -> (start.isDay ? span.mostDay() : span.mostMillis()) >= start.value)
+                && ends.stream().allMatch(end -> (end.isDay ? span.leastDay() : span.leastMillis()) <= end.value);
     }
 
     static Predicate<WinRow> of(Query query) {

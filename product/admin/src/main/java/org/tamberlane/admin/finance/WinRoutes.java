@@ -71,7 +71,7 @@ public record WinRoutes(Shards shards) {
             LongFunction<String> cursorAt = cursor.textFor(index);
             long fromRow = cursor.nextRow(index);
             var creatives = new CreativeIds(shard);
-            shard.scanWins(fromRow, (row, win) -> {
+            shard.scanWins(fromRow, WinFilter.spansOf(call.query(), ofEvents), (row, win) -> {
                 // Its wins may have expired while the earlier shards were sent.
                 boolean isFirst = cursor.nextRow(index) == fromRow;
                 if (isFirst && after.isEmpty()) {

@@ -3,6 +3,7 @@ package org.tamberlane.admin.shard;
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.Command;
@@ -49,6 +50,11 @@ public interface Shard {
 
     /** Visits this replica's retained wins, in order, from row {@code fromRow} to the present end. Once begun, it skips none. */
     void scanWins(long fromRow, WinVisitor visitor) throws IOException;
+
+    /** The same, but it may pass over spans of rows that are not wanted. It never passes over the last row. */
+    default void scanWins(long fromRow, Predicate<WinSpan> isWanted, WinVisitor visitor) throws IOException {
+        scanWins(fromRow, visitor);
+    }
 
     /** No win that has expired here was bid after this wall time. Empty if none has. */
     OptionalLong winsExpiredUntilMillis() throws IOException;

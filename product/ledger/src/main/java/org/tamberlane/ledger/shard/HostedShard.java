@@ -14,9 +14,11 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.UnavailableException;
+import org.tamberlane.admin.shard.WinSpan;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
@@ -218,8 +220,13 @@ public final class HostedShard implements Shard {
 
     @Override
     public void scanWins(long fromRow, WinVisitor visitor) throws IOException {
+        scanWins(fromRow, _ -> true, visitor);
+    }
+
+    @Override
+    public void scanWins(long fromRow, Predicate<WinSpan> isWanted, WinVisitor visitor) throws IOException {
         try {
-            books.scanWins(fromRow, visitor);
+            books.scanWins(fromRow, isWanted, visitor);
         } catch (NotFetchedException e) {
             throw unavailable(e);
         } catch (InterruptedException e) {

@@ -13,11 +13,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.UnavailableException;
+import org.tamberlane.admin.shard.WinSpan;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
@@ -28,7 +30,6 @@ import org.tamberlane.books.report.LogOwners;
 import org.tamberlane.books.snapshot.Snapshot;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.books.state.CampaignNumbers;
-import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.books.wins.WinRows;
 import org.tamberlane.campaign.FrequencyCap;
 import org.tamberlane.consensus.gate.Origin;
@@ -55,6 +56,10 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
 
     private final int shard;
     private final BlockLog winLog;
+
+    /** Made anew with the books, since a restore gives the offsets of lost rows to others. */
+    private volatile WinScans winScans;
+
     private final HistoryFiles history;
     private final int shards;
     /** Fair, so that a stream of admin queries can't keep an entry waiting. */
@@ -91,6 +96,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     public ShardBooks(int shard, int shards, BlockLog winLog, HistoryFiles history) {
         this.shard = shard;
         this.winLog = winLog;
+        winScans = new WinScans(winLog, WinScans.PART_BYTES);
         this.history = history;
         this.books = new Books(history);
         this.campaignNumbers = books.state().campaignNumbers();
@@ -386,15 +392,9 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         return System.nanoTime() - appliedNanos < time.toNanos();
     }
 
-    /** A row's number is its block's offset plus its place in the block. */
-    void scanWins(long fromRow, Shard.WinVisitor visitor) throws IOException, InterruptedException {
-
-        winLog.scan(fromRow, winLog.endOffset(), block -> {
-            List<WinRow> wins = WinRows.read(block.rows());
-            for (int place = Math.clamp(fromRow - block.offset(), 0, wins.size()); place < wins.size(); place++) {
-                visitor.visit(block.offset() + place, wins.get(place));
-            }
-        });
+    void scanWins(long fromRow, Predicate<WinSpan> isWanted, Shard.WinVisitor visitor)
+            throws IOException, InterruptedException {
+        winScans.scan(fromRow, isWanted, visitor);
     }
 
     /** How many commands this process has found in the log and could not apply. */
@@ -462,6 +462,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
             noteOwner();
             // The books read the history as they apply entries, and never the win log.
             boolean inRanges = books.state().timeline().format() >= Format.COPIED_RANGES;
+            winScans = new WinScans(winLog, WinScans.PART_BYTES);
             winLog.moveEnd(winLogEnd, inRanges ? Filling.BEHIND_IF_LONG : Filling.SINGLY);
             history.blocks().moveEnd(books.state().history().end(), inRanges ? Filling.AT_ONCE : Filling.SINGLY);
         } finally {
