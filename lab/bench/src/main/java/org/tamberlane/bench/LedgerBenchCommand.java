@@ -2,6 +2,7 @@ package org.tamberlane.bench;
 
 import java.io.IOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.bench.ledger.LedgerRun;
 import org.tamberlane.bench.rig.Console;
 import org.tamberlane.bench.rig.Rig;
@@ -22,7 +23,7 @@ public final class LedgerBenchCommand extends ConsoleCommand {
     @Option(
             names = "--wins",
             paramLabel = "N",
-            description = "Offered a second. Less is sent while 400,000 notices wait.")
+            description = "Offered a second. Less is sent while a second's notices wait, and at least 400,000.")
     private int wins = 20_000;
 
     @Option(names = "--losses", paramLabel = "N", description = "Final losses a second.")
@@ -40,6 +41,12 @@ public final class LedgerBenchCommand extends ConsoleCommand {
     @Option(names = "--duration", paramLabel = "D", description = "Measured, after the warm-up.")
     private Duration duration = Duration.ofSeconds(20);
 
+    @Option(
+            names = "--ledger-cpus",
+            paramLabel = "LIST",
+            description = "Confines the ledger nodes to these processors, such as 0-11.")
+    private @Nullable String ledgerCpus;
+
     @Mixin
     private ServerOptions servers;
 
@@ -47,6 +54,9 @@ public final class LedgerBenchCommand extends ConsoleCommand {
     boolean run(Console console) throws IOException, InterruptedException {
         ClusterSpec.Builder cluster = servers.cluster().shards(shards);
         Rig rig = Rig.up("bench-ledger", cluster.build(), console);
+        if (ledgerCpus != null) {
+            rig.cluster().confine("ledger", ledgerCpus);
+        }
         boolean exact = new LedgerRun(rig, console, new LedgerRun.Load(shards, campaigns, wins, losses))
                 .measure(warmUp, duration);
         if (exact) {

@@ -1,6 +1,7 @@
 package org.tamberlane.bench.ledger;
 
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -28,6 +29,7 @@ public final class LedgerRun {
     private static final int BROKERS = 8;
     private static final int MOST_WAITING = 400_000;
     private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final Duration CUT_GAP = Duration.ofSeconds(1);
 
     /** The notices are those of a second. */
     public record Load(int shards, int campaigns, int wins, int losses) {}
@@ -72,8 +74,10 @@ public final class LedgerRun {
         startBrokers(leaders);
         Thread.sleep(warmUp);
         Reading before = read();
-        Thread.sleep(duration);
+        Duration slowestCut = cutFor(duration);
         print(before, read());
+        console.figure(
+                "Slowest cut", "%.2f s, until it was confirmed and every broker had it", slowestCut.toMillis() / 1e3);
         stopBrokers();
         List<Spend> spend = Audit.adminApi(rig.cluster().file()).spend(firstDay, LocalDate.now(ZoneOffset.UTC));
         long wins = spend.stream().mapToLong(Spend::wins).sum();
@@ -89,6 +93,33 @@ public final class LedgerRun {
         return exact;
     }
 
+    /** Cuts the budget of one of the quietest campaigns to nothing each second, and returns the longest that took. */
+    private Duration cutFor(Duration duration) throws IOException, InterruptedException {
+        long slowestNanos = 0;
+        long untilNanos = System.nanoTime() + duration.toNanos();
+        for (int number = load.campaigns - 1; System.nanoTime() - untilNanos < 0; number--) {
+            long sentNanos = System.nanoTime();
+            if (number > load.campaigns * 9L / 10) {
+                long recalls = acknowledged.recalls().sum() + BROKERS;
+                cut("campaign-" + number);
+                while (acknowledged.recalls().sum() < recalls && System.nanoTime() - sentNanos < PATIENCE.toNanos()) {
+                    Thread.sleep(10);
+                }
+                slowestNanos = Math.max(slowestNanos, System.nanoTime() - sentNanos);
+            }
+            Thread.sleep(CUT_GAP.minusNanos(System.nanoTime() - sentNanos));
+        }
+        return Duration.ofNanos(slowestNanos);
+    }
+
+    private void cut(String id) throws IOException {
+        var request = HttpRequest.newBuilder()
+                .timeout(PATIENCE)
+                .header("Content-Type", "application/json")
+                .method("PATCH", HttpRequest.BodyPublishers.ofString("{\"daily_budget\": \"0\"}"));
+        rig.admin().sendAnywhere(request, "/v1/campaigns/" + id).close();
+    }
+
     private static String campaign(int number) {
         return """
             {"id": "campaign-%d", "advertiser": "advertiser-%d", "daily_budget": "2000000", "bid_cpm": "%d.%02d", "pacing": "asap", \
@@ -102,9 +133,10 @@ public final class LedgerRun {
             links.add(new Links(new NodeCertificate(fleet.tls(), Role.BROKER, List.of())));
         }
         int parts = BROKERS * load.shards;
+        int mostWaiting = Math.max(MOST_WAITING, load.wins + load.losses);
         for (int shard = 0; shard < load.shards; shard++) {
             var share = new PlayedBroker.Share(
-                    shard, (double) load.wins / parts, (double) load.losses / parts, MOST_WAITING / parts);
+                    shard, (double) load.wins / parts, (double) load.losses / parts, mostWaiting / parts);
             for (Links own : links) {
                 var broker = new PlayedBroker(share, acknowledged);
                 brokers.add(broker);

@@ -24,9 +24,10 @@ final class PlayedBroker implements LinkListener {
     private static final int MOST_IN_A_BATCH = 1_000;
 
     /** What the ledger has acknowledged, over all brokers. */
-    record Acknowledged(LongAdder wins, LongAdder losses, LongAdder nanoUsd, LongAdder winWaitMillis) {
+    record Acknowledged(
+            LongAdder wins, LongAdder losses, LongAdder nanoUsd, LongAdder winWaitMillis, LongAdder recalls) {
         Acknowledged() {
-            this(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
+            this(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
         }
     }
 
@@ -83,7 +84,8 @@ final class PlayedBroker implements LinkListener {
         long nowNanos = System.nanoTime();
         switch (Wire.decode(frame)) {
             case LeaseMessage.Opened opened
-            when lease == null -> lease = new PlayedLease(share.shard, opened.lease(), key, nowNanos);
+            when lease == null ->
+                lease = new PlayedLease(share.shard, opened.lease(), key, acknowledged.recalls, nowNanos);
             case LeaseMessage.Reply reply when lease != null -> lease.hear(reply, nowNanos);
             case NoticeMessage.Receipts receipts
             when unanswered.containsKey(receipts.batch()) -> count(unanswered.remove(receipts.batch()), nowNanos);

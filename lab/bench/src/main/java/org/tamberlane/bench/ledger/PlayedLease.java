@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.lease.HeldAccount;
@@ -38,12 +39,13 @@ final class PlayedLease extends Holder<HeldAccount> {
     private record Due(int row, long nanos) {}
 
     private final int shard;
+    private final LongAdder recalls;
     private final SplittableRandom random;
     private final Queue<Due> unreported = new ArrayDeque<>();
     private final long[] takers;
     private final long[] noticesBySource = new long[BIDDERS * THREADS];
 
-    PlayedLease(int shard, long lease, long key, long nowNanos) {
+    PlayedLease(int shard, long lease, long key, LongAdder recalls, long nowNanos) {
         super(
                 new Opened(shard, key, lease),
                 new Feed<>(),
@@ -52,6 +54,7 @@ final class PlayedLease extends Holder<HeldAccount> {
                 Terms.BROKER_PERMIT_MILLIS,
                 nowNanos);
         this.shard = shard;
+        this.recalls = recalls;
         random = new SplittableRandom(key);
         takers = random.longs(BIDDERS, 1, 1L << 48).toArray();
     }
@@ -151,7 +154,9 @@ final class PlayedLease extends Holder<HeldAccount> {
     }
 
     @Override
-    protected void onRecalled(HeldAccount pool, long nowNanos) {}
+    protected void onRecalled(HeldAccount pool, long nowNanos) {
+        recalls.increment();
+    }
 
     @Override
     protected void onGranted(HeldAccount pool, long moreNanoUsd, long nowNanos) {}
