@@ -2,10 +2,15 @@ package org.tamberlane.node;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -42,6 +47,24 @@ final class SharedScrape {
         }
     }
 
+    /**
+     * One name at a time. The library writes single characters, and on a virtual thread the JDK copies its buffer for each
+     * until that has 8,192. So a whole page at once would leave tens of megabytes of garbage.
+     */
+    private byte[] format(MetricSnapshots all) throws IOException {
+        var byName = new LinkedHashMap<String, List<MetricSnapshot>>();
+        for (MetricSnapshot each : all) {
+            byName.computeIfAbsent(each.getMetadata().getPrometheusName(), _ -> new ArrayList<>())
+                    .add(each);
+        }
+        var body = new ByteArrayOutputStream(text.length);
+        var writer = PrometheusTextFormatWriter.create();
+        for (List<MetricSnapshot> ofName : byName.values()) {
+            writer.write(body, new MetricSnapshots(ofName));
+        }
+        return body.toByteArray();
+    }
+
     private void scrape() throws IOException {
         try {
             Thread.sleep(Duration.ofNanos(nextNanos - System.nanoTime()));
@@ -52,9 +75,7 @@ final class SharedScrape {
         long number = begun + 1;
         begun = number;
         long startNanos = System.nanoTime();
-        var body = new ByteArrayOutputStream();
-        PrometheusTextFormatWriter.create().write(body, metrics.scrape());
-        text = body.toByteArray();
+        text = format(metrics.scrape());
         textNumber = number;
         long endNanos = System.nanoTime();
         nextNanos = endNanos + Math.min(REST_FACTOR * (endNanos - startNanos), LONGEST_REST_NANOS);
