@@ -10,6 +10,9 @@ public final class Rows {
     private static final int PAGE_BITS = 9;
     private static final int PAGE_ROWS = 1 << PAGE_BITS;
 
+    /** So many share a cache line. */
+    private static final int LINE_COLUMNS = 8;
+
     private final int width;
     private volatile long[][] pages = {};
 
@@ -31,6 +34,20 @@ public final class Rows {
     /** All rows from this one on are zeros. */
     public int size() {
         return pages.length << PAGE_BITS;
+    }
+
+    /** Reads a row into the processor's cache, and returns a sum that means nothing. The table does not grow. */
+    public long load(int row) {
+        return row < size() ? load(page(row), start(row), width) : 0;
+    }
+
+    /** The same for a row that has been found. */
+    public static long load(long[] page, int start, int width) {
+        long sum = page[start + width - 1];
+        for (int column = 0; column < width; column += LINE_COLUMNS) {
+            sum += page[start + column];
+        }
+        return sum;
     }
 
     public void clear(int row) {

@@ -48,6 +48,11 @@ final class Demand {
             return campaign < rows.size() && biddingNanos < rows.page(campaign)[rows.start(campaign) + RECENT_UNTIL];
         }
 
+        /** See {@link Rows#load(int)}. */
+        long load(Slice slice) {
+            return byWindow[slice.window()].load(slice.campaign());
+        }
+
         Demand of(Slice slice) {
             Rows rows = byWindow[slice.window()];
             if (slice.window() != Windows.ORDINARY && rows.size() == 0) {

@@ -57,6 +57,11 @@ final class Slice extends HeldAccount {
         super(rows, row);
     }
 
+    /** See {@link Rows#load(int)}. */
+    long load() {
+        return Rows.load(page, start, SLICE_WIDTH);
+    }
+
     static FundingState fundingState(long[] page, int start) {
         long available = (long) ATOMIC.getVolatile(page, start + AVAILABLE);
         if (available >= page[start + BID]) {
