@@ -190,8 +190,10 @@ final class Throttle {
                 && now - money.openedMillis() >= QUIET_START_MILLIS
                 && bidInLast.applyAsDouble(REST_MILLIS) <= mark.perMilli() * REST_MILLIS / 2;
         // A crowd counts as won at first. What stood ready for it is not taken back until its real wins say so.
+        // A campaign that can afford only pages has nothing ready for crowds.
         boolean keepsForCrowd = usedAtRest != NOT_RESTED
                 && usedAtRest <= money.used()
+                && 2 * lastingLead > pages
                 && isLong
                 && !isSilent
                 && (double) money.owed() <= quietLevel + lastingLead / 2;
