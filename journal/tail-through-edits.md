@@ -18,7 +18,7 @@ Each run had 8 vCPUs of an idle EPYC for all thirteen nodes and the generator, w
 | ZGC and the full warm-up | 334, 224 | None |
 | No speculation (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`) | 136 | 9 |
 
-The tail stays without pauses, and without deoptimisation. It lasts three or four seconds, which is about as long as the ledger works on the edit. The release's two runs were the best of the twelve. They are too few to show a regression, or to rule one out.
+The tail stays without pauses, and without deoptimisation. It lasts three or four seconds, which is about as long as the ledger works on the edit. The release's two runs were the best of the twelve. [Later runs](#the-waits-measured) show no regression.
 
 ## A request thread with a processor of its own
 
@@ -32,7 +32,39 @@ The generator had one processor, the request thread another, and the ledger, the
 
 The log has exactly three long pauses, of 17, 26 and 27 ms, at about those times. The collector's threads shared the ledger's processor. In the two runs before it, the request thread's own CPU time barely rose through either edit, so requests do not become dearer.
 
-So we take most of the benchmark's 100 ms to be waiting for a processor, while five ledger nodes apply the edit and compile its code. That is an inference, since the waits were not measured in `bench` itself.
+So we take most of the benchmark's 100 ms to be waiting for a processor, while five ledger nodes apply the edit and compile its code.
+
+## The waits, measured
+
+We ran the same benchmark again on 8 vCPUs, four side by side, and read each thread's `schedstat` four times a second. *Apart* gives the bidder two processors, the generator two, and the other twelve nodes four.
+
+| Worst second's p99 in three runs, ms | Sharing all eight | Apart |
+|---|---|---|
+| `76440c80` | 180, 54, 116 | 136, 42, 69 |
+| `e0de861b` | 132, 58, 71 | 34, 25, 41 |
+
+**So there is no regression.** The release's 22 and 80 ms were luck.
+
+| In one second of `e0de861b`, sharing | Quiet | The three worst of each run |
+|---|---|---|
+| The ledger nodes' cores | 0.5–0.9 | 1.6–4.3 |
+| The request thread ran, ms | 400–540 | 390–700 |
+| It waited for a processor | 29–35 | 45–230 |
+| The generator's thread waited | 54–73 | 120–410 |
+| The bidder's pauses, in all | 0 | 3–41 |
+
+The generator waits longer than the bidder does, and its waits count as the bidder's latency. It also makes the edit in its own JVM, whose compiler takes up to 0.4 s in such a second.
+Apart, the request thread waits 18 to 86 ms in the worst seconds, and two of the nine worst had a pause of 22 and 44 ms.
+
+Linux lets a thread ask for a shorter time slice, with which it takes a processor sooner when it wakes. We set 0.3 ms from outside, with `sched_setattr`, on a busier host than the one above:
+
+| | Worst second's p99, ms |
+|---|---|
+| As it is | 160, 201, 159 |
+| For the request thread | 124, 242, 190 |
+| For the generator's thread too | 179, 45, 227 |
+
+The waits did not fall, so nothing was built. Each node has a session, and so a share of the processors, of its own, and a thread that needs 60% of one is then over its share. That is an inference.
 
 ## Wrong guesses
 
@@ -41,6 +73,6 @@ So we take most of the benchmark's 100 ms to be waiting for a processor, while f
 
 ## What stands in the way
 
-1. A quiet second's p99 is already 4 to 7 ms in `bench`, because of the naps.
+1. A quiet second's p99 is already 5 to 10 ms in `bench`, because of the naps.
 2. A young collection in an edit takes 5 to 15 ms. The two edits make 360 MB of garbage, and what survives is probably the new listings, the waiting definitions and new postings. Definitions are 100 MB of it in three copies, and postings 70. Finding the exclusion keys made about 20 MB, and now makes none; that was not timed by itself.
-3. In `bench`, the ledger's own cost for a bulk edit, on processors that it shares with the bidder.
+3. In `bench`, the ledger's own cost for a bulk edit, on processors that it shares with the bidder and the generator. Five nodes take 4 to 5 of the 8 for about three seconds.
