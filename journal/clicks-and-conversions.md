@@ -60,16 +60,29 @@ With a `win_retention` of over 62 days, an old event of a long-replaced creative
 
 ## Processor time
 
-`lab/measure/duel --warm-up 40 --seconds 90`, with 8,000 campaigns and 37% of requests bid on. One run, on three shared and busy processors. Microseconds a request on the request thread, as medians:
+The target is under 2% more. **Ads with a click address meet it, and ads with every macro miss it.**
 
-| Build and ads | Time | Against the first row |
+These are five runs of `lab/measure/duel --rate 20000 --warm-up 40 --seconds 80 . '. +clicks' '. +tags'`, on fresh seeds and four processors each, with 40,000 campaigns and 39% of requests bid on. The first four are of 204431d4 and ran side by side. The last is of 5710ae1a, on another machine.
+
+| Against plain ads | Request thread | Whole bidder, but for its compilers |
 |---|---|---|
-| With the feature, plain ads | 56.0 | 1 |
-| The commit before it, plain ads | 56.4 | 1.006 (0.998 to 1.013) |
-| `+clicks`: every ad has a click address | 58.4 | 1.040 (1.033 to 1.047) |
-| `+tags`: every ad has the new macros | 60.7 | 1.085 (1.079 to 1.093) |
+| `+clicks`: every ad has a click address | 1.022, 1.008, 1.013, 1.012, 1.003 | 1.015, 1.013, 1.008, 1.010, 1.007 |
+| `+tags`: every ad has a click prefix, a click id and five more macros | 1.033, 1.056, 1.033, 1.038, 1.022 | **1.035, 1.049, 1.031, 1.037, 1.020** |
 
-Plain ads cost no more. The other threads took about 32 microseconds in every row, so of the whole bidder the last two rows are 2.6% and 5.9%. **The target of 2% is missed.** The likely causes, not profiled, are the signatures, the page in base64 and the longer answer. Since this run the event addresses share the notices' signer, which has not been measured. The next thing to try is to sign and encode the page once for each creative.
+**The first figures, 2.6% and 5.9%, were of code that no real bidder runs.** They came from one run on three processors, where a local cluster turns the optimising compiler off. SHA-256 then runs without the processor's instructions, and signing took 25,000 cycles a request with macros against 10,500 without. `duel` and `profile` now use that compiler on any machine.
+In that run, plain ads took 56.0 µs against 56.4 in the commit before the feature.
+
+With the compiler, a profile put the macros at 1,230 ns a request, of which 430 were two more signatures. [Those are now cheaper](signing.md), and so are the tokens' bytes and the property. What is left is spread out:
+
+| Part | ns a request, at 39% bids |
+|---|---|
+| The click's address: its token, signature and base64 | 520 |
+| The click id | 200 |
+| The other five macros, and filling the gaps | 290 |
+| Reading the longer template, and seeing that the answer can leave in time | 210 |
+
+The whole bidder takes about 41 µs, so 2% is 820 ns. **Wrong guess:** we had meant to sign and encode the page once for each creative. But the token holds the bid too, so it would need a second format, and the page is only about one block of its hash.
+Meeting the target would take one signature for both the click's address and its id, and so new layouts for both, which landing pages keep for 30 days.
 
 ## What was run
 

@@ -21,7 +21,7 @@ Where that package is closed, or a JDK names them otherwise, `Sha256.Restarted` 
 
 ## What it gains
 
-These are ns a request on the request thread, in one profile before and one after, at 20,000 requests a second with 39% bids and every ad with every macro. The thread took 32 to 33 µs in both.
+These are ns a request on the request thread, in one profile before and one after, at 20,000 requests a second with 39% bids and every ad with every macro. Parts that had not changed moved by up to a third between the two.
 
 | `Hmac.sign` for | Before | After |
 |---|---|---|
