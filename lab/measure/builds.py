@@ -34,8 +34,8 @@ AS_IF_ALONE = "-XX:ActiveProcessorCount=5 -Dtamberlane.brief-warm-up=false"
 
 def features_of(name: str) -> set[str]:
     words = {word for word in name.split()[1:] if word.startswith("+")}
-    if unknown := words - {"+all", *FEATURES, *AD_FEATURES}:
-        raise SystemExit(f"{name}: {min(unknown)} is none of +all, {', '.join([*FEATURES, *AD_FEATURES])}")
+    if unknown := words - {"+all", "+fees", *FEATURES, *AD_FEATURES}:
+        raise SystemExit(f"{name}: {min(unknown)} is none of +all, +fees, {', '.join([*FEATURES, *AD_FEATURES])}")
     return words - {"+all"} | set(FEATURES if "+all" in words else ())
 
 
@@ -82,6 +82,8 @@ class Build:
         lines = campaigns.read_text().splitlines()
         for feature in self.features & AD_FEATURES.keys():
             lines = [with_macros(line, *AD_FEATURES[feature]) for line in lines]
+        if "+fees" in self.features:
+            lines = [json.dumps(json.loads(line) | {"fee_percent": "17.35", "fee_cpm": "0.4321"}) for line in lines]
         for feature in self.features & {"+pricing", "+caps"}:
             for index, fields in enumerate(campaigns.with_name(f"{feature[1:]}.jsonl").read_text().splitlines()):
                 lines[index] = json.dumps(json.loads(lines[index]) | json.loads(fields))

@@ -218,12 +218,16 @@ class RollingRestartTest {
         LocalCluster nodes = cluster.nodes();
         for (String role : List.of("bidder", "broker", "ledger")) {
             String name = nodes.file().withRole(role).getLast().name();
+            // A build from before revisions were named takes the whole header of the ledger's terms for a format.
+            int refused = role.equals("ledger") || old.format >= Format.REVISED
+                    ? next.format
+                    : Format.header(next.format, Format.REVISION);
             nodes.stop(name);
             nodes.start(name, old.environment);
             TestCluster.await(
                     name + " to give up",
                     Duration.ofSeconds(60),
-                    () -> Files.readString(nodes.logOf(name)).contains("format " + next.format + " is unknown")
+                    () -> Files.readString(nodes.logOf(name)).contains("format " + refused + " is unknown")
                             && nodes.process(name).isEmpty());
             start(cluster, name, next);
         }
