@@ -1,18 +1,98 @@
-# One rule for overload, with no debt
+# One rule for overload
 
-**Today** a turn serves its quota, refuses for as long again, and withholds the rest (`Shedding`). This replaces the three states of [shorter-queues.md](shorter-queues.md). It ends the sticking and fills the valley. It is not free of memory, as we had wanted, and it makes some no-bids late at loads where the old rule made none.
+**Today** a turn serves 256 requests, less one for each that is queued beyond 256, and refuses the rest. Refusals may take 56% of any second. Once they have, the rest is withheld for a second (`Shedding`). This replaces [the first form](#the-first-form), which had replaced the three states of [shorter-queues.md](shorter-queues.md).
 
-## The problem
+## What was wrong with the first form
+
+It stuck in withholding until the load was under capacity, since it gave refusals less time as clients were held back. It sent withheld no-bids all the while, so 5 to 7% of requests got a late one. Its short quota lapsed every 0.4 s, which was the p99. And its test asked less than the one before it.
+
+## The quota
+
+| Option | Verdict |
+|---|---|
+| A short quota for 0.4 s after a crowd | The first form. Each lapse lets the queue grow past 256 again |
+| Take the last turn's excess off this turn's quota | Tried before, and no better. On paper it can't be: the loop's determinant is the load, so it swings at any load over 1 |
+| Serve all if the thread has few connections | It passes the model, and fails a waiting client beside any idle pool. Not built |
+| **Take this turn's excess off** | Chosen. The poll says how long the queue is before any is served, so it needs no memory, and it is stable up to four times capacity |
+
+A client that waits for its answers on 240 connections never makes a queue of 256, so it is served in full from the first turn after a burst. An open load settles at 310 to 430, which is 5 to 6 ms at 24 µs an answer and twice that over HTTPS with gzip. The old 5 ms over HTTPS can't be had without memory: those 240 requests take 10 ms, and one turn can't tell the two clients apart.
+
+## The end of withholding
+
+Withholding hides the load, so the thread must try refusing again, and each failed try wastes bids and makes no-bids late. In the model, a hold of 0.5 s left up to 2.1% of the requests with a late no-bid, and one of a second 1.7%. From 2.7 times capacity on, over 80% of the time then goes to bids, or over 70% if a round trip takes 30 ms, which makes each try longer.
+
+So two things are remembered, each for a second at most: the time that refusals took, and a hold. Neither affects a load that can be served in full, and a hold ends as soon as nothing is withheld. The sum over a real second replaces saved time, which could not both ride out a burst and keep the floor: with 300 ms saved, a second could have as little as 35% for bids.
+
+## What its test requires
+
+| | 76440c80 | The first form | Now |
+|---|---|---|---|
+| All are answered up to, with a refusal at 0.375 of an answer | 2.3 times | 1.6 | **1.9**, and 2.3 with a refusal at 0.28 |
+| Waits in an excess | 15 ms | 20 | 10 |
+| A pause that sheds nothing | 40 ms, with no limit on age | 25 | 40 with a limit of 100 ms on age, and 25 with the default |
+| Withholding ends at 1.6 times, after a heavy overload | In 4 s | Never | In 3 s |
+| Time for bids in every second, at any load | None | 40% | 40% |
+
+**The first row can't be restored.** If a refusal costs *r* of an answer and all of a load *L* is answered, the share of time left for bids is (1 − *L r*) / (1 − *r*). At 0.375 that is 40% at twice capacity and 22% at 2.3 times, which the old test required to within a point. So no rule passes both that and the floor of 40%, and we kept the floor. Each case runs with both tests' costs.
+
+## Refusing the least likely bids first
+
+Each thread keeps each exchange's share of bids over about its last thousand requests. A request whose exchange has half the best share loses its quota twice as fast, up to eight times. In the model, two exchanges of equal volume get bids on 40% and 5% of their requests. Blind refusals leave 22.5% of the served requests with a bid, and this leaves over 30% at 1.3 times capacity and over 34% at 1.6.
+It gains nothing on our workloads, whose exchanges send alike, and was not measured on a real bidder. A request's length is not used. The price is that an exchange with few bids bears most of a lasting overload.
+
+## What a refusal costs
+
+We made one thread refuse 79% of its requests, and then none, three times in turn, in plain HTTP over 200 connections of loopback. A full answer took 19.5 to 22.7 µs, and the mix 12.1 to 12.4, which puts a refusal at 9.9 µs, or 0.47 of an answer.
+By `perf`, about 8.3 µs of that is the kernel's poll, read and write, spread over functions of which none has 5%. So a refusal that cost us nothing would still cost 0.4, and **we changed nothing.** As full answers get cheaper, that share rises.
+
+## Where a failover's seconds go
+
+We gave one bidder of `stress_slow_host_keeps_its_load.py --busy 0.6` its own generator, and read its threads' clocks four times a second, with the JVM's log of compilations and pauses.
+
+| Suspect | Found |
+|---|---|
+| Shedding's cold code | One deoptimisation, of `Shedding.judge` alone. Three more small methods fell when the wins' answers first queued behind the election |
+| The collector | 3 to 11 ms, every 2 s |
+| Handshakes | 0.3 ms each, and 0.06 to 0.12 ms to accept. That is 13% of the processor for two seconds |
+| The generator | It opened about 310 TLS connections a second, and only 346 when handshakes took 7 ms in place of 16. So the 13 to 16% of the first second that find no connection are mostly its own. In plain HTTP they are 1% |
+| Other threads | Saving wins takes 5 to 6%, the links 2 to 3%, and the compiler 1 to 4%, in bursts of up to 110 ms. Counting a new spool took 41 ms once |
+| Shedding itself | Seconds with 7 to 11% of idle time shed 20 to 27%. A burst makes a backlog, and clearing one request of it takes two refusals |
+
+The last row had two causes. A backlog [looked twice as old as it was](bookmarks.md), and the thread cleared any that had stood for 0.1 s. We switched settings between trials in one process, in random order, with four such rigs on an idle machine, over HTTPS with gzip.
+
+| Saved time | Others' nice value | Handshakes' | Trials | Lost in the second second, % | From the third on |
+|---|---|---|---|---|---|
+| 0.1 s | 0 | 10 | 5 | 10.9 (0–20) | 2.3 |
+| 0.6 s | 0 | 10 | 15 | 7.1 (0–35) | 1.4 |
+| 0.6 s | 0 | 3 | 7 | 15.8 (1–29) | 3.4 |
+| 0.1 s | 8 | 10 | 5 | 6.7 (0–17) | 1.6 |
+| 0.6 s | 8 | 10 | 8 | 1.0 (0–6) | 1.8 |
+
+These are means, and the trials of one row differ more than the rows do. The others are the compilers, the carriers of virtual threads and the spool's counter. We took 0.5 s of saved time, and left the handshakes as they were.
+
+A second series, of eight trials each in one process on a busy machine, had that saved time. These are medians and ranges.
+
+| | Lost in the second second, % | From the third on |
+|---|---|---|
+| Without [bookmarks](bookmarks.md) | 5 (0–15) | 1.8 (0–8.1) |
+| With them | 0 (0–21) | 0.2 (0–5.0) |
+| With them, and the optimising compiler at a nice value of 8 | 0 (0–16) | 0 (0–34) |
+
+So the compiler keeps its priority: we could show no gain, and a cold bidder needs it most when it is full.
+
+## The first form
+
+### The problem
 
 - **Shedding stuck.** A client with 240 busy connections was served in full. After a burst it stayed 80% shed, since each quick refusal brought a request that kept the thread in its state.
 - **A valley.** The thread withheld only once refusals took nine tenths of its time, so bids fell to nearly nothing first. We saw 20% at twice capacity in plain HTTP, and 1.4% over HTTPS.
 
-## How it was measured
+### How it was measured
 
 `lab/measure/overload`, on four vCPUs of a busy EPYC. One thread's capacity moved between 27,000 and 63,000 a second from step to step, which made the first two comparisons nearly useless. From the third on, all builds got the same rates: multiples of the median of three measurements of each. Even so, only differences of 20 points mean much.
 Cells are bids against those at capacity, as a median and range. No bid was late in any run, and every win was on record.
 
-## Options
+### Options
 
 | Rule | What it gave | Verdict |
 |---|---|---|
@@ -42,20 +122,20 @@ The client of 240 connections got 19,731 bids a second before a burst and 22,454
 
 The tail through a bulk edit is not this rule's. In one run of `bench --scenario latency` with counters, whose worst p99 was 162 ms, every request was shed for its age, and none was withheld.
 
-## Why some memory stays
+### Why some memory stays
 
 A client that waits for its answers on 240 connections must be served in full, and an open load of 1.3 must get a queue of about 100. One turn can't tell them apart. So the short quota lasts 0.4 s, and only a turn of over 256 requests renews it, which shedding can't make of the first client. The price is a longer queue for a few turns in every 0.4 s, and that is the p99.
 
 Withholding hides the offered load. A thread that holds its clients back therefore can't know that a load of 1.3 could be answered again, and goes on until the load is under its capacity. Bids are higher meanwhile, and some no-bids late. That happened in one of four runs at 1.3.
 
-## What stands in the way
+### What stands in the way
 
 - **The floor against timely answers.** More saved time to refuse would make that rarer, but a second can then have under 40% of its time for bids. The model showed 39.7% with 400 ms, so we kept 300.
 - **Clients that redial** turn each withheld answer into a handshake. In [the failover](weights.md#the-failover) the third second was worse than before in two of three runs, with more requests that found no connection. We suspect this, and did not trace it. `--redial` was not run.
 - **A refusal is no cheaper.** By the bids that remained it costs about 0.6 of an answer in plain HTTP, and 0.35 to 0.5 over HTTPS. It is the kernel's read and write, and an unread body can't be left in its socket.
 - **Refusing the least likely bids first** is not built. Before the body, only the exchange and the length are known. The workloads' exchanges send alike, so we had nothing to measure it on, and did not test whether length foretells a bid.
 
-## What its test no longer requires
+### What its test no longer required
 
 `SheddingTest` plays a thread on virtual time, and was rewritten with the rule. It asks less in three places: every request answered up to 1.6 times capacity, where it asked for 2.3; waits under 20 ms, where it asked for 15; and a pause of 25 ms worked off, where it asked for 40.
 That is the price of keeping half of the time for bids. No second reader has checked those limits.

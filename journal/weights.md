@@ -20,6 +20,12 @@ While the load is even, connections age a tenth as fast. They can't stop ageing,
 
 The rules are now loaded up to once a second, which needed two changes. A load restarts the counter that deals connections, so each begins at a random place. And the table is flushed and no longer deleted: by our reading, a packet could meet a deleted chain's policy without its rules. We did not see that happen.
 
+## Whose advice counts
+
+Anyone who reached `http_port` could send the header. Advice now holds only for the connections that come from the address that sent it, which that address could as well close. `steer.py` runs on the balancer and masquerades, so its checks and its connections share an address.
+A secret would have needed a setting on both sides, and left the hole open by default. Taking advice only while the bidder is full would have left it open just when handshakes cost most. The price is one `getpeername` for each connection.
+The bidder's own advice in a drain is now counted apart. By our reading, a balancer's advice to keep connections had been taking a share of its time.
+
 ## The failover
 
 Three bidders had one processor each, with HTTPS, gzip and P-256. The leader's region was cut off, and half as many requests again came on new connections. The client placed those as `steer.py`'s rules said. Old (`da9046ca`) and new (`f3880ac2`) ran side by side on 8 vCPUs each of an idle EPYC, three times, for 14 s. The new build also has other changes of those hours, among them a quicker throttle for wins.
