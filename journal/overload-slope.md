@@ -80,6 +80,45 @@ A second series, of eight trials each in one process on a busy machine, had that
 
 So the compiler keeps its priority: we could show no gain, and a cold bidder needs it most when it is full.
 
+## Against 76440c80
+
+All of these ran at once on one 32-vCPU EPYC, three times each, so they disturbed each other: one thread's capacity moved between 20,000 and 38,000 a second over HTTPS. The new build is `84354182` with the other changes of that hour.
+
+| `lab/measure/overload`, median and range | 1 | 1.3 | 1.6 | 2 | 3 |
+|---|---|---|---|---|---|
+| HTTPS and gzip, old: bids, % | 86 (74–95) | 69 (67–72) | 55 (41–56) | 26 (25–115) | 62 (2–67) |
+| New | 63 (53–94) | **65** (58–89) | 78 (64–79) | 87 (86–94) | 94 (54–97) |
+| Old: late no-bids, % | 0 | 0 | 0 | 0 | 1.8 |
+| New | 0 | 0 | **0.7** (0–3.2) | 0.8 | 0.5 |
+| Old: p99, ms | 26 | 4.4 | 4.5 | 13 | 1,730 |
+| New | 18 | **18** | 878 | 777 | 1,137 |
+| Plain, old: bids, % | 73 (49–90) | 56 (55–75) | 37 (24–93) | 75 (73–98) | 105 (77–112) |
+| New | 81 (**31**–82) | 60 (60–63) | 78 (65–88) | 78 (63–86) | 81 (69–94) |
+| Old: late no-bids, % | 0 | 0 | 0 | 1.8 | 1.0 |
+| New | 0 | 0 (0–1.3) | 0.9 (0.4–6.3) | 0.4 | 0.3 |
+
+No bid of 877,000 was late, and every win was on record. In the first second after three times capacity, a load of 0.6 had none shed in five of six runs, and 6.8% in the other.
+`stress_shedding_outlasts_its_cause.py` passed once, with 20,800 bids a second before its burst and 19,669 after, and none shed.
+The valley is gone, and late no-bids are under 1% again from twice capacity, where the first form had 5 to 7%. One plain run at 1.0 had 31% with 53% shed, so it must have made fewer bids for each request that it served, which we did not trace.
+
+| The failover, over HTTPS with gzip: % lost | Old | New | Target |
+|---|---|---|---|
+| Requests a second for each bidder, at 60% busy | 9,900–10,700 | 11,400–12,000 | |
+| First second | 26, 35, 35 | 21, 31, 23 | |
+| Second | 15, 22, 17 | **34, 18, 14** | 5 |
+| Third | 2, 32, 4 | 15, 6, 5 | |
+| From the fifth on | 0.7, 0.7, 1.6 | **1.2, 0.4, 1.1** | 0.5 |
+
+The first form's third second of 19 to 68% did not recur, and at most 0.3% were late in any of these seconds. That fits our guess of withheld answers that were reset and dialled again, as withholding now begins later, but we never saw that happen in a trace.
+With a slow host at 50% busy, the script passed three times: the slow bidder lost 1.4, 0.6 and 2.4 points more than the others. It first shed under 5% in the fifth second, and had up to 10% in single seconds later.
+
+## What stands in the way now
+
+- **The second second is full.** Half again of 60% is 90%, and the handshakes that the generator spreads over two seconds add 13%. The bidders were 92 to 105% busy in it. A twentieth too much sheds a tenth, so only a cheaper request or handshake, or a fleet that is half busy, meets that target.
+- **75% of bids at 1.3 times** needs a refusal at 0.45 of an answer or less. **All answered at 1.6** needs 0.48 to stay within 56% of the time. The real cost is about that, so two runs of three held their clients back.
+- **The p99 in an excess** is 14 to 18 ms, where the model has under 10 and 76440c80 had 4. A shorter queue needs the memory that made it stick.
+- **A client that redials** is not held back by a withheld answer, and costs a handshake for each. A hold does not notice that.
+
 ## The first form
 
 ### The problem
