@@ -5,11 +5,14 @@ import argparse
 import csv
 import json
 import os
+import socket
 import subprocess
 import tempfile
 import time
+import urllib.parse
 import urllib.request
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -100,8 +103,77 @@ def upload(cluster: Cluster, options: argparse.Namespace, scratch: Path) -> None
     print(f"{options.ids} ids: saved after {saved:.1f} s, ready after {time.monotonic() - start:.1f} s")
 
 
+def call_pixel(bidder: str, path: str, rate: int, until: float) -> None:
+    """As so many new browsers a second, on one connection."""
+    address = urllib.parse.urlsplit(bidder)
+    calls = max(1, rate // 100)
+    with socket.create_connection((address.hostname, address.port or 80), 10) as line, line.makefile("rb") as answers:
+        due = time.monotonic()
+        while time.monotonic() < until:
+            line.sendall(f"GET {path} HTTP/1.1\r\nHost: bidder\r\n\r\n".encode() * calls)
+            for _ in range(calls):
+                while answers.readline().strip():
+                    pass
+            due += calls / rate
+            time.sleep(max(0, due - time.monotonic()))
+
+
+def post_ids(cluster: Cluster, rate: int, until: float) -> None:
+    due = time.monotonic()
+    while time.monotonic() < until:
+        ids = "\n".join(os.urandom(16).hex() for _ in range(rate))
+        cluster.call("POST", "/v1/audiences/live/members", ids, "text/plain")
+        due += 1
+        time.sleep(max(0, due - time.monotonic()))
+
+
+def seconds_until_retargeted(cluster: Cluster) -> float:
+    """From the start of a call that adds one id, until every bidder has bid for it."""
+    device = {"ifa": str(uuid.uuid4()), "geo": {"country": "USA"}}
+    imp = {"id": "1", "banner": {"w": 1, "h": 1}}
+    request = json.dumps({"id": "r", "tmax": 500, "imp": [imp], "device": device})
+    start = time.monotonic()
+    cluster.call("POST", "/v1/audiences/live/members", str(device["ifa"]), "text/plain")
+    for node in cluster.nodes("bidder"):
+        while b'"again"' not in send("POST", node["bid_urls"]["default"], request, {}):
+            if time.monotonic() > start + 30:
+                return float("inf")
+            time.sleep(0.05)
+    return round(time.monotonic() - start, 2)
+
+
+def additions(cluster: Cluster, options: argparse.Namespace, scratch: Path) -> None:
+    """Adds new users to a live audience beside an exchange's load: not at all, by calls, and by its pixel."""
+    load = ["exchange", f"--rate={options.rate}", f"--duration={options.seconds}s"]
+    cluster.run(*load, f"--record={scratch}/warm")
+    made = cluster.call("PUT", "/v1/audiences/live", json.dumps({"advertiser": "shop", "member_ttl": "30d"}))
+    path = urllib.parse.urlsplit(json.loads(made)["pixel_url"]).path
+    campaign = {"advertiser": "shop", "daily_budget": "10000", "bid_cpm": "1", "pacing": "asap"}
+    targeted = {**campaign, "creatives": [CREATIVE], "targeting": {"audiences": ["live"]}}
+    cluster.call("PUT", "/v1/campaigns/again", json.dumps(targeted))
+    bidders = [node["bid_urls"]["default"] for node in cluster.nodes("bidder")]
+    for run, way in enumerate(["none", "calls", "pixel"] * 3):
+        before = json.loads(cluster.call("GET", "/v1/audiences/live"))["additions"]
+        until = time.monotonic() + options.seconds
+        with ThreadPoolExecutor(len(bidders) + 1) as pool:
+            exchange = pool.submit(cluster.run, *load, f"--record={scratch}/{run}")
+            senders = [pool.submit(post_ids, cluster, options.additions, until)] if way == "calls" else []
+            for url in bidders if way == "pixel" else []:
+                senders.append(pool.submit(call_pixel, url, path, options.additions // len(bidders), until))
+            delays = []
+            while time.monotonic() < until:
+                delays.append(seconds_until_retargeted(cluster))
+                time.sleep(0.5)
+            for sender in senders:
+                sender.result()
+        after = json.loads(cluster.call("GET", "/v1/audiences/live"))
+        print(f"{way}: {(after['additions'] - before) / options.seconds:.0f} saved a second", end=", ")
+        print(f"about {after['members']} members of {after['additions']}, the slowest in force after {max(delays)} s")
+        print(exchange.result(), flush=True)
+
+
 def main() -> None:
-    measures = {each.__name__: each for each in (cost, delay, upload)}
+    measures = {each.__name__: each for each in (cost, delay, upload, additions)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("measure", choices=measures)
     parser.add_argument("--dir", required=True, help="the cluster's folder")
@@ -109,6 +181,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=20_000)
     parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument("--ids", type=int, default=1_000_000)
+    parser.add_argument("--additions", type=int, default=20_000, help="a second")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
         measures[options.measure](Cluster(options.dir), options, Path(scratch))

@@ -108,7 +108,7 @@ public final class AdminApi implements WebServer.Handler {
                         new ModelRoutes(shards, gates).routes(),
                         new SpendRoutes(shards).routes(),
                         new WinRoutes(shards).routes(),
-                        new UserRoutes(shards.all().getFirst(), stores, fleet).routes(),
+                        new UserRoutes(shards, stores, fleet).routes(),
                         new ChangeRoutes(shards).routes(),
                         new BiddingRoutes(shards, switches, fleet).routes(),
                         new NodeRoutes(shards, board, view, replicas.leaders(), fleet).routes(),

@@ -747,6 +747,30 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Audience"}
         default: {$ref: "#/components/responses/Problem"}
+    put:
+      summary: Make a live audience, or change how long its members stay. An uploaded list's id, or another advertiser, gets 409
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/If-Match"
+        - $ref: "#/components/parameters/Idempotency-Key"
+        - $ref: "#/components/parameters/Tamberlane-Fence"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [advertiser, member_ttl]
+              properties:
+                advertiser: {type: string, description: Whose tokens may use it}
+                member_ttl: {type: string, description: "How long a member stays after its last addition, from 10s to win_retention, such as 30d"}
+      responses:
+        "200":
+          description: The audience as it now is, or that it has been removed since
+          content:
+            application/json:
+              schema: {oneOf: [{$ref: "#/components/schemas/Audience"}, {type: object, required: [id, deleted]}]}
+        default: {$ref: "#/components/responses/Problem"}
     delete:
       summary: Remove an audience; campaigns that block it stop bidding for known users
       x-role: write
@@ -764,8 +788,26 @@ paths:
   /v1/audiences/{id}/members:
     parameters:
       - $ref: "#/components/parameters/id"
+    post:
+      summary: Add up to 100,000 ids to a live audience, or renew them; if any line is invalid, nothing changes. It is safe to repeat
+      x-role: write
+      parameters:
+        - {name: id_type, in: query, description: As for a whole list, schema: {type: string, enum: [device, user]}}
+        - $ref: "#/components/parameters/If-Match"
+        - $ref: "#/components/parameters/Idempotency-Key"
+        - $ref: "#/components/parameters/Tamberlane-Fence"
+      requestBody:
+        content:
+          text/plain: {schema: {type: string, description: One id a line}}
+      responses:
+        "200":
+          description: The ids are saved. The answer shows the audience as it now is, or that it has been removed since
+          content:
+            application/json:
+              schema: {oneOf: [{$ref: "#/components/schemas/Audience"}, {type: object, required: [id, deleted]}]}
+        default: {$ref: "#/components/responses/Problem"}
     put:
-      summary: Create an audience or replace its members; if any line is invalid, nothing changes
+      summary: Create an audience or replace its members; if any line is invalid, nothing changes. A live audience gets 409
       x-role: write
       parameters:
         - {name: ttl, in: query, description: "Empties it after this long, such as 30d", schema: {type: string}}
@@ -1260,7 +1302,11 @@ components:
       properties:
         id: {type: string}
         version: {type: integer, description: Its ETag}
-        members: {$ref: "#/components/schemas/Count"}
+        members: {$ref: "#/components/schemas/Count", description: "For a live audience, an estimate once it has had over 256"}
+        advertiser: {type: string, description: Only a live audience has this and the next three}
+        member_ttl: {type: string}
+        additions: {$ref: "#/components/schemas/Count", description: "Since it was made, with renewals"}
+        pixel_url: {type: string, description: A GET adds the browser's user}
         ready: {type: boolean, description: Whether this list is in force in every region that has a profiles node}
         uploaded_at: {$ref: "#/components/schemas/Time"}
         waiting_for: {type: array, items: {type: string}, description: The regions where it is not}

@@ -13,6 +13,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.books.command.Conditions;
+import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.books.command.UserCommand;
+import org.tamberlane.campaign.Profile;
+import org.tamberlane.escrow.wire.Format;
 
 /** A token that is limited to acme and zenith, beside a rival whose every name has "secret" in it. */
 class AdvertiserTokensTest extends ApiTest {
@@ -22,12 +27,17 @@ class AdvertiserTokensTest extends ApiTest {
     @BeforeEach
     void create() {
         var wins = new TestWins(api);
+        api.commit(new TimeCommand.Step(0, 1, true, false, Format.REVISION));
         for (String name : List.of("acme", RIVAL)) {
             api.call("PUT", "/v1/advertisers/" + name, "{}").expect(201);
             api.call("PUT", "/v1/orders/" + name, "{\"advertiser\": \"" + name + "\"}")
                     .expect(201);
             api.put(campaign(name).put("advertiser", name).put("order", name)).expect(201);
             wins.add(name, "one", 1_000_000);
+            api.shards
+                    .getFirst()
+                    .commit(new UserCommand.SetLiveAudience(
+                            name, Profile.keyOf(name), name, 60_000, 1, Conditions.NONE));
         }
         api.shards.forEach(Shard::catchUp);
     }

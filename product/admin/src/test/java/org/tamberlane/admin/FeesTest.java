@@ -14,8 +14,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.books.command.Conditions;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.campaign.Fees;
+import org.tamberlane.campaign.Profile;
 import org.tamberlane.escrow.wire.Format;
 
 class FeesTest extends ApiTest {
@@ -104,6 +107,10 @@ class FeesTest extends ApiTest {
     void noRouteShowsALimitedTokenTheTermsTheFeesOrTheCost() {
         List<String> paths =
                 new ArrayList<>(List.of("/v1/changes?field=fee_cpm", "/v1/campaigns?flagged=true&format=jsonl"));
+        api.shards
+                .getFirst()
+                .commit(new UserCommand.SetLiveAudience(
+                        "acme", Profile.keyOf("acme"), "acme", 60_000, 1, Conditions.NONE));
         for (Route route : api.api.routes()) {
             if (route.isScoped() && route.method().equals("GET")) {
                 String path = route.path().replace("{id}", "acme");

@@ -25,6 +25,7 @@ import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.node.config.AdminToken;
 
 /** Every route that writes, under each condition. A route that has no row here fails the first test. */
@@ -75,6 +76,10 @@ class WriteConditionsTest {
         Consumer<TestApi> halve = new Request("PUT", model, "text/csv", "country,factor\nUSA,0.5")::succeed;
         String audience = "/v1/audiences/buyers";
         Consumer<TestApi> list = new Request("PUT", audience + "/members", "text/plain", "ann\nbob")::succeed;
+        Consumer<TestApi> live = api -> {
+            api.commit(new TimeCommand.Step(0, 1, true, false, Format.REVISION));
+            json("PUT", audience, "{'advertiser': 'acme', 'member_ttl': '1d'}").succeed(api);
+        };
         return Stream.of(
                 new Row("/v1/campaigns/{id}", one, pause, json("PUT", one, active)),
                 new Row("/v1/campaigns/{id}", one, pause, json("PATCH", one, "{'status': 'active'}")),
@@ -110,6 +115,16 @@ class WriteConditionsTest {
                         list,
                         new Request("PUT", audience + "/members", "text/plain", "ann")),
                 new Row("/v1/audiences/{id}", audience, list, json("DELETE", audience, "")),
+                new Row(
+                        "/v1/audiences/{id}",
+                        audience,
+                        live,
+                        json("PUT", audience, "{'advertiser': 'acme', 'member_ttl': '9d'}")),
+                new Row(
+                        "/v1/audiences/{id}/members",
+                        audience,
+                        live,
+                        new Request("POST", audience + "/members", "text/plain", "ann")),
                 new Row("/v1/users/{id}", audience, list, json("DELETE", "/v1/users/bob", "")),
                 new Row(
                         "/v1/bidding",

@@ -1,5 +1,6 @@
 package org.tamberlane.profiles;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -21,6 +22,7 @@ import org.tamberlane.books.command.Erasure;
 import org.tamberlane.books.command.Members;
 import org.tamberlane.campaign.Profile;
 import org.tamberlane.profiles.feed.Batch;
+import org.tamberlane.profiles.feed.Catalog;
 
 /** What one batch does to the profiles that it touches. Each that is written also loses what has expired or been erased. */
 final class Changes {
@@ -39,6 +41,7 @@ final class Changes {
     private final Map<Long, Set<Long>> erasedTailsByUser = new HashMap<>();
 
     private final LongPredicate isListInUse;
+    private final Long2ObjectMap<Catalog.Live> liveByList;
     private final long wallMillis;
 
     private record Entry(long head, long tail) {
@@ -55,8 +58,13 @@ final class Changes {
         }
     }
 
-    /** @param others users whose profiles are only tidied */
     Changes(Batch batch, long[] others, LongPredicate isListInUse) {
+        this(batch, others, isListInUse, Catalog.EMPTY);
+    }
+
+    /** @param others users whose profiles are only tidied */
+    Changes(Batch batch, long[] others, LongPredicate isListInUse, Catalog ofLedger) {
+        liveByList = ofLedger.liveByList();
         this.isListInUse = isListInUse;
         wallMillis = batch.wallMillis();
         LongStream.of(others).forEach(this::touch);
@@ -67,6 +75,9 @@ final class Changes {
             erasedUntilByUser.merge(erasure.user(), erasure.wallMillis(), Math::max);
         }
         for (Batch.Impression each : batch.impressions()) {
+            if (liveByList.containsKey(each.head())) {
+                touch(each.user()).removeIf(earlier -> earlier.head == each.head());
+            }
             touch(each.user()).add(new Entry(each.head(), each.tail()));
             mostByKey.merge(Profile.key(each.head()), each.most(), Math::max);
             if (each.lostFromMillis() != 0) {
@@ -132,7 +143,9 @@ final class Changes {
         Set<Long> erasedTails = erasedTailsByUser.getOrDefault(user, Set.of());
         for (int at = 0; at < profile.length; at += Profile.ENTRY_BYTES) {
             var entry = new Entry(Profile.headAt(profile, at), Profile.tailAt(profile, at));
-            if (!isErased(entry, user) && (Profile.keptHours(entry.head) == 0 || !erasedTails.contains(entry.tail))) {
+            if (!isErased(entry, user)
+                    && !isRenewed(entry, added)
+                    && (Profile.keptHours(entry.head) == 0 || !erasedTails.contains(entry.tail))) {
                 entries.add(entry);
             }
         }
@@ -211,12 +224,30 @@ final class Changes {
                 && Profile.wallMillis(stored.tail) >= resent.lostFromMillis();
     }
 
+    /** An addition takes the place of an earlier one, and of one whose date is false. Rows that are fed again may be older. */
+    private boolean isRenewed(Entry stored, List<Entry> added) {
+        boolean isAhead = Profile.wallMillis(stored.tail) > wallMillis + Profile.MOST_CLOCK_LEAD_MILLIS;
+        return liveByList.containsKey(stored.head)
+                && added.stream()
+                        .anyMatch(each -> each.head == stored.head
+                                && (isAhead || Profile.wallMillis(each.tail) >= Profile.wallMillis(stored.tail)));
+    }
+
     private boolean isErased(Entry stored, long user) {
+        // An addition goes with the wins, whatever its date, and with the lists.
+        if (liveByList.containsKey(stored.head)
+                && Profile.wallMillis(stored.tail) <= winsErasedUntilByUser.getOrDefault(user, -1L)) {
+            return true;
+        }
         Map<Long, Long> untilByUser = Profile.keptHours(stored.head) > 0 ? winsErasedUntilByUser : erasedUntilByUser;
         return Profile.wallMillis(stored.tail) <= untilByUser.getOrDefault(user, -1L);
     }
 
     private boolean hasExpired(Entry entry) {
+        Catalog.Live live = liveByList.get(entry.head);
+        if (live != null) {
+            return live.hasExpired(Profile.wallMillis(entry.tail), wallMillis);
+        }
         int hours = Profile.keptHours(entry.head);
         return hours == 0
                 ? entry.head != Profile.ERASED && !isListInUse.test(entry.head)

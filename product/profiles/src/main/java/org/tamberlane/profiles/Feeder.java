@@ -92,7 +92,10 @@ final class Feeder {
         var listsInUse = new LongOpenHashSet();
         Stream.concat(inForce.items().stream(), ofLedger.items().stream()).forEach(item -> listsInUse.add(item.list()));
         var changes = new Changes(
-                batch, tidies ? store.someUsers() : new long[0], list -> !hasWritten || listsInUse.contains(list));
+                batch,
+                tidies ? store.someUsers() : new long[0],
+                list -> !hasWritten || listsInUse.contains(list),
+                ofLedger);
         pruneOtherIds(changes);
         long[] users = changes.users();
         byte[][] profiles = store.read(users);

@@ -24,6 +24,7 @@ class ChangesTest {
 
     private byte[] profile = {};
     private List<Long> winsUntil = List.of();
+    private Catalog catalog = Catalog.EMPTY;
 
     @Test
     void aWinCountsOnceHoweverOftenItIsFedAndIsKeptForTheLongestCap() {
@@ -194,6 +195,42 @@ class ChangesTest {
         assertThat(next.loadedBefore(5, old)).isEqualTo(next);
     }
 
+    @Test
+    void aLiveListKeepsOneEntryForAMemberUntilItExpires() {
+        keepMembersFor(60);
+        feed(List.of(), List.of(), addition(50), addition(40));
+        feed(List.of(), List.of(), addition(30));
+        assertThat(agesInMinutes()).containsExactly(30);
+
+        feed(List.of(), List.of(), addition(90));
+        assertThat(agesInMinutes()).as("while old rows are fed again").containsExactly(30);
+
+        keepMembersFor(20);
+        feed(List.of(), List.of());
+        assertThat(profile).isEmpty();
+    }
+
+    @Test
+    void anAdditionWithAFalseDateGivesWayToItsRowAndToAnErasure() {
+        keepMembersFor(60);
+        feed(List.of(), List.of(), addition(-500));
+        feed(List.of(), List.of(), addition(1));
+        assertThat(agesInMinutes()).containsExactly(1);
+
+        feed(List.of(), List.of(), addition(-500));
+        winsUntil = List.of(Long.MAX_VALUE);
+        feed(List.of(new Erasure(USER, NOW)), List.of());
+        assertThat(agesInMinutes()).isEmpty();
+    }
+
+    private void keepMembersFor(long minutes) {
+        catalog = new Catalog(List.of(), PartialCaps.NONE, List.of(new Catalog.Live(LIST, minutes * 60_000, 0, false)));
+    }
+
+    private static Batch.Impression addition(long minutesAgo) {
+        return new Batch.Impression(USER, LIST, Profile.tail(NOW - minutesAgo * 60_000, 0), 1, 0);
+    }
+
     private static Batch.Impression win(long minutesAgo, int serial, int keptHours) {
         return new Batch.Impression(
                 USER, Profile.head(CAP, keptHours), Profile.tail(NOW - minutesAgo * 60_000, serial), 3, 0);
@@ -222,7 +259,7 @@ class ChangesTest {
                 false,
                 List.of(),
                 winsUntil);
-        profile = new Changes(Batch.decode(batch.encode()), new long[] {USER}, list -> list == LIST)
+        profile = new Changes(Batch.decode(batch.encode()), new long[] {USER}, list -> list == LIST, catalog)
                 .applyTo(USER, profile);
     }
 

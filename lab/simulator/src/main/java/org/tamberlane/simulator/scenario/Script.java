@@ -43,8 +43,9 @@ abstract class Script {
     static final long NOON_MILLIS = Instant.parse("2027-01-05T12:00:00Z").toEpochMilli();
 
     /** The kinds of notice that settle a bid. */
-    static final List<Notice.Kind> OUTCOMES =
-            Stream.of(Notice.Kind.values()).filter(kind -> !kind.isEvent()).toList();
+    static final List<Notice.Kind> OUTCOMES = Stream.of(Notice.Kind.values())
+            .filter(kind -> !kind.isEvent() && kind != Notice.Kind.ADDITION)
+            .toList();
 
     final Dice dice;
     final Tally tally;

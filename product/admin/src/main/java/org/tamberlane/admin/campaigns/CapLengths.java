@@ -32,7 +32,7 @@ public final class CapLengths {
         }
     }
 
-    private static Duration retentionOf(Shard shard) {
+    public static Duration retentionOf(Shard shard) {
         long millis = shard.read(books -> books.state().timeline().settings().winRetentionMillis());
         return millis == 0 ? FrequencyCap.LONGEST : Duration.ofMillis(millis);
     }

@@ -2,13 +2,17 @@ package org.tamberlane.admin.campaigns;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Advertisers;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Problem.Status;
 import org.tamberlane.admin.http.VersionCondition;
+import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Merge;
@@ -52,11 +56,10 @@ record Edit(Mode mode, ObjectNode json, VersionCondition condition, Advertisers 
         PackedCampaign asked = advertisers.isLimited() ? wantedWithFeesKept(stored) : wanted(stored);
         PackedCampaign wanted = new Approvals(json, versionNamed(stored, asked)).after(stored, asked);
         advertisers.require(wanted.outline().advertiser());
-        if (advertisers.isLimited() && addsAudience(rulesOf(stored), rulesOf(wanted))) {
-            throw new Problem(
-                            Status.FORBIDDEN,
-                            "audiences belong to the fleet, so this token can't add one to a campaign")
-                    .about("targeting");
+        if (advertisers.isLimited()) {
+            addedAudiences(rulesOf(stored), rulesOf(wanted))
+                    .forEach(id -> requireOwn(
+                            id, wanted.outline().advertiser(), shards.all().getFirst()));
         }
         if (stored != null && wanted.sameSettings(stored)) {
             return Change.none(stored, named(format), format);
@@ -96,9 +99,31 @@ record Edit(Mode mode, ObjectNode json, VersionCondition condition, Advertisers 
         return campaign == null ? UserRules.NONE : CampaignCodec.decodeUserRules(campaign.offer());
     }
 
-    private static boolean addsAudience(UserRules before, UserRules after) {
-        return !before.audiences().containsAll(after.audiences())
-                || !before.blockedAudiences().containsAll(after.blockedAudiences());
+    private static List<String> addedAudiences(UserRules before, UserRules after) {
+        return Stream.concat(
+                        after.audiences().stream()
+                                .filter(id -> !before.audiences().contains(id)),
+                        after.blockedAudiences().stream()
+                                .filter(id -> !before.blockedAudiences().contains(id)))
+                .toList();
+    }
+
+    private static void requireOwn(String audience, String advertiser, Shard first) {
+        BooleanSupplier isOwn = () -> first.read(books -> books.state()
+                .users()
+                .liveListOf(audience)
+                .filter(live -> live.advertiser().equals(advertiser))
+                .isPresent());
+        if (!isOwn.getAsBoolean()) {
+            first.catchUpOrRefuse(); // It may just have been made.
+        }
+        if (!isOwn.getAsBoolean()) {
+            throw new Problem(
+                            Status.FORBIDDEN,
+                            "this token can add only its advertiser's live audiences to a campaign, and '" + audience
+                                    + "' is none")
+                    .about("targeting");
+        }
     }
 
     private static Fees feesOf(@Nullable PackedCampaign campaign) {

@@ -219,6 +219,16 @@ public final class AdminClient implements AutoCloseable {
         });
     }
 
+    /** Sends a file that counts once. */
+    InputStream post(String path, String type, HttpRequest.BodyPublisher file) throws InterruptedException {
+        String key = UUID.randomUUID().toString();
+        return send(
+                path,
+                request -> request.header("Content-Type", type)
+                        .header(EditKeys.HEADER, key)
+                        .POST(file));
+    }
+
     /**
      * As {@link #send}, for a read, or a write that counts once under its key however many nodes get it.
      *

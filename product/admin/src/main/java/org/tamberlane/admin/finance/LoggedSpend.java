@@ -95,7 +95,7 @@ final class LoggedSpend {
             if (isFirst.getAndSet(false)) {
                 requireKept(shard);
             }
-            if (isInRange(row) && row.timing() != WinRow.Timing.UNVERIFIED) {
+            if (!row.isAddition() && isInRange(row) && row.timing() != WinRow.Timing.UNVERIFIED) {
                 Owners owners = ownersByCampaign.computeIfAbsent(row.campaign(), id -> ownersOf(shard, id));
                 if (isAskedAdvertiser.test(owners.advertiser)
                         && (!onlyCurrentDays || row.day().equals(owners.today))) {

@@ -80,7 +80,8 @@ public record WinRoutes(Shards shards) {
                     cursor.requireKept(index, fromRow);
                 }
                 cursor.moveTo(index, row + 1);
-                if (win.isEvent() == ofEvents
+                if (!win.isAddition()
+                        && win.isEvent() == ofEvents
                         && wanted.test(win)
                         && (!call.advertisers().isLimited()
                                 || isOwn.computeIfAbsent(

@@ -25,6 +25,8 @@ public enum Lane {
     UPLOAD("large edits", 4, 192),
     /** Each holds eight bytes for every id. */
     AUDIENCE("uploads of audiences", 2, 0),
+    /** More at once could add rows faster than stores take them. */
+    ADDITIONS("additions to audiences", 4, 0),
     BULK("bulk edits", 8, 384);
 
     /** A body or a stored campaign of more bytes than this is large. */

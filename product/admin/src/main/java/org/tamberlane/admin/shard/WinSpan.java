@@ -7,7 +7,11 @@ public record WinSpan(long leastMillis, long mostMillis, int leastDay, int mostD
     public static final WinSpan EMPTY =
             new WinSpan(Long.MAX_VALUE, Long.MIN_VALUE, Integer.MAX_VALUE, Integer.MIN_VALUE, false);
 
+    /** An addition to an audience has no day, and is in no report. */
     public WinSpan with(WinRow row) {
+        if (row.isAddition()) {
+            return this;
+        }
         return new WinSpan(
                 Math.min(leastMillis, row.timeMillis()),
                 Math.max(mostMillis, row.timeMillis()),

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.campaign.file.FormulaGuard;
 import org.tamberlane.campaign.meaning.Damage;
@@ -59,6 +60,13 @@ final class IdFile {
         this.hasher = hasher;
         this.type = type;
         this.mostIds = mostIds;
+    }
+
+    static void requireText(Call call) {
+        if (call.contentType().contains("json") || call.contentType().startsWith("multipart/")) {
+            throw new Problem(Problem.Status.UNSUPPORTED_TYPE, "send one id a line, as text/plain")
+                    .about("Content-Type");
+        }
     }
 
     static Ids read(InputStream body, UserHasher hasher, @Nullable IdType type, int mostIds) throws IOException {

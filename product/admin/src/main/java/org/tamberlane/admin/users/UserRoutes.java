@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -16,7 +15,6 @@ import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
-import org.tamberlane.admin.http.VersionCondition;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.command.EditPosition;
@@ -31,8 +29,6 @@ import org.tamberlane.campaign.json.Value;
 import org.tamberlane.command.Durations;
 import org.tamberlane.escrow.token.UserHasher;
 import org.tamberlane.node.config.FleetConfig;
-import org.tamberlane.node.config.ProfilesConfig;
-import org.tamberlane.node.config.Secret;
 
 /** Reads and writes audiences. Ids are hashed as they arrive. */
 public final class UserRoutes {
@@ -42,21 +38,23 @@ public final class UserRoutes {
 
     private final Shard shard;
     private final UserShard home;
-    private final StoreBoard stores;
-    private final Supplier<FleetConfig> fleet;
+    private final AudienceView view;
+    private final LiveAudienceWrites live;
 
-    /** @param shard the first */
-    public UserRoutes(Shard shard, StoreBoard stores, Supplier<FleetConfig> fleet) {
-        this.shard = shard;
+    public UserRoutes(Shards shards, StoreBoard stores, Supplier<FleetConfig> fleet) {
+        this.shard = shards.all().getFirst();
         this.home = new UserShard(shard, fleet);
-        this.stores = stores;
-        this.fleet = fleet;
+        this.view = new AudienceView(shard, stores, fleet);
+        this.live = new LiveAudienceWrites(shards, home, view);
     }
 
     public List<Route> routes() {
         return List.of(
-                Route.get("/v1/audiences", this::list, "after", "limit"),
-                Route.get("/v1/audiences/{id}", this::get),
+                Route.get("/v1/audiences", this::list, "after", "limit").scoped(),
+                Route.get("/v1/audiences/{id}", this::get).scoped(),
+                Route.write("PUT", "/v1/audiences/{id}", live::set).scoped(),
+                Route.write("POST", "/v1/audiences/{id}/members", live::add, "id_type")
+                        .scoped(),
                 Route.write("DELETE", "/v1/audiences/{id}", this::remove).in(Lane.EDIT),
                 Route.write("PUT", "/v1/audiences/{id}/members", this::upload, "ttl", "id_type", "force"),
                 new ErasureRoute(home).route());
@@ -66,13 +64,20 @@ public final class UserRoutes {
         String after = call.query().text("after").orElse("");
         int limit = call.query().integer("limit", UserBook.MOST_AUDIENCES, UserBook.MOST_AUDIENCES);
         Shards.catchUp(shard, call.seen());
-        List<Audience> found = home.read(state -> state.users().audiences()).stream()
+        List<Audience> found = home
+                .read(state -> state.users().audiences().stream()
+                        .filter(audience ->
+                                LiveAudienceWrites.isOpenTo(call.advertisers(), state.users(), audience.id()))
+                        .toList())
+                .stream()
                 .filter(audience -> audience.id().compareTo(after) > 0)
                 .toList();
         ObjectNode page = Json.MAPPER.createObjectNode();
         found.stream()
                 .limit(limit)
-                .flatMap(audience -> describe(audience.id()).stream())
+                .flatMap(audience -> view.describe(audience.id()).stream())
+                .filter(json ->
+                        call.advertisers().includes(json.path("advertiser").asText()))
                 .forEach(page.putArray("audiences")::add);
         call.reply()
                 .json(
@@ -84,7 +89,9 @@ public final class UserRoutes {
 
     private void get(Call call) throws IOException {
         Shards.catchUp(shard, call.seen());
-        send(call, describe(call.id()).orElseThrow(() -> absent(call)));
+        ObjectNode audience = view.describe(call.id()).orElseThrow(() -> absent(call));
+        call.advertisers().require(audience.path("advertiser").asText());
+        AudienceView.send(call, audience);
     }
 
     private void remove(Call call) throws IOException {
@@ -98,10 +105,10 @@ public final class UserRoutes {
                     key,
                     conditions -> new UserCommand.RemoveAudience(call.id(), list, conditions));
             if (!isDone) {
-                requireVersion(call);
+                home.requireVersion(call);
             }
         }
-        sendDeleted(call);
+        AudienceView.sendDeleted(call);
     }
 
     private void upload(Call call) throws IOException {
@@ -112,15 +119,16 @@ public final class UserRoutes {
         IdFile.IdType type =
                 call.query().choice("id_type", IdFile.IdType.values()).orElse(null);
         boolean mayEmpty = call.query().flag("force");
-        if (call.contentType().contains("json") || call.contentType().startsWith("multipart/")) {
-            throw new Problem(Problem.Status.UNSUPPORTED_TYPE, "send one id a line, as text/plain")
-                    .about("Content-Type");
-        }
+        IdFile.requireText(call);
         home.beginWrite(call);
+        if (home.read(state -> state.users().liveListOf(id).isPresent())) {
+            throw new Problem(
+                    Problem.Status.CONFLICT,
+                    "'" + id
+                            + "' is a live audience, which takes no whole list; POST additions to it, or delete it first");
+        }
         UserHasher hasher = home.hasher();
-        // It comes after every erasure so far, and before all that are made from now on.
-        long beganMillis = Math.max(
-                home.nowMillis(), home.read(state -> state.users().erasures().latestMillis()) + 1);
+        long beganMillis = home.dateOfNewList();
         long erasureMark = home.read(state -> state.userEdits().erasureMark());
         call.ticket().moveTo(Lane.AUDIENCE, 0);
         IdFile.Ids ids = IdFile.read(call.body(MAX_MIB), hasher, type, IdFile.MOST_IDS);
@@ -152,18 +160,13 @@ public final class UserRoutes {
                             conditions,
                             System.currentTimeMillis()));
             if (!isDone) {
-                requireVersion(call);
+                home.requireVersion(call);
                 throw new Problem(
                         Problem.Status.CONFLICT,
                         "another call changed this audience or took its room meanwhile, so this list is not in force");
             }
         }
-        Optional<ObjectNode> now = describe(id);
-        if (now.isPresent()) {
-            send(call, now.get());
-        } else {
-            sendDeleted(call);
-        }
+        view.sendLatest(call);
     }
 
     /** Returns how many there are. */
@@ -203,7 +206,7 @@ public final class UserRoutes {
     /** A failed export leaves an empty file. The books hold the write to this version, so no list slips in before it. */
     private long versionWithNoMembers(Call call) {
         long version = home.read(state -> state.users().versionOf(call.id()));
-        requireVersion(call);
+        home.requireVersion(call);
         long members = membersOf(call.id());
         if (members > 0) {
             throw Problem.wouldEmpty(
@@ -220,75 +223,6 @@ public final class UserRoutes {
                 .orElse(0L));
     }
 
-    private void requireVersion(Call call) {
-
-        long version = home.read(state -> state.users().versionOf(call.id()));
-        if (!call.write().version().allows(version)) {
-            throw VersionCondition.stale("the audience", version);
-        }
-    }
-
-    private static void send(Call call, ObjectNode audience) throws IOException {
-        call.reply().header("ETag", "\"" + audience.get("version") + "\"");
-        call.reply().json(200, audience);
-    }
-
-    private static void sendDeleted(Call call) throws IOException {
-        call.reply()
-                .json(200, Json.MAPPER.createObjectNode().put("id", call.id()).put("deleted", true));
-    }
-
-    /** In one look at the books, since a replacement drops the list. */
-    private Optional<ObjectNode> describe(String id) {
-        return shard.read(books -> books.state().users().audience(id).map(audience -> {
-            long epoch = books.state()
-                    .users()
-                    .storeEpoch(books.state().epochs().getLast().tag(), audience.fingerprint());
-            List<String> waiting = fleet.get().profiles().stream()
-                    .map(ProfilesConfig::region)
-                    .filter(region -> !stores.has(region, epoch, audience.serial())
-                            || books.state().users().copies().isAwaited(region))
-                    .toList();
-            Secret key = fleet.get().userKey();
-            long ownKey = key == null ? 0 : new UserHasher(key.text()).fingerprint();
-            boolean isOfOtherKey = books.state().users().keyVotes().agreed().orElse(ownKey) != audience.fingerprint();
-            ObjectNode json = Json.MAPPER
-                    .createObjectNode()
-                    .put("id", audience.id())
-                    .put("version", audience.version())
-                    .put("members", books.state().users().membersOf(audience.listInForce()))
-                    .put(
-                            "ready",
-                            waiting.isEmpty()
-                                    && !isOfOtherKey
-                                    && !fleet.get().profiles().isEmpty())
-                    .put(
-                            "uploaded_at",
-                            Instant.ofEpochMilli(audience.uploadedWallMillis()).toString());
-            waiting.forEach(json.putArray("waiting_for")::add);
-            if (audience.expiresMillis() != Audience.NEVER) {
-                long leftMillis =
-                        audience.expiresMillis() - books.state().timeline().ledgerMillis();
-                if (audience.endsWallMillis() != 0) {
-                    leftMillis = Math.min(
-                            leftMillis,
-                            audience.endsWallMillis()
-                                    - books.state().timeline().wallClock().nowMillis());
-                }
-                json.put("expires_in_seconds", Math.max(0, Math.ceilDiv(leftMillis, 1_000)));
-            }
-            if (waiting.stream().anyMatch(books.state().users().copies()::isAwaited)) {
-                json.put(
-                        "warning",
-                        "the restored ledger may lack erasures, so no campaign targets a list until each region's profiles node "
-                                + "runs on its data folder from before the restore, or with --accept-loss");
-            }
-            return isOfOtherKey
-                    ? json.put("warning", "it was hashed under another user key, so upload it again")
-                    : json;
-        }));
-    }
-
     private Optional<Audience> stored(Call call) {
         return home.read(state -> state.users().audience(call.id()));
     }
@@ -297,7 +231,7 @@ public final class UserRoutes {
         return stored(call).orElseThrow(() -> absent(call));
     }
 
-    private static Problem absent(Call call) {
+    static Problem absent(Call call) {
         return new Problem(Problem.Status.NOT_FOUND, "there is no audience '" + call.id() + "'");
     }
 

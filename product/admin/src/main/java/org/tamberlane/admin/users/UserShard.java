@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.tamberlane.admin.http.Attempt;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Problem;
+import org.tamberlane.admin.http.VersionCondition;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.admin.shard.UnavailableException;
@@ -60,6 +61,20 @@ record UserShard(Shard shard, Supplier<FleetConfig> fleet) {
             throw new UnavailableException("the ledger nodes' clocks have not agreed on the time yet");
         }
         return read(state -> state.timeline().wallClock().nowMillis());
+    }
+
+    /** It comes after every erasure so far, and before all that are made from now on. */
+    long dateOfNewList() {
+        return Math.max(nowMillis(), read(state -> state.users().erasures().latestMillis()) + 1);
+    }
+
+    /** Throws unless the call's audience has a version that the call allows. */
+    void requireVersion(Call call) {
+
+        long version = read(state -> state.users().versionOf(call.id()));
+        if (!call.write().version().allows(version)) {
+            throw VersionCondition.stale("the audience", version);
+        }
     }
 
     /** Commits a command under a call's fence. Returns false if it was stale. */

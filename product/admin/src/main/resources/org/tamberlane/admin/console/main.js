@@ -162,11 +162,10 @@ async function report(work, source = "user") {
       signOut();
       show();
     }
-    for (const tab of document.querySelectorAll("#nav-fleet, #nav-audiences")) {
-      tab.hidden = isLimited();
-      if (isLimited() && tab.ariaCurrent) {
-        location.replace("#/campaigns");
-      }
+    const fleetLink = document.getElementById("nav-fleet");
+    fleetLink.hidden = isLimited();
+    if (isLimited() && fleetLink.ariaCurrent) {
+      location.replace("#/campaigns");
     }
     troubles.delete("user");
     showTrouble(source, error?.message);

@@ -50,10 +50,16 @@ public final class User {
 
     /** The store's catalog: the audiences that are in force, and the caps that lack wins. */
     public interface Audiences {
+        /** False too for one that may lack members. */
         boolean has(long audience);
 
         /** Zero if the list is not in force. */
         long audienceOf(long list);
+
+        /** Only an addition to a live list can have. */
+        default boolean hasExpired(long list, long addedMillis, long booksMillis) {
+            return false;
+        }
 
         boolean isPartial(long capKey);
 
@@ -365,8 +371,10 @@ public final class User {
                 return false;
             }
             for (int at = 0; audiences != null && at < profile.length; at += Profile.ENTRY_BYTES) {
-                if (millisAt(profile, at) > hiddenMillis) {
-                    memberships.add(audiences.audienceOf(Profile.headAt(profile, at)));
+                long head = Profile.headAt(profile, at);
+                if (millisAt(profile, at) > hiddenMillis
+                        && !audiences.hasExpired(head, millisAt(profile, at), profileMillis)) {
+                    memberships.add(audiences.audienceOf(head));
                 }
             }
         }

@@ -15,6 +15,7 @@ import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.bidder.url.EventUrls;
 import org.tamberlane.bidder.url.NoticeUrls;
 import org.tamberlane.escrow.notice.NoticeOutcome;
+import org.tamberlane.escrow.token.PixelNames;
 import org.tamberlane.node.config.ExchangeConfig;
 import org.tamberlane.node.config.SigningKey;
 
@@ -55,8 +56,11 @@ public final class Meters {
         registry.register(latency);
         syncs = counter("syncs_total", "Browsers' calls of /sync, by what became of them.", "exchange", "outcome");
         events = counter(
-                "events_total", "Clicks and conversions, with repeats, by what became of them.", "event", "outcome");
-        for (String event : List.of(EventUrls.CLICK, EventUrls.CONVERSION)) {
+                "events_total",
+                "Clicks, conversions and pixels, with repeats, by what became of them.",
+                "event",
+                "outcome");
+        for (String event : List.of(EventUrls.CLICK, EventUrls.CONVERSION, PixelNames.KIND)) {
             events.initLabelValues(event, label(NoticeOutcome.UNSAVED));
         }
         Counter refused = counter(
@@ -96,6 +100,10 @@ public final class Meters {
 
     public void countSync(String exchange, boolean isAllowed) {
         syncs.labelValues(exchange, isAllowed ? "redirected" : "opted_out").inc();
+    }
+
+    public void countOptedOutPixel() {
+        events.labelValues(PixelNames.KIND, "opted_out").inc();
     }
 
     public void countMalformedConversion() {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.tamberlane.auction.request.Feedback;
 import org.tamberlane.bidder.bid.BidEndpoint;
+import org.tamberlane.bidder.browser.PixelEndpoint;
 import org.tamberlane.bidder.browser.SyncEndpoint;
 import org.tamberlane.bidder.browser.Visitors;
 import org.tamberlane.bidder.metrics.ExchangeMeters;
@@ -24,6 +25,7 @@ import org.tamberlane.bidder.url.EventUrls;
 import org.tamberlane.bidder.url.NoticeUrls;
 import org.tamberlane.bidder.url.Target;
 import org.tamberlane.escrow.notice.NoticeCommitter;
+import org.tamberlane.escrow.token.PixelNames;
 import org.tamberlane.http.Answers;
 import org.tamberlane.http.Postponed;
 import org.tamberlane.http.RequestHandler;
@@ -63,6 +65,7 @@ public final class Router implements RequestHandler {
     private final EventEndpoint events;
     private final Visitors visitors = new Visitors();
     private final SyncEndpoint syncs;
+    private final PixelEndpoint pixels;
     private final Meters meters;
     private final Map<String, ExchangeMeters> metersByExchange = new HashMap<>();
     private final List<BidRoute> knownRoutes = new ArrayList<>();
@@ -84,6 +87,11 @@ public final class Router implements RequestHandler {
         losses = new FeedbackLosses(committersByShard, bids::epochOf, meters);
         events = new EventEndpoint(committersByShard, answers, meters);
         syncs = new SyncEndpoint(visitors, meters);
+        pixels = new PixelEndpoint(
+                visitors,
+                (addition, sender, ticket) -> committersByShard.getFirst().submit(addition, sender, ticket),
+                () -> System.currentTimeMillis() + bids.clockCorrectionMillis(),
+                meters);
         this.meters = meters;
         settings = latestSettings.get();
         urls = new NoticeUrls(settings);
@@ -131,6 +139,11 @@ public final class Router implements RequestHandler {
             case SyncEndpoint.KIND -> {
                 Answer page = pages.readiness(request, settings);
                 yield refuse(page != null ? page : syncs.answer(target.name(), request, settings.cookies()), responder);
+            }
+            case PixelNames.KIND -> {
+                Answer page = pages.readiness(request, settings);
+                yield refuse(
+                        page != null ? page : pixels.answer(target.name(), request, settings.cookies()), responder);
             }
             default -> {
                 Answer page = pages.readiness(request, settings);

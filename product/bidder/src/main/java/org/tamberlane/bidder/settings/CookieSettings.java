@@ -8,10 +8,19 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.privacy.PrivacyTerms;
 import org.tamberlane.node.config.ExchangeConfig;
 import org.tamberlane.node.config.FleetConfig;
+import org.tamberlane.node.config.Secret;
 
-/** What a bidder needs to give a browser its id, and to tell exchanges of it. */
-public record CookieSettings(PrivacyTerms privacy, @Nullable String domain, Map<String, String> syncUrlsByExchange) {
+/** What a bidder needs to give a browser its id, to tell exchanges of it, and to add it to audiences. */
+public record CookieSettings(
+        PrivacyTerms privacy,
+        @Nullable String domain,
+        Map<String, String> syncUrlsByExchange,
+        @Nullable Secret userKey) {
     public static final CookieSettings DEFAULT = new CookieSettings(PrivacyTerms.DEFAULT, null, Map.of());
+
+    public CookieSettings(PrivacyTerms privacy, @Nullable String domain, Map<String, String> syncUrlsByExchange) {
+        this(privacy, domain, syncUrlsByExchange, null);
+    }
 
     static CookieSettings of(FleetConfig fleet) {
         return new CookieSettings(
@@ -22,6 +31,7 @@ public record CookieSettings(PrivacyTerms privacy, @Nullable String domain, Map<
                         .collect(toUnmodifiableMap(
                                 ExchangeConfig::name,
                                 exchange ->
-                                        Objects.requireNonNull(exchange.users().syncUrl()))));
+                                        Objects.requireNonNull(exchange.users().syncUrl()))),
+                fleet.userKey());
     }
 }

@@ -14,7 +14,7 @@ public final class Parameters {
 
     private Parameters() {}
 
-    static Stream<String> pairs(String query) {
+    public static Stream<String> pairs(String query) {
         return SEPARATOR.splitAsStream(query);
     }
 

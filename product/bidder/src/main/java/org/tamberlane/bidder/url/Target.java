@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  * before it is split, and empty segments, a segment's parameters and any path after a token are passed over. Reused by one thread.
  */
 public final class Target {
-    private static final String[] KINDS = {"bid", "win", "loss", "report", "click", "conversion", "played", "sync"};
+    private static final String[] KINDS = {
+        "bid", "win", "loss", "report", "click", "conversion", "played", "sync", "pixel"
+    };
 
     private byte[] sent = {};
     private int sentFrom;

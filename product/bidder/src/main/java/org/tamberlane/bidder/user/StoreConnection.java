@@ -1,6 +1,7 @@
 package org.tamberlane.bidder.user;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.Objects;
@@ -14,6 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.auction.request.User;
 import org.tamberlane.campaign.PartialCaps;
+import org.tamberlane.campaign.Profile;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.config.Address;
 import org.tamberlane.node.config.BidderConfig;
@@ -70,7 +72,8 @@ public final class StoreConnection {
             Long2LongOpenHashMap audienceByList,
             LongOpenHashSet audiences,
             PartialCaps partial,
-            LongOpenHashSet partialKeys)
+            LongOpenHashSet partialKeys,
+            Long2ObjectMap<Catalog.Live> liveByList)
             implements User.Audiences {
         static Lists of(Catalog catalog) {
             var lists = new Lists(
@@ -78,10 +81,14 @@ public final class StoreConnection {
                     new Long2LongOpenHashMap(),
                     new LongOpenHashSet(),
                     catalog.partial(),
-                    new LongOpenHashSet(catalog.partial().keys()));
+                    new LongOpenHashSet(catalog.partial().keys()),
+                    catalog.liveByList());
             for (Catalog.Item item : catalog.items()) {
                 lists.audienceByList.put(item.list(), item.audience());
-                lists.audiences.add(item.audience());
+                Catalog.Live live = lists.liveByList.get(item.list());
+                if (live == null || !live.mayLackMembers()) {
+                    lists.audiences.add(item.audience());
+                }
             }
             return lists;
         }
@@ -94,6 +101,12 @@ public final class StoreConnection {
         @Override
         public long audienceOf(long list) {
             return audienceByList.get(list);
+        }
+
+        @Override
+        public boolean hasExpired(long list, long addedMillis, long booksMillis) {
+            Catalog.Live live = Profile.keptHours(list) == 0 ? liveByList.get(list) : null;
+            return live != null && live.hasExpired(addedMillis, booksMillis);
         }
 
         @Override
@@ -162,7 +175,7 @@ public final class StoreConnection {
     /** By the latest catalog. Without any, no request needs more than its first choice of id. */
     boolean hasAudiences() {
         Lists known = lists;
-        return known == null || !known.audiences.isEmpty();
+        return known == null || !known.audienceByList.isEmpty();
     }
 
     /** Null if that catalog has yet to be fetched. */

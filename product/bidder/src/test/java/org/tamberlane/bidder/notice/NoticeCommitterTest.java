@@ -32,6 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.escrow.flow.Lane;
+import org.tamberlane.escrow.message.Addition;
 import org.tamberlane.escrow.message.Claim;
 import org.tamberlane.escrow.message.LedgerTerms;
 import org.tamberlane.escrow.message.Message;
@@ -589,6 +590,37 @@ class NoticeCommitterTest {
         committer.tick("a", 0, terms, nowNanos += 3 * SECOND);
         assertThat(conversion).isCompletedWithValue(NoticeOutcome.UNSAVED);
         assertThat(submit(bid.click())).as("the places are free again").isNotDone();
+    }
+
+    @Test
+    void additionsWaitForTheirRevisionAndAFloodOfThemLeavesRoomForClicksAndGoesBehindWins() {
+        Notice addition = new Addition(1, 2, 3).into(new NoticeFields()).notice();
+        var before = new LedgerTerms(Format.REVISED, 1, 300_000, 0, 0, 0, 0, List.of());
+        committer.tick("a", 0, before, nowNanos);
+        assertThat(submit(addition)).isCompletedWithValue(NoticeOutcome.UNSAVED);
+
+        var terms = new LedgerTerms(
+                Format.REVISED,
+                1,
+                300_000,
+                0,
+                0,
+                0,
+                0,
+                List.of(),
+                before.time(),
+                before.keyPins(),
+                before.rates(),
+                0,
+                Format.LIVE_AUDIENCES_REVISION);
+        committer.tick("a", 0, terms, nowNanos);
+        assertThat(Stream.generate(() -> submit(addition)).limit(50_000).filter(outcome -> !outcome.isDone()))
+                .hasSize(2_000);
+        assertThat(submit(ShownBid.of(new NoticeFields().set(win(1))).click())).isNotDone();
+        submit(win(1));
+        committer.tick("a", 0, terms, nowNanos);
+        assertThat(sent.getFirst().notices()).extracting(Notice::kind).containsExactly(Notice.Kind.WIN);
+        assertThat(sent.stream().skip(1).map(Lane::of)).containsOnly(Lane.LOSSES);
     }
 
     private void tick(String broker, long stampMillis, long atNanos) {

@@ -28,6 +28,7 @@ import org.tamberlane.auction.privacy.PrivacyTerms;
 import org.tamberlane.auction.request.Context;
 import org.tamberlane.auction.request.User;
 import org.tamberlane.auction.text.Text;
+import org.tamberlane.campaign.PartialCaps;
 import org.tamberlane.campaign.Profile;
 import org.tamberlane.escrow.token.UserHasher;
 import org.tamberlane.http.Postponed;
@@ -157,6 +158,33 @@ class LookUpsTest implements StoreReader, Postponed {
     private void useIds(Map<User.IdKind, List<String>> byKind) {
         context.user.setIds((kind, _) ->
                 byKind.getOrDefault(kind, List.of()).stream().map(Text::of).toList());
+    }
+
+    @Test
+    void aLiveListsMemberExpiresByTheBooksTimeAndOneThatMayLackMembersShowsNoAbsence() {
+        stored.put(HASHER.hash("ann"), entry(LIST, 5_000));
+        askWithALiveList(14_999, false);
+        assertThat(context.user.memberships().contains(AUDIENCE)).isTrue();
+
+        askWithALiveList(15_000, false);
+        assertThat(context.user.memberships().contains(AUDIENCE)).isFalse();
+        assertThat(context.user.shows(AUDIENCE)).isTrue();
+
+        askWithALiveList(14_999, true);
+        assertThat(context.user.memberships().contains(AUDIENCE)).isTrue();
+        assertThat(context.user.mayBeTargeted()).isTrue();
+        assertThat(context.user.shows(AUDIENCE)).isFalse();
+    }
+
+    private void askWithALiveList(long booksMillis, boolean mayLackMembers) {
+        var listed = new Catalog(
+                List.of(new Catalog.Item(AUDIENCE, LIST, 1)),
+                PartialCaps.NONE,
+                List.of(new Catalog.Live(LIST, 10_000, 0, mayLackMembers)));
+        catalog = CompletableFuture.completedFuture(listed.encode());
+        seals = () -> new Seal(HASHER.fingerprint(), listed.digest(), booksMillis, false, System.nanoTime());
+        askAndWait();
+        askAndWait();
     }
 
     private void askWithAnAudience() {

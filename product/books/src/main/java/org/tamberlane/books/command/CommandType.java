@@ -45,13 +45,17 @@ public enum CommandType {
     ERASURES_COPIED,
     CONCLUDE_ROUND,
     GUARD_MODEL,
-    PREFER_LEADERS;
+    PREFER_LEADERS,
+    SET_LIVE_AUDIENCE,
+    ADD_TO_AUDIENCE;
 
     Command read(WireReader in, int format) {
         return switch (this) {
             case ADD_MEMBERS -> new UserCommand.AddMembers(Members.read(in));
             case SET_AUDIENCE -> UserCommand.SetAudience.read(in);
             case REMOVE_AUDIENCE -> new UserCommand.RemoveAudience(in.text(), in.number(), Conditions.read(in));
+            case SET_LIVE_AUDIENCE -> UserCommand.SetLiveAudience.read(in);
+            case ADD_TO_AUDIENCE -> new UserCommand.AddToAudience(in.text(), Members.read(in), Conditions.read(in));
             case ERASE -> UserCommand.Erase.read(in);
             case ERASURES_COPIED -> UserCommand.ErasuresCopied.read(in);
             case STEP -> TimeCommand.Step.read(in);

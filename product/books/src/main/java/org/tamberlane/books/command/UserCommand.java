@@ -63,6 +63,45 @@ public sealed interface UserCommand extends Command {
         }
     }
 
+    /**
+     * Makes a live audience, or changes how long its members stay. It is stale if the id is an uploaded list's or another advertiser's.
+     *
+     * @param list random, for an audience that has none yet under this user key
+     */
+    record SetLiveAudience(
+            String id, long list, String advertiser, long ttlMillis, long fingerprint, Conditions conditions)
+            implements UserCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.SET_LIVE_AUDIENCE;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            conditions.write(
+                    out.text(id).number(list).text(advertiser).number(ttlMillis).number(fingerprint));
+        }
+
+        static SetLiveAudience read(WireReader in) {
+            return new SetLiveAudience(
+                    in.text(), in.number(), in.text(), in.amount(), in.number(), Conditions.read(in));
+        }
+    }
+
+    /** Adds a page of users to a live audience's list, or renews them. It is stale if that list is gone, or the books await the time. */
+    record AddToAudience(String id, Members members, Conditions conditions) implements UserCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.ADD_TO_AUDIENCE;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            Members.write(out.text(id), members);
+            conditions.write(out);
+        }
+    }
+
     /** Removes an audience, if it still has this list. */
     record RemoveAudience(String id, long list, Conditions conditions) implements UserCommand {
         @Override

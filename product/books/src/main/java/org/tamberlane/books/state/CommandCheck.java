@@ -51,6 +51,12 @@ public final class CommandCheck {
             case EpochCommand.PreferLeaders _
             when !state.timeline().hasRevision(Format.LEADER_REGION_REVISION) ->
                 Optional.of("that needs `ledger upgrade` first");
+            case UserCommand.SetLiveAudience _, UserCommand.AddToAudience _
+            when !state.timeline().hasRevision(Format.LIVE_AUDIENCES_REVISION) ->
+                Optional.of("that needs `ledger upgrade` first");
+            case UserCommand.SetLiveAudience set
+            when set.ttlMillis() <= 0 || set.ttlMillis() > LATEST_WALL_MILLIS ->
+                Optional.of("its members' time is out of range");
             case EpochCommand.Restore restore -> whyNoTime(restore.wallMillis());
             case EditCommand.Edit edit when !edit.rows().fits(edit.writes().size()) -> Optional.of(WRONG_ROWS);
             case EditCommand.Reaffirm same

@@ -9,6 +9,8 @@ import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.wins.BidKey;
 import org.tamberlane.books.wins.WinSink;
+import org.tamberlane.escrow.message.Addition;
+import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.NoticeMessage.Receipts;
@@ -19,12 +21,14 @@ final class NoticeHandler {
     private final Timeline timeline;
     private final Claimants claimants;
     private final Outcomes outcomes;
+    private final Additions additions;
     private final Lookahead lookahead;
 
     NoticeHandler(ShardState state) {
         timeline = state.timeline;
         claimants = state.claimants;
         outcomes = state.outcomes;
+        additions = state.additions;
         lookahead = new Lookahead(state.campaigns, state.leases, outcomes);
     }
 
@@ -52,6 +56,10 @@ final class NoticeHandler {
         lookahead.start(batch.notices());
         for (int left = batch.notices().size(); left > 0; left--) {
             NoticeFields notice = lookahead.next();
+            if (notice.kind() == Notice.Kind.ADDITION) {
+                receipts.add(additions.record(Addition.of(notice), winLog));
+                continue;
+            }
             Finding finding = null;
             if (outcomes.needsFinding(notice)) {
                 finding = findings.get(BidKey.of(notice));

@@ -70,6 +70,7 @@ public final class ShardState {
     final Marks groupMarks = new Marks(editOrder);
     final UserBook users = new UserBook();
     final UserEdits userEdits = new UserEdits(timeline, editOrder, recentEdits, users);
+    final Additions additions = new Additions(timeline, users);
     final RateEdits rateEdits = new RateEdits(timeline, editOrder);
     final Uploads uploads = new Uploads(timeline);
     final ModelTable models = new ModelTable(timeline, editOrder, uploads);
@@ -98,6 +99,7 @@ public final class ShardState {
     public Result apply(Command any, WinSink winLog) {
         return switch (any) {
             case TimeCommand command -> apply(command, winLog);
+            case UserCommand.AddToAudience add -> userEdits.add(add, () -> additions.addAll(add.members(), winLog));
             case UserCommand command -> userEdits.apply(command);
             case LeaseCommand command -> apply(command);
             case PacerCommand command -> apply(command);
@@ -335,7 +337,7 @@ public final class ShardState {
         return claimants.isTooLate(taker, bid.generation(), bid.stampMillis());
     }
 
-    /** How many rows the win log has been handed, ever. */
+    /** How many rows the win log has been handed, ever, apart from additions to audiences. */
     public long winCount() {
         return outcomes.totals.rows;
     }

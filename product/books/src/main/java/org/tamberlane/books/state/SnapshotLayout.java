@@ -27,7 +27,8 @@ public final class SnapshotLayout {
                     Map.entry(1, state -> state.recentFiles),
                     Map.entry(2, state -> state.outcomes.events),
                     Map.entry(3, state -> state.campaigns.unpaid),
-                    Map.entry(4, state -> state.leaderRegion)));
+                    Map.entry(4, state -> state.leaderRegion),
+                    Map.entry(5, state -> state.users.live())));
 
     private SnapshotLayout() {}
 

@@ -70,6 +70,7 @@ final class TimeHandler {
             campaigns.goBack();
             if (timeline.format() >= Format.STAMPED_USERS) {
                 users.afterTimeWentBack(timeline.ledgerMillis());
+                users.live().afterTimeWentBack(timeline.wallMillis());
             }
             rateEdits.followBack();
         }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
@@ -62,13 +63,23 @@ public final class UserEdits {
             }
             case UserCommand.RemoveAudience remove -> once(remove.conditions(), () -> remove(remove));
             case UserCommand.Erase erase -> once(erase.conditions(), () -> erase(erase));
-            case UserCommand.AddMembers _, UserCommand.ErasuresCopied _ -> make(command);
+            case UserCommand.SetLiveAudience set -> once(set.conditions(), () -> setLive(set));
+            case UserCommand.AddMembers _, UserCommand.AddToAudience _, UserCommand.ErasuresCopied _ -> make(command);
         };
+    }
+
+    /** An addition changes no version, and moves no fence. */
+    Result add(UserCommand.AddToAudience add, BooleanSupplier make) {
+        return once(add.conditions(), () -> {
+            Result refusal = refusal(add.id(), add.conditions());
+            return refusal != null ? refusal : make.getAsBoolean() ? Result.DONE : stale(add.id());
+        });
     }
 
     void hear(TimeCommand.WallTime report) {
         if (followWallTime()) {
             users.provisionalEnds().hear(report);
+            users.live().expire(Math.min(timeline.reachedWallMillis(), timeline.wallMillis()), timeline.wallMillis());
         }
     }
 
@@ -122,6 +133,18 @@ public final class UserEdits {
             }
             followWallTime();
         }
+        return Result.DONE;
+    }
+
+    private Result setLive(UserCommand.SetLiveAudience set) {
+        Result refusal = refusal(set.id(), set.conditions());
+        if (refusal != null) {
+            return refusal;
+        }
+        if (!users.setLive(set, timeline.wallMillis())) {
+            return stale(set.id());
+        }
+        marks.set(set.id(), order.nextMark());
         return Result.DONE;
     }
 

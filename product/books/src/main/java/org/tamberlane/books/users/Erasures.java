@@ -77,6 +77,11 @@ public final class Erasures {
                 : sinceTurnByUser.getOrDefault(user, -1) >= bidMillis;
     }
 
+    /** For a row that adds the user to a live audience. */
+    public boolean coversAddition(long user, long wallMillis, boolean isBeforeTurn) {
+        return covers(user, wallMillis) || (isBeforeTurn && coversWin(user, wallMillis, true));
+    }
+
     /** The rule of formats 7 and 8, in which no erasure said whether it was handed in again. */
     boolean isNews(Erasure erasure) {
         return !coversWin(erasure.user(), erasure.wallMillis(), false)

@@ -21,7 +21,7 @@ import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
-/** What is known of users and can't be worked out from the win log: uploaded audiences, and erasures. */
+/** What is known of users and can't be worked out from the win log: audiences, uploaded lists, and erasures. */
 public final class UserBook {
     public static final int MOST_AUDIENCES = 10_000;
 
@@ -47,6 +47,7 @@ public final class UserBook {
     private final Map<Long, Long> uploads = new TreeMap<>();
 
     private final Erasures erasures = new Erasures();
+    private final LiveLists live = new LiveLists();
     private final ErasureCopies copies = new ErasureCopies();
     private final UserKeyVotes keyVotes = new UserKeyVotes();
     private final ProvisionalEnds provisionalEnds = new ProvisionalEnds();
@@ -97,6 +98,8 @@ public final class UserBook {
                 }
             }
             case UserCommand.ErasuresCopied copied -> copies.note(copied);
+            case UserCommand.SetLiveAudience _, UserCommand.AddToAudience _ ->
+                throw new IllegalArgumentException(command.type() + " needs the wall time");
         }
         return Result.DONE;
     }
@@ -114,6 +117,41 @@ public final class UserBook {
                 erase(erasure, new Erasures.Reach(Math.min(erasure.wallMillis(), latestMillis), false));
             }
         }
+    }
+
+    /** Returns false if the id is an uploaded list's or another advertiser's, or there is no room. */
+    public boolean setLive(UserCommand.SetLiveAudience set, long wallMillis) {
+        Audience stored = audiences.get(set.id());
+        LiveList list = stored == null ? null : live.ofList(stored.list());
+        if (stored == null
+                ? audiences.size() >= MOST_AUDIENCES
+                : list == null || !list.advertiser().equals(set.advertiser())) {
+            return false;
+        }
+        if (stored != null && list != null && stored.fingerprint() == set.fingerprint()) {
+            raiseVersion(set.id());
+        } else {
+            put(new Audience(set.id(), set.list(), ++serial, wallMillis, Audience.NEVER, set.fingerprint()));
+            list = live.put(new LiveList(set.list(), set.advertiser(), LiveList.pixelOf(set.advertiser(), set.id())));
+        }
+        list.setTtl(set.ttlMillis(), wallMillis);
+        return true;
+    }
+
+    /** Returns the addition's date, which follows the user's erasures. A later erasure is dated no earlier. */
+    public long add(LiveList list, long user, long wallMillis) {
+        long millis = Math.max(wallMillis, erasures.dateOf(user) + 1);
+        list.add(user, millis);
+        return millis;
+    }
+
+    public LiveLists live() {
+        return live;
+    }
+
+    /** Empty if there is no such audience, or its list was uploaded. */
+    public Optional<LiveList> liveListOf(String id) {
+        return audience(id).map(audience -> live.ofList(audience.list()));
     }
 
     /** Lets go of expired lists, and of uploads that were given up. */
@@ -243,9 +281,10 @@ public final class UserBook {
         return partsOf(audience.list()).stream().anyMatch(part -> has(part.members.users(), user));
     }
 
-    /** Whether all its pages have come, and there is room for its audience. */
+    /** Whether all its pages have come, and there is room for its audience, which is not a live one. */
     public boolean canTake(UserCommand.SetAudience set) {
         return uploads.containsKey(set.list())
+                && liveListOf(set.id()).isEmpty()
                 && partsOf(set.list()).size() == set.pages()
                 && (audiences.size() < MOST_AUDIENCES || audiences.containsKey(set.id()));
     }
@@ -385,12 +424,14 @@ public final class UserBook {
     private void drop(long list) {
         members -= membersOf(list);
         pagesByList.remove(list);
+        live.drop(list);
         uploads.remove(list);
     }
 
     private void erase(Erasure erasure, Erasures.Reach reach) {
         long user = erasure.user();
         erasures.add(erasure, reach);
+        live.erase(user, erasure.wallMillis());
         for (Map<Integer, Part> list : pagesByList.values()) {
             for (Part part : list.values()) {
                 if (part.members.wallMillis() <= erasure.wallMillis() && has(part.members.users(), user)) {

@@ -12,7 +12,7 @@ import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 
 /**
- * One line of the win log: a win, an event, or a correction of a win, whose amounts are differences. The rows of a campaign and day
+ * One line of the win log: a win, an event, an addition to a live audience, or a correction of a win, whose amounts are differences. The rows of a campaign and day
  * sum exactly to its spend.
  *
  * @param campaign the campaign's id
@@ -59,6 +59,11 @@ public record WinRow(
 
     public boolean isEvent() {
         return notice.kind().isEvent();
+    }
+
+    /** It has no campaign, bid or money, and only the feed of the stores of users may show it. */
+    public boolean isAddition() {
+        return notice.kind() == Notice.Kind.ADDITION;
     }
 
     /** By which reports date it: a win's bid, or an event's arrival. */

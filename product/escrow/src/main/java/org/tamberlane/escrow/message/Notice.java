@@ -73,7 +73,9 @@ public record Notice(
         /** This and the next are made by a {@link ShownBid}, from {@link Format#EVENTS} on. */
         CLICK,
         /** Its cost is its value, which is no money of ours. */
-        CONVERSION;
+        CONVERSION,
+        /** An {@link Addition}, from {@link Format#LIVE_AUDIENCES_REVISION} on. It has no bid. */
+        ADDITION;
 
         public boolean isEvent() {
             return this == CLICK || this == CONVERSION;
@@ -84,7 +86,7 @@ public record Notice(
             return switch (this) {
                 case WIN -> earlier != WIN;
                 case WIN_WITHOUT_MULTIPLIER -> earlier == UNPRICED_WIN;
-                case UNPRICED_WIN, FINAL_LOSS, CLICK, CONVERSION -> false;
+                case UNPRICED_WIN, FINAL_LOSS, CLICK, CONVERSION, ADDITION -> false;
             };
         }
     }

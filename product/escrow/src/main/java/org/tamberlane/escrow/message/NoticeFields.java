@@ -335,7 +335,7 @@ public class NoticeFields {
         return numbers[KIND] == Notice.Kind.FINAL_LOSS.ordinal();
     }
 
-    /** Whether it is a click or a conversion. */
+    /** Whether it is a click, a conversion or an addition, none of which moves money. */
     public final boolean isEvent() {
         return numbers[KIND] >= Notice.Kind.CLICK.ordinal();
     }

@@ -134,7 +134,7 @@ public final class NoticeCommitter {
         }
     }
 
-    /** A loss, a click or a conversion is never spooled. If it is shed or has no receipt in time, its sender is told so. */
+    /** A loss, a click, a conversion or an addition is never spooled. If it is shed or has no receipt in time, its sender is told so. */
     private void submitBehindWins(NoticeFields notice, Sender sender, int ticket) {
         Sender admitted = inMemory.get() >= SHED_LOSSES_AT
                 ? null

@@ -364,6 +364,11 @@ public final class Format {
     /** The {@link #header} of a token or a message that has fees. */
     public static final int FEES_HEADER = 92;
 
+    // Revision 2: users
+
+    /** The first shard keeps live audiences, and its win log has a row for each addition to one. */
+    public static final int LIVE_AUDIENCES_REVISION = 2;
+
     // Revision 2: leaders
 
     /** The first shard keeps the region in which an operator wants the leaders. */

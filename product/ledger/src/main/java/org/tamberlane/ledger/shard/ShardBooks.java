@@ -255,12 +255,17 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         List<CampaignBook> campaigns = retentionMillis == 0 || retentionMillis >= FrequencyCap.LONGEST.toMillis()
                 ? List.of()
                 : withBooks(now -> List.copyOf(now.state().campaigns()));
+        // A store that is rebuilt needs every addition that still counts.
+        long membersMillis = withBooks(now -> now.state().users().live().longestTtlMillis());
         return out -> {
             writeHeader(out, capture.winLogEnd(), stillAwaitsRestore);
             capture.books().writeTo(out);
             history.syncAndExpire(capture.historyStart());
             winLog.syncAndExpire(
-                    retentionMillis == 0 ? 0 : capture.reachedWallMillis() - keptMillis(retentionMillis, campaigns));
+                    retentionMillis == 0
+                            ? 0
+                            : capture.reachedWallMillis()
+                                    - Math.max(keptMillis(retentionMillis, campaigns), membersMillis));
         };
     }
 

@@ -20,12 +20,13 @@ import org.tamberlane.books.state.CapGrowths.Growth;
 import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.campaign.Counters;
 import org.tamberlane.campaign.Profile;
+import org.tamberlane.escrow.message.Addition;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.token.UserHasher;
 import org.tamberlane.profiles.feed.Batch;
 import org.tamberlane.profiles.feed.SecondFeed;
 
-/** Reads from one shard's win log what counts against frequency caps, by the caps that each campaign has now. */
+/** Reads from one shard's win log what counts against frequency caps, by the caps that each campaign has now, and the additions to live audiences. */
 final class CappedWins {
     /** About a tenth of a second's work. */
     private static final int MOST_ROWS = 200_000;
@@ -48,7 +49,12 @@ final class CappedWins {
     private record Known(long revision, @Nullable String order, Counters counters) {}
 
     /** @param users all those that its bid names */
-    record Win(List<Long> users, long bidMillis, boolean isBeforeTurn, Batch.Impression impression) {}
+    record Win(List<Long> users, long bidMillis, boolean isBeforeTurn, Batch.Impression impression) {
+        /** Its list stands in its head, and its date in place of a bid's time. */
+        boolean isAddition() {
+            return Profile.keptHours(impression.head()) == 0;
+        }
+    }
 
     /**
      * @param reachedEnd of the log, in the first feed
@@ -83,10 +89,11 @@ final class CappedWins {
         return SecondFeed.after(shard.read(books -> books.state().capGrowths().count()));
     }
 
-    /** No earlier row is young enough for any cap. */
+    /** No earlier row is young enough for any cap or live audience. */
     long firstRow() throws IOException {
         return firstRowOf(
-                IntStream.range(0, shard.read(books -> books.state().campaigns().size())));
+                IntStream.range(0, shard.read(books -> books.state().campaigns().size())),
+                shard.read(books -> books.state().users().live().longestTtlMillis()));
     }
 
     /** The next wins of the first feed, and of the second if a cap has grown since the store had all. */
@@ -94,7 +101,7 @@ final class CappedWins {
         // This look comes first, so every row from here on is filed by caps that have these growths.
         List<Growth> grown = shard.read(books -> books.state().capGrowths().after(from.fed()));
         long growths = grown.isEmpty() ? from.fed() : grown.getLast().number();
-        Scan first = scan(fromRow, Long.MAX_VALUE, _ -> true, MOST_ROWS, mostWins);
+        Scan first = scan(fromRow, Long.MAX_VALUE, true, _ -> true, MOST_ROWS, mostWins);
         if (grown.isEmpty()) {
             return new Read(first.wins, first.nextRow, first.reachedEnd, from, growths, List.of());
         }
@@ -105,8 +112,9 @@ final class CappedWins {
         Scan again = campaigns.isEmpty() // All have grown once more, and wait for the next pass.
                 ? new Scan(List.of(), 0, true)
                 : scan(
-                        from.isUnderWay() ? from.row() : firstRowOf(campaigns.intStream()),
+                        from.isUnderWay() ? from.row() : firstRowOf(campaigns.intStream(), 0),
                         fromRow,
+                        false,
                         campaigns::contains,
                         MOST_ROWS / part,
                         Math.ceilDiv(mostWins, part));
@@ -124,17 +132,19 @@ final class CappedWins {
                         .toList());
     }
 
-    private long firstRowOf(IntStream campaigns) throws IOException {
+    private long firstRowOf(IntStream campaigns, long leastMillis) throws IOException {
         int hours = campaigns
                 .map(campaign -> countersOf(campaign).cappedHours())
                 .max()
                 .orElse(0);
         // Blocks are dated by this time. It stands still in an outage, which only makes a rebuild read more.
         long reachedMillis = shard.read(books -> books.state().timeline().reachedWallMillis());
-        return boundaries.rowBefore(reachedMillis - TimeUnit.HOURS.toMillis(hours + 1L));
+        return boundaries.rowBefore(
+                reachedMillis - Math.max(TimeUnit.HOURS.toMillis(hours), leastMillis) - TimeUnit.HOURS.toMillis(1));
     }
 
-    private Scan scan(long fromRow, long endRow, IntPredicate campaigns, int mostRows, int mostWins)
+    private Scan scan(
+            long fromRow, long endRow, boolean withAdditions, IntPredicate campaigns, int mostRows, int mostWins)
             throws IOException {
         long epoch = shard.read(books -> books.state().epochs().getLast().tag());
         long turnMillis = shard.read(books -> books.state().users().turnLedgerMillis());
@@ -153,7 +163,11 @@ final class CappedWins {
                 }
                 nextRow = row + 1;
                 Bid bid = win.bid();
-                if (bid.user() != UserHasher.NO_USER
+                if (win.isAddition()) {
+                    if (withAdditions) {
+                        wins.add(filed(Addition.of(win.notice()), win.ledgerMillis() <= turnMillis));
+                    }
+                } else if (bid.user() != UserHasher.NO_USER
                         && campaigns.test(bid.campaign())
                         && !win.isCorrection()
                         && win.timing() != WinRow.Timing.UNVERIFIED) {
@@ -175,6 +189,12 @@ final class CappedWins {
             // The visitor has noted why.
         }
         return new Scan(scan.wins, scan.nextRow, scan.reachedEnd);
+    }
+
+    private static Win filed(Addition addition, boolean isBeforeTurn) {
+        long millis = addition.timeMillis();
+        var entry = new Batch.Impression(addition.user(), addition.audience(), Profile.tail(millis, 0), 1, 0);
+        return new Win(List.of(addition.user()), millis, isBeforeTurn, entry);
     }
 
     private static void file(

@@ -7,10 +7,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.admin.users.StoreBoard;
@@ -21,8 +23,10 @@ import org.tamberlane.books.command.Members;
 import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.books.users.Audience;
 import org.tamberlane.books.users.Erasures;
+import org.tamberlane.books.users.LiveList;
 import org.tamberlane.books.users.UserBook;
 import org.tamberlane.campaign.PartialCaps;
+import org.tamberlane.campaign.Profile;
 import org.tamberlane.escrow.flow.Lane;
 import org.tamberlane.escrow.token.UserHasher;
 import org.tamberlane.escrow.wire.Format;
@@ -234,8 +238,20 @@ public final class UserFeed {
         return new Progress(epoch, rows, 0, 0, 0, feeds);
     }
 
+    /** Empty if its user has been erased since, or its audience removed. */
+    private static Optional<Batch.Impression> memberOf(CappedWins.Win addition, UserBook users) {
+        Batch.Impression entry = addition.impression();
+        LiveList live = users.live().ofList(entry.head());
+        if (live == null
+                || users.erasures().coversAddition(entry.user(), addition.bidMillis(), addition.isBeforeTurn())) {
+            return Optional.empty();
+        }
+        long millis = addition.isBeforeTurn() ? live.dateBeforeTurn(addition.bidMillis()) : addition.bidMillis();
+        return Optional.of(new Batch.Impression(entry.user(), entry.head(), Profile.tail(millis, 0), 1, 0));
+    }
+
     /** In one look at the books, so that no win or member in it is older than an erasure in it. */
-    private static Batch batch(
+    static Batch batch(
             Ask ask,
             Progress from,
             List<CappedWins.Read> reads,
@@ -289,12 +305,22 @@ public final class UserFeed {
                         .map(each ->
                                 new Catalog.Item(each.key(), each.listInForce(), each.serial(), each.endsWallMillis()))
                         .toList(),
-                partial);
+                partial,
+                audiences.stream()
+                        .flatMap(each -> Stream.ofNullable(users.live().ofList(each.list())))
+                        .map(live -> new Catalog.Live(
+                                live.list(),
+                                live.ttlMillis(),
+                                live.floorMillis(),
+                                live.mayLackMembers(books.state().timeline().wallMillis())))
+                        .toList());
         List<Batch.Impression> impressions = new ArrayList<>();
         Set<Batch.ErasedEntry> erased = new LinkedHashSet<>();
         reads.stream().flatMap(read -> read.wins().stream()).forEach(win -> {
             Batch.Impression entry = win.impression();
-            if (win.users().stream()
+            if (win.isAddition()) {
+                memberOf(win, users).ifPresent(impressions::add);
+            } else if (win.users().stream()
                     .noneMatch(user -> users.erasures().coversWin(user, win.bidMillis(), win.isBeforeTurn()))) {
                 impressions.add(entry);
             } else if (win.users().size() > 1) { // A store that is fed again may have it under the other ids.

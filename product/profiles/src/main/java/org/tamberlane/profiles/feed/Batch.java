@@ -67,7 +67,7 @@ public record Batch(
     }
 
     /**
-     * A win as an entry of a profile.
+     * A win, or an addition to a live list, as an entry of a profile.
      *
      * @param most how many entries with its key a profile needs
      * @param lostFromMillis its bid's time if books that a restore lost may have fed it too, with another notice's date. Else zero

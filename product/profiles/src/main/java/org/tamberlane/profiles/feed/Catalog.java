@@ -1,5 +1,7 @@
 package org.tamberlane.profiles.feed;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +15,8 @@ import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
-/** Which list each audience has, and which caps lack wins. */
-public record Catalog(List<Item> items, PartialCaps partial) {
+/** Which list each audience has, which caps lack wins, and how long the members of live lists stay. */
+public record Catalog(List<Item> items, PartialCaps partial, List<Live> live) {
     public static final Catalog EMPTY = new Catalog(List.of());
 
     private static final Tag<PartialCaps> PARTIAL = new Tag<>(
@@ -22,6 +24,18 @@ public record Catalog(List<Item> items, PartialCaps partial) {
             PartialCaps.NONE,
             (out, partial) -> out.list(partial.growths(), WireWriter::number).list(partial.keys(), WireWriter::number),
             in -> new PartialCaps(in.list(WireReader::amount), in.list(WireReader::number)));
+
+    private static final Tag<List<Live>> LIVE = Tag.ofList(
+            2,
+            (out, live) -> out.number(live.list)
+                    .number(live.ttlMillis)
+                    .number(live.floorMillis)
+                    .flag(live.mayLackMembers),
+            in -> new Live(in.number(), in.amount(), in.amount(), in.flag()));
+
+    public Catalog(List<Item> items, PartialCaps partial) {
+        this(items, partial, List.of());
+    }
 
     public Catalog(List<Item> items) {
         this(items, PartialCaps.NONE);
@@ -42,6 +56,23 @@ public record Catalog(List<Item> items, PartialCaps partial) {
         }
     }
 
+    /**
+     * @param floorMillis no addition up to this date counts
+     * @param mayLackMembers then it blocks everybody
+     */
+    public record Live(long list, long ttlMillis, long floorMillis, boolean mayLackMembers) {
+        /** @param wallMillis the books', or zero while they await the time */
+        public boolean hasExpired(long addedMillis, long wallMillis) {
+            return addedMillis <= Math.max(floorMillis, wallMillis - ttlMillis);
+        }
+    }
+
+    public Long2ObjectMap<Live> liveByList() {
+        var byList = new Long2ObjectOpenHashMap<Live>();
+        live.forEach(each -> byList.put(each.list, each));
+        return byList;
+    }
+
     public long digest() {
         return ByteBuffer.wrap(encode()).getLong();
     }
@@ -54,7 +85,8 @@ public record Catalog(List<Item> items, PartialCaps partial) {
                         .map(item -> item.isLoadedBefore(serial) ? item : olderItems.getOrDefault(item.audience, item))
                         .filter(item -> item.isLoadedBefore(serial))
                         .toList(),
-                partial);
+                partial,
+                live);
     }
 
     /**
@@ -68,12 +100,13 @@ public record Catalog(List<Item> items, PartialCaps partial) {
                                 || item.endsWallMillis > wallMillis
                                 || item.list == Audience.EXPIRED)
                         .toList(),
-                partial);
+                partial,
+                live);
     }
 
     public Catalog sharedWith(Catalog other) {
         return new Catalog(
-                items.stream().filter(Set.copyOf(other.items)::contains).toList(), partial);
+                items.stream().filter(Set.copyOf(other.items)::contains).toList(), partial, live);
     }
 
     /** It starts with the digest of the rest. */
@@ -87,7 +120,7 @@ public record Catalog(List<Item> items, PartialCaps partial) {
         if (items.stream().anyMatch(item -> item.endsWallMillis != 0)) {
             items.forEach(item -> fields.number(item.endsWallMillis));
         }
-        byte[] rest = fields.tagged(PARTIAL, partial).toBytes();
+        byte[] rest = fields.tagged(PARTIAL, partial).tagged(LIVE, live).toBytes();
         return ByteBuffer.allocate(Long.BYTES + rest.length)
                 .putLong(UUID.nameUUIDFromBytes(rest).getLeastSignificantBits())
                 .put(rest)
@@ -103,6 +136,7 @@ public record Catalog(List<Item> items, PartialCaps partial) {
                         : items.stream()
                                 .map(item -> new Item(item.audience, item.list, item.serial, fields.amount()))
                                 .toList(),
-                fields.tagged(PARTIAL));
+                fields.tagged(PARTIAL),
+                fields.tagged(LIVE));
     }
 }

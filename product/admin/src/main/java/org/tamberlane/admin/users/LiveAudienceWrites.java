@@ -1,0 +1,192 @@
+package org.tamberlane.admin.users;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.LongStream;
+import org.tamberlane.admin.campaigns.CapLengths;
+import org.tamberlane.admin.http.Advertisers;
+import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.Lane;
+import org.tamberlane.admin.http.Problem;
+import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.admin.shard.UnavailableException;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.Members;
+import org.tamberlane.books.command.UserCommand;
+import org.tamberlane.books.users.Audience;
+import org.tamberlane.books.users.LiveList;
+import org.tamberlane.books.users.UserBook;
+import org.tamberlane.campaign.FrequencyCap;
+import org.tamberlane.campaign.Profile;
+import org.tamberlane.campaign.UserRules;
+import org.tamberlane.campaign.codec.CampaignCodec;
+import org.tamberlane.campaign.json.Value;
+import org.tamberlane.command.Durations;
+import org.tamberlane.escrow.token.UserHasher;
+import org.tamberlane.escrow.wire.Format;
+
+/** Makes live audiences, and adds to them. */
+record LiveAudienceWrites(Shards shards, UserShard home, AudienceView view) {
+    private static final int MOST_IDS = 100_000;
+    private static final int MAX_MIB = 64;
+    private static final Duration SHORTEST_TTL = Duration.ofSeconds(10);
+
+    private record Asked(String advertiser, Duration ttl) {}
+
+    /** A token that is limited to some advertisers has only their live audiences. */
+    static boolean isOpenTo(Advertisers advertisers, UserBook users, String id) {
+        return advertisers.includes(
+                users.liveListOf(id).map(LiveList::advertiser).orElse(""));
+    }
+
+    void set(Call call) throws IOException {
+        String id = new Value(TextNode.valueOf(call.id()), "id").id();
+        ObjectNode json = call.json();
+        home.beginWrite(call);
+        requireOpen(call);
+        Asked asked = new Value(json, "")
+                .object(fields -> new Asked(fields.required("advertiser").id(), ttlOf(fields.required("member_ttl"))));
+        call.advertisers().require(asked.advertiser);
+        if (!home.read(state -> state.timeline().hasRevision(Format.LIVE_AUDIENCES_REVISION))) {
+            throw new Problem(Problem.Status.CONFLICT, "live audiences need `ledger upgrade` first");
+        }
+        long fingerprint = home.hasher().fingerprint();
+        var _ = home.nowMillis();
+        long key = call.write().key(TextNode.valueOf("live audience " + id + " " + asked));
+        if (!home.read(state -> state.knowsKey(key))) {
+            requireSettable(call, asked);
+            long version = call.write().version().basedOn(versionOf(id));
+            long list = Profile.keyOf(UUID.randomUUID().toString());
+            if (!home.commit(
+                    call,
+                    version,
+                    key,
+                    conditions -> new UserCommand.SetLiveAudience(
+                            id, list, asked.advertiser, asked.ttl.toMillis(), fingerprint, conditions))) {
+                requireSettable(call, asked);
+                throw new Problem(Problem.Status.CONFLICT, "another call changed this audience meanwhile");
+            }
+        }
+        view.sendLatest(call);
+    }
+
+    void add(Call call) throws IOException {
+        home.beginWrite(call);
+        requireOpen(call);
+        Audience audience =
+                home.read(state -> state.users().audience(call.id())).orElseThrow(() -> UserRoutes.absent(call));
+        if (!home.read(state -> state.users().live().ofList(audience.list()) != null)) {
+            throw uploaded(call);
+        }
+        requireOpen(call); // It may have been another's by then.
+        IdFile.requireText(call);
+        IdFile.IdType type =
+                call.query().choice("id_type", IdFile.IdType.values()).orElse(null);
+        UserHasher hasher = home.hasher();
+        if (hasher.fingerprint() != audience.fingerprint()) {
+            throw new Problem(Problem.Status.CONFLICT, "it was made under another user key, so PUT it again first");
+        }
+        long beganMillis = home.dateOfNewList();
+        call.ticket().moveTo(Lane.ADDITIONS, 0);
+        LongArrayList users =
+                IdFile.read(call.body(MAX_MIB), hasher, type, MOST_IDS).users();
+        if (home.read(state -> state.userEdits().erasureMark()) > 0) {
+            // If it is late, it could add a user again who was erased after it was sent.
+            call.write().requireWaiting();
+        }
+        long version = call.write().version().basedOn(versionOf(call.id()));
+        // One page at a time, so that no entry of the log keeps wins waiting.
+        for (int from = 0; from == 0 || from < users.size(); from += Members.MOST) {
+            long[] page = users.subList(from, Math.min(from + Members.MOST, users.size()))
+                    .toLongArray();
+            // The books remember each key for minutes, and an unkeyed repeat only renews.
+            long key = call.write().isKeyed()
+                    ? call.write()
+                            .key("additions %d %d"
+                                    .formatted(
+                                            audience.list(), LongStream.of(page).sum()))
+                    : Command.NO_KEY;
+            var members = new Members(audience.list(), beganMillis, 0, page);
+            if (!home.commit(
+                    call, version, key, conditions -> new UserCommand.AddToAudience(call.id(), members, conditions))) {
+                home.requireVersion(call);
+                throw new UnavailableException(
+                        "the audience was removed meanwhile, or the ledger awaits the time, so some ids are not added");
+            }
+        }
+        view.sendLatest(call);
+    }
+
+    private void requireSettable(Call call, Asked asked) {
+        requireOpen(call);
+        home.requireVersion(call);
+        Optional<String> owner =
+                home.read(state -> state.users().liveListOf(call.id()).map(LiveList::advertiser));
+        if (owner.isPresent()) {
+            if (!owner.get().equals(asked.advertiser)) {
+                throw new Problem(Problem.Status.CONFLICT, "advertiser cannot change; it is '" + owner.get() + "'")
+                        .about("advertiser");
+            }
+        } else if (exists(call.id())) {
+            throw uploaded(call);
+        } else if (home.read(state -> state.users().audiences().size()) >= UserBook.MOST_AUDIENCES) {
+            throw new Problem(
+                    Problem.Status.FULL,
+                    "the ledger holds %,d audiences at most; delete one first".formatted(UserBook.MOST_AUDIENCES));
+        } else if (call.advertisers().isLimited()) {
+            shards.catchUpOrRefuse(call.seen());
+            shards.all().forEach(shard -> requireUnnamedByOthers(call, shard));
+        }
+    }
+
+    /** Whoever makes an audience decides whom the campaigns that already name it target or block. */
+    private static void requireUnnamedByOthers(Call call, Shard shard) {
+        var campaigns = shard.read(books -> List.copyOf(books.state().campaigns()));
+        Shards.readEach(shard, campaigns.iterator(), (_, book) -> {
+            if (!book.isDeleted() && !call.advertisers().includes(book.terms().advertiser())) {
+                UserRules rules = CampaignCodec.decodeUserRules(book.packed().offer());
+                if (rules.audiences().contains(call.id())
+                        || rules.blockedAudiences().contains(call.id())) {
+                    call.advertisers().require(book.terms().advertiser());
+                }
+            }
+        });
+    }
+
+    private void requireOpen(Call call) {
+        if (exists(call.id()) && !home.read(state -> isOpenTo(call.advertisers(), state.users(), call.id()))) {
+            call.advertisers().require("");
+        }
+    }
+
+    private Duration ttlOf(Value value) {
+        Duration ttl = Durations.parse(value.matching(FrequencyCap.DURATION, "a time such as 30d"));
+        Duration retention = CapLengths.retentionOf(home.shard());
+        if (ttl.compareTo(SHORTEST_TTL) < 0 || ttl.compareTo(retention) > 0) {
+            throw value.mustBe("from 10s to the fleet's win_retention of " + retention.toHours() + "h");
+        }
+        return ttl;
+    }
+
+    private boolean exists(String id) {
+        return home.read(state -> state.users().audience(id).isPresent());
+    }
+
+    private long versionOf(String id) {
+        return home.read(state -> state.users().versionOf(id));
+    }
+
+    private static Problem uploaded(Call call) {
+        return new Problem(
+                Problem.Status.CONFLICT,
+                "'" + call.id()
+                        + "' is an uploaded list, which takes no additions; upload it whole, or delete it first");
+    }
+}

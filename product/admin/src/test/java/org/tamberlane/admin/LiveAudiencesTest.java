@@ -1,0 +1,156 @@
+package org.tamberlane.admin;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.escrow.wire.Format;
+
+class LiveAudiencesTest {
+    private static final String[] AGENCY = {"Authorization", "Bearer " + TestApi.token("agency")};
+
+    @TempDir
+    Path dir;
+
+    private TestApi api;
+
+    @BeforeEach
+    void start() throws IOException {
+        api = TestUsers.api(dir);
+        assertThat(put("a", "acme", "30d").expect(409).text("detail")).contains("ledger upgrade");
+        api.commit(new TimeCommand.Step(0, 1, true, false, Format.REVISION));
+    }
+
+    @AfterEach
+    void stop() {
+        api.close();
+    }
+
+    @Test
+    void idsAreAddedRenewedAndErasedAndAllOfThatOutlastsARestart() {
+        TestApi.Answer made = put("a", "acme", "720h").expect(200);
+        assertThat(made.text("member_ttl")).isEqualTo("30d");
+        assertThat(made.text("pixel_url")).matches("http://127.0.0.1:1/pixel/\\p{XDigit}{40}");
+
+        add("a", "ifa\nann\nbob\n").expect(200);
+        TestApi.Answer renewed = add("a", "bob\ncat").expect(200);
+        assertThat(List.of(renewed.text("members"), renewed.text("additions"))).containsExactly("3", "4");
+        api.call("DELETE", "/v1/users/bob", "").expect(200);
+        api.shards.forEach(MemoryShard::restart);
+
+        TestApi.Answer changed = put("a", "acme", "90s").expect(200);
+        assertThat(changed.text("members")).isEqualTo("2");
+        assertThat(changed.text("pixel_url")).isEqualTo(made.text("pixel_url"));
+        assertThat(add("a", "bob").text("members")).isEqualTo("3");
+        put("a", "acme", "1d", "If-Match", made.text("version")).expect(412);
+    }
+
+    @Test
+    void aKeyedRepeatBringsNoErasedUserBack() {
+        put("a", "acme", "1d").expect(200);
+        add("a", "ann\nbob", "Idempotency-Key", "k").expect(200);
+        api.call("DELETE", "/v1/users/bob", "").expect(200);
+        assertThat(add("a", "ann\nbob", "Idempotency-Key", "k").expect(200).text("members"))
+                .isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"acme, 9s, member_ttl", "acme, 3651d, member_ttl", "acme, soon, member_ttl", "a b, 1d, advertiser"})
+    void badSettingsAreNamed(String advertiser, String ttl, String field) {
+        assertThat(put("a", advertiser, ttl).expect(400).text("field")).isEqualTo(field);
+        api.get("/v1/audiences/a").expect(404);
+    }
+
+    @Test
+    void aFileWithABadLineOrTooManyAddsNobody() {
+        put("a", "acme", "1d").expect(200);
+        assertThat(add("a", "ann\nbob,cat").expect(400).text("line")).isEqualTo("2");
+        add("a", ids(100_001)).expect(413);
+        add("a", "[]", "Content-Type", "application/json").expect(415);
+        assertThat(api.get("/v1/audiences/a").text("additions")).isEqualTo("0");
+        assertThat(add("a", ids(100_000)).expect(200).text("additions")).isEqualTo("100000");
+    }
+
+    @Test
+    void additionsAndWholeListsDoNotMix() {
+        put("live", "acme", "1d").expect(200);
+        api.call("PUT", "/v1/audiences/whole/members", "ann").expect(200);
+
+        api.call("PUT", "/v1/audiences/live/members", "ann").expect(409);
+        add("whole", "bob").expect(409);
+        put("whole", "acme", "1d").expect(409);
+        put("live", "zenith", "1d").expect(409);
+        add("absent", "bob").expect(404);
+
+        api.call("DELETE", "/v1/audiences/live", "").expect(200);
+        api.call("PUT", "/v1/audiences/live/members", "ann").expect(200);
+    }
+
+    @Test
+    void aLimitedTokenHasItsOwnAdvertisersAudiencesAndNoOthers() {
+        put("rivals", "rival", "1d").expect(200);
+        api.call("PUT", "/v1/audiences/fleets/members", "ann").expect(200);
+        put("own", "acme", "1d", AGENCY).expect(200);
+        put("sisters", "zenith", "1d", AGENCY).expect(200);
+        add("own", "ann", AGENCY).expect(200);
+        target("acme", "own", AGENCY).expect(201);
+
+        for (String id : List.of("rivals", "fleets")) {
+            api.call("GET", "/v1/audiences/" + id, "", AGENCY).expect(403);
+            put(id, "acme", "1d", AGENCY).expect(403);
+            add(id, "ann", AGENCY).expect(403);
+            target("acme", id, AGENCY).expect(403);
+        }
+        target("acme", "sisters", AGENCY).expect(403);
+        put("new", "rival", "1d", AGENCY).expect(403);
+        api.call("DELETE", "/v1/audiences/own", "", AGENCY).expect(403);
+        assertThat(api.call("GET", "/v1/audiences", "", AGENCY).json().findValuesAsText("id"))
+                .containsExactly("own", "sisters");
+    }
+
+    @Test
+    void aLimitedTokenMakesNoAudienceThatAnothersCampaignNames() {
+        target("rival", "awaited").expect(201);
+        put("awaited", "acme", "1d", AGENCY).expect(403);
+        put("awaited", "rival", "1d").expect(200);
+    }
+
+    @Test
+    void noDownloadOrReportShowsAnAddition() {
+        put("a", "acme", "1d").expect(200);
+        add("a", "ann\nbob").expect(200);
+        for (String path :
+                List.of("wins", "events", "spend?group_by=creative,hour", "spend?group_by=exchange&time_zone=UTC")) {
+            assertThat(api.get("/v1/" + path).expect(200).lines()).as(path).isEmpty();
+        }
+    }
+
+    private static String ids(int count) {
+        return IntStream.range(0, count).mapToObj(i -> "user-" + i).collect(joining("\n"));
+    }
+
+    private TestApi.Answer target(String advertiser, String audience, String... headers) {
+        var campaign = TestApi.campaign("c").put("advertiser", advertiser);
+        campaign.putObject("targeting").putArray("audiences").add(audience);
+        return api.call("PUT", "/v1/campaigns/c", campaign.toString(), headers);
+    }
+
+    private TestApi.Answer put(String id, String advertiser, String ttl, String... headers) {
+        String body = "{\"advertiser\": \"%s\", \"member_ttl\": \"%s\"}".formatted(advertiser, ttl);
+        return api.call("PUT", "/v1/audiences/" + id, body, headers);
+    }
+
+    private TestApi.Answer add(String id, String ids, String... headers) {
+        return api.call("POST", "/v1/audiences/" + id + "/members", ids, headers);
+    }
+}
