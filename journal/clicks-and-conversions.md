@@ -72,7 +72,7 @@ These are five runs of `lab/measure/duel --rate 20000 --warm-up 40 --seconds 80 
 **The first figures, 2.6% and 5.9%, were of code that no real bidder runs.** They came from one run on three processors, where a local cluster turns the optimising compiler off. SHA-256 then runs without the processor's instructions, and signing took 25,000 cycles a request with macros against 10,500 without. `duel` and `profile` now use that compiler on any machine.
 In that run, plain ads took 56.0 µs against 56.4 in the commit before the feature.
 
-With the compiler, a profile put the macros at 1,230 ns a request, of which 430 were two more signatures. [Those are now cheaper](signing.md), and so are the tokens' bytes and the property. What is left is spread out:
+With the compiler, a profile put the macros at 1,230 ns a request, of which 430 were two more signatures. [A trial made those cheaper](signing.md), and the runs above had it, but it was not kept. The tokens' bytes and the property are cheaper. What is left is spread out:
 
 | Part | ns a request, at 39% bids |
 |---|---|

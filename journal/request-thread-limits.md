@@ -70,7 +70,7 @@ Each change's figure is from one profile before and one after, in ns a request, 
 
 | Change | Its own gain |
 |---|---|
-| [Signing from a saved state](signing.md) | A win's signature fell from 316 to 128, and the others alike |
+| [Signing from a saved state](signing.md), since taken out | A win's signature fell from 316 to 128, and the others alike |
 | A token's usual fields are written in a row, and not by a loop over their names | A win's bytes took 126 to 162 before, and 143 with a loss's after. Not shown |
 | A plain property needs no encoding in a macro | The request's macros fell from 115 to 75 |
 | The models' rows and the lists are fetched in one wait | Priced matching and answering, in the auction alone, fell from 4.00 µs to 3.93 |

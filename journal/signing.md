@@ -1,5 +1,7 @@
 # Signing from a saved state
 
+State: Built, measured and **taken out again.** It saved about 0.2 µs of a plain request's 25, and 0.4 µs with every macro. For that it reached into the JDK's private classes, and needed a second implementation for when that fails. [signing.patch](signing.patch) has the code.
+
 ## The problem
 
 Every token, click id and user hash is an HMAC-SHA256 of under 200 bytes. HMAC starts each of its two hashes with a block that depends only on the key, and `MessageDigest` can't restore a state without garbage. So a user's hash took four blocks where two would do, and a win's token six where four would.
@@ -14,7 +16,7 @@ That mattered most to [ads with macros](clicks-and-conversions.md#processor-time
 | `MessageDigest.clone()` of a saved state | Not built. It makes four objects, twice a signature, on a thread that makes no garbage |
 | SHA-256 written in Java | Not built. It would lose the processor's SHA instructions, which only the JDK's own method gets |
 | A cheaper MAC | Not built. Tokens and stored hashes of earlier releases must still verify |
-| **Call the JDK's compression function, and restore its eight words of state** | Chosen |
+| **Call the JDK's compression function, and restore its eight words of state** | Built |
 
 `Sha256.Resumed` reaches one private field and one method of `sun.security.provider.SHA2`, which the launcher opens. Every access is still checked against its array's bounds.
 Where that package is closed, or a JDK names them otherwise, `Sha256.Restarted` does what was done before. `Sha256Test` holds both to `MessageDigest` at every length up to 300 bytes, and fails if the tests' JDK can't resume.
