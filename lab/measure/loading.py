@@ -145,7 +145,7 @@ def warm_bidders(options: argparse.Namespace, java_options: str = "") -> Iterato
         folder = Path(name)
         print(f"Starting the builds, with seed {options.seed}", file=sys.stderr)
         load = Load(options, folder)
-        with builds.running(options.builds, folder, options.https, f"{builds.AS_IF_ALONE} {java_options}") as started:
+        with builds.running(options.builds, folder, options.https, java_options) as started:
             load.builds = started
             print(f"Warming them for {options.warm_up} s at {load.rate:,} requests a second", file=sys.stderr)
             cold = [Server(build.name, build.port, build.paths, build.pids, build.pids["bidder"]) for build in started]
