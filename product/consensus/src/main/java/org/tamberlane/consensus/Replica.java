@@ -29,7 +29,6 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.apache.ratis.util.ExitUtils;
 import org.slf4j.Logger;
@@ -71,7 +70,7 @@ public final class Replica<R> implements Closeable {
     private final Lineage lineage;
     private final GuardedTransport transport;
     private final RaftServer server;
-    private final Map<RaftGroupId, StateMachine> machinesByGroup = new ConcurrentHashMap<>();
+    private final Map<RaftGroupId, ShardMachine<R>> machinesByGroup = new ConcurrentHashMap<>();
     private final List<ReplicatedLog<R>> logs = new ArrayList<>();
     private final List<ShardGuard> guards = new ArrayList<>();
     private final Roster roster;
@@ -303,8 +302,13 @@ public final class Replica<R> implements Closeable {
                 lineage.learnUpgradeMark(state.upgradeMark());
             }
         };
-        ShardMachine<R> machine =
-                new ShardMachine<>(state, folder, settings.snapshotEveryBytes(), epochCheck, this::fail);
+        ShardMachine<R> machine = new ShardMachine<>(
+                state,
+                folder,
+                settings.snapshotEveryBytes(),
+                () -> machinesByGroup.values().stream().anyMatch(ShardMachine::isWritingSnapshot),
+                epochCheck,
+                this::fail);
         machinesByGroup.put(folder.groupId(), machine);
         RaftGroup group = RaftGroup.valueOf(folder.groupId(), peers(settings));
         ClientId client = ClientId.randomId();

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.ratis.io.MD5Hash;
@@ -66,13 +67,14 @@ final class ShardMachine<R> extends BaseStateMachine {
     private final ShardFolder folder;
     private final SnapshotFiles snapshots;
     private final SnapshotSchedule schedule;
+    private final BooleanSupplier anyShardWritesSnapshot;
     private final EpochCheck epochCheck;
     private final Consumer<Throwable> onFailure;
     private final Map<Long, CompletableFuture<R>> resultsByCallId = new ConcurrentHashMap<>();
     private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
     private final Object publishing = new Object();
     private long markedNanos = System.nanoTime();
-    private @Nullable Thread snapshotWriter;
+    private volatile @Nullable Thread snapshotWriter;
     private volatile @Nullable Thread applying;
     private volatile boolean areMembersProtected;
     private volatile boolean installing;
@@ -93,8 +95,10 @@ final class ShardMachine<R> extends BaseStateMachine {
             ReplicatedState<R> state,
             ShardFolder folder,
             long snapshotEveryBytes,
+            BooleanSupplier anyShardWritesSnapshot,
             EpochCheck epochCheck,
             Consumer<Throwable> onFailure) {
+        this.anyShardWritesSnapshot = anyShardWritesSnapshot;
         this.epochCheck = epochCheck;
         this.state = state;
         this.folder = folder;
@@ -342,10 +346,17 @@ final class ShardMachine<R> extends BaseStateMachine {
         }
     }
 
+    boolean isWritingSnapshot() {
+        Thread writer = snapshotWriter;
+        return writer != null && writer.isAlive();
+    }
+
     private void maybeSnapshot(int appliedBytes) {
         schedule.applied(appliedBytes);
-        if ((snapshotWriter == null || !snapshotWriter.isAlive())
-                && schedule.isDue(snapshots.isRenewalWanted(), System.nanoTime())) {
+        boolean isWanted = snapshots.isRenewalWanted();
+        if (!isWritingSnapshot()
+                && schedule.isDue(isWanted, System.nanoTime())
+                && (isWanted || !schedule.waitsForAnother(anyShardWritesSnapshot.getAsBoolean(), System.nanoTime()))) {
             schedule.restart();
             TermIndex through = getLastAppliedTermIndex();
             ReplicatedState.Snapshot snapshot = state.beginSnapshot();

@@ -16,7 +16,12 @@ final class SnapshotSchedule {
     private static final long LEAST_BYTES = 2 << 20;
     private static final long GAP_NANOS = Duration.ofSeconds(10).toNanos();
 
+    /** After this long it goes ahead beside another shard's, so that none can keep a log from being trimmed. */
+    private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
+
     private final long everyBytes;
+    private boolean isWaiting;
+    private long waitingSinceNanos;
     private long logBytes;
     private volatile long stateBytes;
     private volatile long restedNanos;
@@ -37,8 +42,21 @@ final class SnapshotSchedule {
         return isWorthIt || ((isWanted || logBytes >= everyBytes) && nowNanos - restedNanos >= 0);
     }
 
+    /**
+     * Whether one that is due should let another shard's end first. Shards under even load fall due together, and
+     * writing them all at once takes the processors from applying.
+     */
+    boolean waitsForAnother(boolean anotherIsWritten, long nowNanos) {
+        if (!isWaiting) {
+            isWaiting = true;
+            waitingSinceNanos = nowNanos;
+        }
+        return anotherIsWritten && nowNanos - waitingSinceNanos < LONGEST_WAIT_NANOS;
+    }
+
     /** A snapshot has all that is applied. */
     void restart() {
+        isWaiting = false;
         logBytes = 0;
     }
 

@@ -27,6 +27,17 @@ class SnapshotScheduleTest {
     }
 
     @Test
+    void aSnapshotWaitsForAnotherShardsButNotForEver() {
+        assertThat(schedule.waitsForAnother(true, SECOND)).isTrue();
+        assertThat(schedule.waitsForAnother(false, 2 * SECOND)).isFalse();
+
+        schedule.restart();
+        assertThat(schedule.waitsForAnother(true, 20 * SECOND)).isTrue();
+        assertThat(schedule.waitsForAnother(true, 29 * SECOND)).isTrue();
+        assertThat(schedule.waitsForAnother(true, 30 * SECOND)).isFalse();
+    }
+
+    @Test
     void anEarlySnapshotWaitsLongerThanOneThatIsNeeded() {
         schedule.written(0, SECOND);
         schedule.applied(100 * MEGABYTE);
