@@ -4,7 +4,7 @@
 
 ## What an addition does under each fault
 
-The rules were settled before the code, and the tests were written after it. `Feed` is the ledger's `LiveAudienceFeedTest`, which feeds a new store from real books, and `Api` is the admin module's `LiveAudiencesTest`.
+The rules were settled before the code, and the tests were written after it. With seven rules taken out of a copy, seven tests failed, one for each. `Feed` is the ledger's `LiveAudienceFeedTest`, which feeds a new store from real books, and `Api` is the admin module's `LiveAudiencesTest`.
 
 | Meets | Does | Test |
 |---|---|---|
@@ -69,5 +69,5 @@ The 2.08 million rows took 14.7 bytes each. The estimate of the size was between
 - An addition is dated after its user's last erasure. If that has a false date in the future, the member stays until then and `member_ttl` more, unless erased again.
 - After a restore, a store that was not emptied keeps the additions that the books lost, until they expire or are erased. Regions may then differ.
 - The ration bounds the ledger's disk, but is far more than a profiles node that is its own store can hold. A flood that fills one stops the region's capped and targeted campaigns until the audience is deleted.
-- Nothing was run against Valkey or Redis, whose code did not change.
+- No addition was fed to a Valkey or Redis, whose code did not change. No test covers the win log being kept for a `member_ttl` that is longer than `win_retention`.
 - Additions are not in the simulator. They move no money.
