@@ -54,6 +54,8 @@ On the usual `FIELD`, also before that, delivery stayed at 97.4% after 300 s, an
 
 ## Tried and left out
 
+[sudden-crowds-trials.patch](sudden-crowds-trials.patch) has the switches, in `X.java`, for all of these but the smaller reserve. It was made against `e0de861b`.
+
 | Idea | Showed |
 |---|---|
 | Up to 8,192 standing bids in a fleet of any size | 3 points with 48 bidders on the fresh seeds, and 0.3 on the tuning ones with a limit of 32,768. Half as much again is held. Brokers and bidders must agree on the number, so it needs a revision of the format. It is the next thing to build. |

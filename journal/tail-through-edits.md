@@ -36,7 +36,7 @@ So we take most of the benchmark's 100 ms to be waiting for a processor, while f
 
 ## The waits, measured
 
-We ran the same benchmark again on 8 vCPUs, four side by side, and read each thread's `schedstat` four times a second. *Apart* gives the bidder two processors, the generator two, and the other twelve nodes four.
+We ran the same benchmark again on 8 vCPUs, four side by side, and read each thread's `schedstat` four times a second, with [this script](tail-through-edits.patch). *Apart* gives the bidder two processors, the generator two, and the other twelve nodes four.
 
 | Worst second's p99 in three runs, ms | Sharing all eight | Apart |
 |---|---|---|
