@@ -20,8 +20,8 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "bug-scripts"))
 from lib.check import command, eventually, in_parallel, require, run  # noqa: E402
 from lib.client import path_and_query  # noqa: E402
 from lib.fixtures import banner, campaign  # noqa: E402
-from ops_clocks import shifted_clock  # noqa: E402
-from users_common import Shop, capped, new_id, shop  # noqa: E402
+from lib.clocks import shifted_clock  # noqa: E402
+from lib.users import Shop, capped, new_id, shop  # noqa: E402
 
 LOGS = "product/books/src/test/resources/books/logs-of-{}.zip"
 DATA = "product/ledger/src/test/resources/org/tamberlane/ledger/written-by-{}.zip"
