@@ -41,6 +41,30 @@ None but the chosen ones was built.
 | Hiding them in a token | One AES block of the bid's id, as a mask over 13 bytes of fixed width. A feedback token has no room, so only its amount is masked in place | A second HMAC. Or numbers of varying length, which tell their size |
 | Hiding them from a limited token | `Table` drops the columns by name, for every report at once | A list of columns for each route, which the next report would forget |
 
+## What it costs
+
+The aim was under 1% more processor time. Campaigns without fees meet it. With fees on every campaign it is not shown, and the figures lean to 1 to 3%.
+
+`lab/measure/duel --cpu 24 BEFORE AFTER 'AFTER +fees'` ran on four processors of a busy machine, for 60 s on seed 73 and for 50 s on seed 74. BEFORE is 82831006, and AFTER is that with only the commits of fees. The builds bid on the same share of requests.
+
+| Build | Request thread, as a multiple | All servers, mean µs a request |
+|---|---|---|
+| Before, seed 73 | 1 | 49.95 |
+| After, no fees | 1.000 (0.985 to 1.015) | 49.68 |
+| After, both fees on every campaign | 1.016 (1.004 to 1.029) | 51.09 |
+| After, no fees, seed 74 | 1 | 48.92 |
+| After, both fees on every campaign | 1.008 (0.998 to 1.021) | 49.88 |
+
+That is two runs, and the tool resolves only about 2%. The ledger's share alone differed by 6% between the two builds that had no fees.
+In a loop, working out the gross and signing a token took 44, 45 and 43 ns more with fees, at the best of 41 rounds in each of three processes. At 40% bids and up to two tokens a bid, that would be about 0.1% of a request.
+So the arithmetic and the mask explain little of the difference. The rest may be noise, or cache misses for the row's last word and the AES key. It was not profiled, and `bench` with a `fee_share` of 0 and 1 on an idle machine would tell.
+
+## On real processes
+
+- `FeesFaultsTest` kills the leader and a bidder, and cuts a region off. The campaign ended at $39.924314377 of its $40 and the order at $39.796849737, each within a bid for each shard. All 762 wins matched the exchange's record to the nano-dollar, and `spend reconcile` found no difference.
+- `lab/promise-check/run --fees 42 2 clients` held every check, with 45,409 wins. The other scenarios have not been run with fees.
+- A broker and a bidder of e0de861b each exited at their first reply from this ledger.
+
 ## What nearly went wrong
 
 - The loss address and the feedback token hold the reserved amount too. Beside the price, that alone gives the margin away.

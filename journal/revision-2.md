@@ -18,3 +18,4 @@ The terms say 92 only at format 9, so a fleet of 76440c80 rolls as before, and g
 ## What it costs
 
 A fleet of e0de861b can't roll: its nodes exit once a later ledger node leads. Their message speaks of "format 92", and says to run a later version.
+A broker or bidder of 76440c80 that starts after the upgrade says the same. `RollingRestartTest` had expected "format 9" of those, and failed until it was given the new number.
