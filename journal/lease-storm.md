@@ -1,6 +1,4 @@
-# A storm of new leases sustains itself
-
-State: Open. This is from one run's metrics and from reading. **Nothing here has been built or tried,** and no profile of a broker was taken.
+# A storm of new leases sustained itself
 
 ## What happened
 
@@ -18,32 +16,80 @@ These are sums over the eight brokers, for each 20 s.
 
 It had nearly died out by second 80, and came back as the load reached 1 M a second. So cold bidders started it, and something else keeps it going. The first run had 93 leases too many around second 100, and recovered.
 
-## Why it lasts
+## A wrong diagnosis
 
-**The cost is in leases that close, and not in those that fill.** We had expected standing money on its way down. But the brokers received up to nine times what they sent, and about 275 kB for each new lease.
-That fits one report of about 7 bytes for each of 40,000 campaigns, and the code agrees: `Holder.recallAll` reports every open account, even one that never had a grant. So 400 leases a second bring about 16 M reports a second, or 2 M for each broker's one thread.
+From those bytes and from reading, we blamed closing leases: 275 kB for each new lease fits a report for each of 40,000 campaigns, and `Holder.recallAll` seemed to report every account. It does not, since `report` does nothing once a lease is closing. The design that followed from it began with a change that gains nothing alone.
 
-1. A broker's turn gets long. `BulkWork` rations listings and standing money, but not the reports that come up, which `BidderLease.renew` merges as they arrive. A closing lease sends its next 4,000 as soon as the last are answered, so together they take all the time there is.
-2. Renewals wait behind them, and so do the ledger's votes. Each broker logged 74 to 127 changes of status in which it took no bidders.
-3. A bidder whose permit is under 0.75 s, or whose renewal is unanswered for 0.3 s, asks the next broker. That is right if one broker is in trouble. Here all are, and the bidder can't see it.
-4. The new lease opens 40,000 accounts. If the old broker answers meanwhile, `Wallet.changeLeases` gives the new lease up, and otherwise it closes the old one. **Either way one lease closes, with all its reports,** which is step 1 again. A bidder that has moved also goes back to its best broker, for one more.
+## How we reproduced it
 
-The back-off does not stop it. `BrokerSearch.patience` lengthens the waits for an answer up to eightfold, but a permit that is low and overdue counts as trouble whatever the patience. A lease is remembered for only 3 s, and a move back ignores patience.
-Nothing bounds the closing leases of a bidder either: there were three to eight leases for each.
+- **On virtual time.** A simulated node can now have one thread, which pays for each report, grant and listing (`BusyThread`). 24 bidders with 12,000 campaigns and 10 µs an item storm from their start on.
+- **On real processes.** `bench-fleet --slow-brokers 10s` stops half of the brokers for 0.6 s, and then the other half. With 600 bidders on 32 cores, e0de861b needed no such trigger: the first bids were enough.
 
-## A design
+We counted each bidder's reasons to move, and its reports by the state of their lease. There were four loops.
 
-In the order in which we would try them. None needs a new format.
+| Loop | Evidence |
+|---|---|
+| **A slow broker looked like a dead one.** A renewal that has waited 0.3 s means trouble, even while answers keep coming, and any offer was taken. Patience remembered a lease for 3 s | The storm settled at about that rate: a lease for each bidder every 3 to 4 s |
+| **A slow broker repeated itself.** A bidder renews ten times a second, answered or not, and each reply carries all unacknowledged grants, which are up to 8,000. The slower the broker, the more copies it made | On virtual time, 32 bidders got up to 170,000 grants a second for over a minute, and no permit, with no move at all |
+| **The fleet was counted in leases,** even those that were only offered. Each new count resizes every campaign's standing money at every bidder, and has the ledger list them anew | 600 bidders were counted as 2,414. After a calm start, 100 stayed counted as 125 |
+| **Each lease prolonged every session.** A new slice reset the time from which a page's worth of bids is kept, so with frequent leases every campaign that had ever matched cost a report in each | `SlowBrokersTest`. This, and the repeats, may be the 275 kB |
 
-| Change | What it should gain | What to watch |
-|---|---|---|
-| **A closing lease reports only the accounts with use that is not yet acknowledged.** A closing renewal already returns all that is not reported as used | Hundreds of reports in place of 40,000, which should end the loop by itself | Money that a request has reserved keeps the whole lease open, and an expired lease counts as used. So fall back to full reports after about a second. Late grants must not be reported one by one either. It is a rule of money, and needs mutants |
-| **Reports count in `BulkWork`.** Without room, a broker puts off the renewals of closing and filling leases, and answers the others first | Permits stay fresh whatever the bidders do | A closing lease must be heard within its 10 s |
-| A bidder opens no lease while two of its own are closing, unless its permit has ended or its link has broken | Bounds the work that one bidder can cause | A second real fault within seconds |
-| A move back waits ten times as long after each recent lease, at random | Removes about half of the leases in a storm, by our guess | Bidders stay longer with a far broker |
+## The changes
 
-Longer time-outs are no cure. They would lengthen the gap after a real death, and the loop would only start at a higher load.
+| | Change |
+|---|---|
+| Wariness | An answer that comes late teaches the bidder to bear trouble for three times that lateness, up to 2.25 s. It fades over 15 s at most. Moves back wait for up to twice that, by lot. A broken link or a draining broker overrides it |
+| Newest | Once a turn's ration is used, a broker keeps only each lease's newest renewal, and answers it at the tick. Reports now count against the ration |
+| Trial | A new lease asks only for a permit and 200 busy campaigns, until that permit is 0.3 s longer than the old. There is no trial if the old broker has gone, or answers promptly with permits that run out |
+| Count | A broker counts the leases that ask for standing money. A bidder that moves by choice asks in only one |
+| Sessions | A new slice ends a session by the time of the last match |
+| Closing | A closing lease drops the reports that have no use. It is the only new rule of money, and has a mutant |
+| Start | A bidder is patient until its first permit, and not only until its first reply |
+| Move back | A lease that is half filled is not given up for a low permit while the old one is sound |
 
-## How to show it
+Each change's own gain, on virtual time: one run each of `BusyFleet`, on a seed that nothing was tuned on. Brokers are ten times slower for 10 s, which is more than they can carry. Later one is killed, and comes back. Each cell has the leases that were filled, and the share of the time without a permit.
 
-The simulator charges a broker for notices, and not for reports, so no seed can find this. Give it that cost, slow all bidders for 10 s, and require the count of leases to settle. Then use `bench-fleet` with 600 bidders, where a broker's death opened 1,434 leases against a target of 100.
+| | The start, of 24 | The 10 s after the slow spell | The next 10 s | The death | The return |
+|---|---|---|---|---|---|
+| Before | 67 | 151, 37% | 87, 28% | 93, 29% | 170, 43% |
+| Only wariness | 67 | 51, 34% | 10, 1.3% | 118, 40% | 52, 20% |
+| Only newest | 87 | 80, 8.5% | 13, 0% | 42, 8.8% | 179, 44% |
+| Only trial | 67 | 106, 40% | 112, 12% | 104, 27% | 156, 36% |
+| Only count | 67 | 131, 39% | 100, 22% | 104, 52% | 168, 38% |
+| Only sessions | 67 | 151, 37% | 87, 28% | 50, 21% | 185, 32% |
+| Only closing | 67 | 177, 32% | 109, 32% | 94, 42% | 152, 37% |
+| **All** | **24** | **0, 9.0%** | **0, 0%** | **6, 0%** | **6, 0%** |
+| All but wariness | 105 | 115, 15% | 6, 0% | 10, 0% | 6, 0% |
+| All but newest | 43 | 40, 51% | 0, 0.8% | 20, 1.2% | 9, 0% |
+| All but trial | 30 | 9, 12% | 2, 0% | 36, 0% | 6, 0% |
+| All but count | 24 | 4, 18% | 2, 0% | 23, 2.1% | 12, 1.5% |
+| All but sessions and closing | 24 | 0, 6.7% | 1, 0% | 16, 0% | 10, 0% |
+
+No change is enough alone. The one for the start changed nothing on virtual time, where definitions are tiny. Neither it nor the one for the move back was timed alone on real processes.
+
+## What failed
+
+- **All but wariness was enough on virtual time, and not on four real processors.** There the bidders starve too, and permits lapse at random, so a trial soon passes by chance: 55% had no permit after the slow spell, just as before. With wariness none did.
+- **Counting a bidder only at its newest lease, always,** made 120 look like 79 in a storm, since the old broker hears sooner than the new. It now holds only for moves by choice.
+- **No overlapping renewals after a large reply** should have stopped the copies at their source. It gained nothing beside the broker's rule, and was not kept.
+- **Longer time-outs** were not tried. They would lengthen the gap after every real death.
+
+## On real processes
+
+`bench-fleet --warm-up 16s --duration 4s --slow-brokers 10s`, one run each. These were before the lot for moves back, and before the last change of the table.
+
+| | 120 bidders, 4 vCPUs: before | After | 600 bidders, 32 vCPUs: before | After |
+|---|---|---|---|---|
+| Leases a bidder at the start | 1.85 | 1.44 | 1.26 | 1.00 |
+| No permit under the load | 0% | 0% | 44% | 0% |
+| While brokers are slow: no permit; leases offered | 69%; 273 | 0.9%; 111 | 61%; 3,021 | 24%; 2,926 |
+| The next 15 s | 55%; 398 | 0%; 3 | 33%; 3,458 | 0.4%; 707 |
+| A broker is then killed | 9.7%; 60 | 0.05%; 58 | 28%; 3,766 | 1.8%; 905 |
+
+Many of the last 905 were bidders that went back to their own brokers together, and gave up half-filled leases. Hence those two changes.
+
+## What it costs, and what is left
+
+- A broker that freezes within 15 s of a late answer is left up to 2.25 s later.
+- While all eight brokers are slow, the first wave of moves still comes before anyone is wary, and a quarter of the requests have no permit. A broker that knew its own lateness could refuse such offers.
+- A lease that closes at a dead broker builds its renewal ten times a second for 10 s, with about 1,000 reports that are never sent.
