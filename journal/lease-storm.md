@@ -88,8 +88,25 @@ No change is enough alone. The one for the start changed nothing on virtual time
 
 Many of the last 905 were bidders that went back to their own brokers together, and gave up half-filled leases. Hence those two changes.
 
+## A broker of 600 bidders dies
+
+`bench-fleet --warm-up 12s --duration 3s` on 32 vCPUs, with the builds taking turns. The host was busy this time: it withheld 7 s in the good run above. The full load comes in one step, 15 s before the kill.
+
+| | e0de861b, two runs | 0401733e, three runs |
+|---|---|---|
+| vCPU-seconds that the host withheld | 392, 195 | 506, 158, 221 |
+| Leases a bidder at the start | 2.37, 1.50 | 1.56, not recorded, 1.19 |
+| No permit before the kill, % | 58, 93 | **35**, 0, 0 |
+| No permit in the 15 s after it, %, against 0.5 | 48, 53 | **44**, 0.00, 0.10 |
+| Leases offered then | 4,258, 3,595 | **3,542, 327, 772** |
+| Leases that the dead broker had | Not recorded | 266, 125, 81 |
+
+Every win was charged once in all five. **The target of 100 leases beyond those that must move is missed in every run, and that for permits in one.** That run was already failing before the kill, with wins answered after 2.5 s, and with brokers at 2.5 cores where the old storm took up to 6.4. It had no counters, so we can't say whether leases or the host kept it there.
+The count includes offers that nobody takes and trials that are never filled, which cost little. We did not separate them.
+
 ## What it costs, and what is left
 
+- **A trial costs a round trip where there is none to spare.** A bidder that is paused for 1 s as its broker freezes now has gaps of 0.20 to 0.32 s, and `lease_own_stall_delays_move`, which allows 0.25, fails. [no-trial-when-late.patch](no-trial-when-late.patch) skips the trial when the permit ends within two trips and the bidder is not wary. With it the gaps were 0.12 to 0.20 s in one run, and `LeaseStormTest` and the leasing tests pass. It has not had the seeds or `PacingTest`.
 - A broker that freezes within 15 s of a late answer is left up to 2.25 s later.
 - While all eight brokers are slow, the first wave of moves still comes before anyone is wary, and a quarter of the requests have no permit. A broker that knew its own lateness could refuse such offers.
 - A lease that closes at a dead broker builds its renewal ten times a second for 10 s, with about 1,000 reports that are never sent.
