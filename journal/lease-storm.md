@@ -72,6 +72,7 @@ No change is enough alone. The one for the start changed nothing on virtual time
 - **All but wariness was enough on virtual time, and not on four real processors.** There the bidders starve too, and permits lapse at random, so a trial soon passes by chance: 55% had no permit after the slow spell, just as before. With wariness none did.
 - **Counting a bidder only at its newest lease, always,** made 120 look like 79 in a storm, since the old broker hears sooner than the new. It now holds only for moves by choice.
 - **No overlapping renewals after a large reply** should have stopped the copies at their source. It gained nothing beside the broker's rule, and was not kept.
+- **A trial with no round trip to spare.** A bidder that was paused for 1 s as its broker froze had gaps of 0.20 to 0.32 s, and `lease_own_stall_delays_move`, which allows 0.25, failed. A bidder that is not wary now skips the trial when its permit ends within two trips, and the gaps were 0.12 to 0.20 s in one run. Every other figure here is from before that change.
 - **Longer time-outs** were not tried. They would lengthen the gap after every real death.
 
 ## On real processes
@@ -106,7 +107,6 @@ The count includes offers that nobody takes and trials that are never filled, wh
 
 ## What it costs, and what is left
 
-- **A trial costs a round trip where there is none to spare.** A bidder that is paused for 1 s as its broker freezes now has gaps of 0.20 to 0.32 s, and `lease_own_stall_delays_move`, which allows 0.25, fails. [no-trial-when-late.patch](no-trial-when-late.patch) skips the trial when the permit ends within two trips and the bidder is not wary. With it the gaps were 0.12 to 0.20 s in one run, and `LeaseStormTest` and the leasing tests pass. It has not had the seeds or `PacingTest`.
 - A broker that freezes within 15 s of a late answer is left up to 2.25 s later.
 - While all eight brokers are slow, the first wave of moves still comes before anyone is wary, and a quarter of the requests have no permit. A broker that knew its own lateness could refuse such offers.
 - A lease that closes at a dead broker builds its renewal ten times a second for 10 s, with about 1,000 reports that are never sent.
