@@ -42,6 +42,7 @@ Read these first. The rest of the design follows from them.
 | [billing-windows](billing-windows.md) | An account for each billing window, whose stamps run ahead | |
 | [group-budgets](group-budgets.md) | How shards share the budget of an order | |
 | [currencies](currencies.md) | Why a token carries its foreign bid | |
+| [fees](fees.md) | Fees inside the hard budget, and how they are hidden | |
 | [lease-storm](lease-storm.md) | A storm of new leases sustains itself | |
 | [starting-with-many-campaigns](starting-with-many-campaigns.md) | Starting with many campaigns | |
 
@@ -55,6 +56,8 @@ Read these first. The rest of the design follows from them.
 | [win-estimator](win-estimator.md) | Telling lost bids from slow wins, by each exchange's delays | |
 | [paced-prices](paced-prices.md) | Six controllers for `lowest_cost`, on real prices | |
 | [savings-and-delays](savings-and-delays.md) | Two things that pacing forgot | |
+| [sudden-crowds](sudden-crowds.md) | Keeping a paced campaign's money ready for a crowd | |
+| [delivery-at-the-end-of-a-day](delivery-at-the-end-of-a-day.md) | A day's last dollars, and a counter that holds lost bids as we do | |
 | [ledger-estimator-queues](ledger-estimator-queues.md) | What was carried over of the ledger's unreleased speed work | |
 
 ## Notices and bills
@@ -101,6 +104,7 @@ Read these first. The rest of the design follows from them.
 | [wrong-clocks](wrong-clocks.md) | Surviving a majority of wrong clocks | By [steady-time](steady-time.md) |
 | [time-zone-rules](time-zone-rules.md) | Where the rules of time zones come from | |
 | [win-log](win-log.md) | A row for every win, the same on every replica | |
+| [win-log-spans](win-log-spans.md) | Letting reports skip the parts of the win log with other dates | |
 | [history-on-disk](history-on-disk.md) | Moving final days and changes out of the heap | |
 | [epochs](epochs.md) | Telling restored books apart | In part, by [random-epochs](random-epochs.md) |
 | [agreed-settings](agreed-settings.md) | Settings that a majority decides | |
@@ -135,11 +139,17 @@ Read these first. The rest of the design follows from them.
 | [failover-repeated](failover-repeated.md) | Losing a region at full size, after the links were redesigned | |
 | [tagged-fields](tagged-fields.md) | New fields have a number and a length | |
 | [later-revisions](later-revisions.md) | A replica stops at a revision that it does not know | |
+| [revision-2](revision-2.md) | Why no node of 0.4.0-beta.1 runs beside one that knows fees | |
 | [format-8-is-the-oldest-live](format-8-is-the-oldest-live.md) | Format 8 is the oldest that a shard runs at | |
 | [refilling-a-ledger-node](refilling-a-ledger-node.md) | Refilling a ledger node | |
 | [default-heaps](default-heaps.md) | Default heaps, and imports that bidders can't hold | |
 | [alerts-on-buying](alerts-on-buying.md) | Alerts for a fleet that is well and buys nothing | |
 | [power-loss](power-loss.md) | Cuts of power, simulated, which lost nothing | |
+| [moving-the-leaders](moving-the-leaders.md) | Where a preferred region is kept, why it can't flap, and what a move and a roll cost | |
+| [other-supervisors](other-supervisors.md) | What container platforms do to a node, and what had to change | |
+| [planned-is-no-alarm](planned-is-no-alarm.md) | Drains, removed bidders and unpriced wins raise no alarm; one CSV reader | |
+| [ledger-cold-caches](ledger-cold-caches.md) | What the ledger, the brokers and a bidder's other threads cost | |
+| [a-million-notices](a-million-notices.md) | The ledger's share of 12 M requests a second, and snapshots in turn | |
 
 ## Serving requests
 
@@ -172,6 +182,9 @@ Read these first. The rest of the design follows from them.
 | [leaner-wire](leaner-wire.md) | Reading, framing and naps, made a little leaner | |
 | [overload-slope](overload-slope.md) | One rule for overload, with no debt | |
 | [weights](weights.md) | Moving load off a slow host | |
+| [bookmarks](bookmarks.md) | Dating the requests that come during a long turn | |
+| [request-thread-limits](request-thread-limits.md) | Where each microsecond of a request goes, the designs that gave nothing, and what stands in the way | |
+| [signing](signing.md) | Signing from a saved state, which was taken out again | |
 
 ## The auction
 
@@ -191,6 +204,8 @@ Read these first. The rest of the design follows from them.
 | [what-markup-shows](what-markup-shows.md) | Holding a slot's rules against the markup | |
 | [fitting-exchanges](fitting-exchanges.md) | Seats, approvals and macros in one template | |
 | [users](users.md) | Where caps and audiences are kept, and how a request waits | |
+| [cookie-sync](cookie-sync.md) | Cookie sync, and matching audiences on any id | |
+| [live-audiences](live-audiences.md) | Additions to an audience as rows of the win log | |
 | [models](models.md) | How a table travels | |
 | [price-bounds](price-bounds.md) | Bounds on prices | |
 | [one-auction](one-auction.md) | One auction for a capped request, and a line to the store for each thread | |
@@ -247,6 +262,7 @@ Read these first. The rest of the design follows from them.
 | [floor-and-wire](floor-and-wire.md) | The C floor, and measuring over HTTPS and gzip | |
 | [full-size-runs](full-size-runs.md) | What each step up to full size broke | |
 | [failover-at-full-size](failover-at-full-size.md) | A lost region, many bidders and too many wins, on separate machines | |
+| [failover-and-power-loss](failover-and-power-loss.md) | The failover, and a loss of power, at full size | |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, beside the hardware's limits | |
 
 ## Releases and the manual

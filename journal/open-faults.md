@@ -23,6 +23,7 @@ Readers and testers, which were models, listed these. Nearly all cost only bids 
 - A cluster's slot whose keys are half moved [stops the feeder](bug-moving-slot-stops-all-caps.md), and so the capped campaigns.
 - A backup of format 8 is restored by that format's rules, so an empty profiles folder still ends its wait for erasures.
 - A large store takes hours to rebuild.
+- An exchange that loses `uses_user_id` is no longer reached by erasures, so the wins under its `user.id`s leave their profiles only [as they age](cookie-sync.md#userid).
 
 ## Crashes, stalls and access
 
@@ -31,8 +32,9 @@ Readers and testers, which were models, listed these. Nearly all cost only bids 
 - A region that lacks a bulk edit stops bidding in an election of over 1.5 s (`QuorumTest`).
 - A cut whose majority is lost 0.23 s after it arrives is refused after 0.6 s, in an election or if its node still hears a minority (`QuorumTest`).
 - A replica waits ten minutes for a peer whose disk hangs.
-- Only a metric shows that a ledger node is still refilling. `ledger members` and `/readyz` don't.
+- `/readyz` does not show that a ledger node is still refilling, so a supervisor that waits only for it can restart the next too soon. `ledger members`, a metric and `roll.py` know.
+- `/healthz` opens only once a node has loaded.
+- The check that keeps a lagging node of the preferred region from leading has no test.
 - Six-hour windows with reported losses take about 3.6 GB of the ledger's heap at full load.
 - A flood of TLS handshakes can delay a new link, a cut's own connection and honest clients.
-- Whoever reaches a bidder's `http_port` can ask it to give up 15% of its connections a second.
 - A connection that has shown only a notice's token counts as keyed among those that hold unfinished requests.
