@@ -3,7 +3,7 @@
 Each entry tells of one design decision: the problem, what was tried, and why we chose as we did. Its figures are those of its time.
 [Architecture](../docs/architecture.md) describes the product as it is, and [Benchmarks](../docs/benchmarks.md) has the current figures.
 
-Where the last column names a later entry, read that one first.
+Where the last column names a later entry, read that one first. Entries name the bugs' scripts by their paths of the time. Those that remain are now in folders, and run with `lab/bug-scripts/run NAME`.
 
 ## Key decisions
 
@@ -43,7 +43,9 @@ Read these first. The rest of the design follows from them.
 | [group-budgets](group-budgets.md) | How shards share the budget of an order | |
 | [currencies](currencies.md) | Why a token carries its foreign bid | |
 | [fees](fees.md) | Fees inside the hard budget, and how they are hidden | |
-| [lease-storm](lease-storm.md) | A storm of new leases sustains itself | |
+| [lease-storm](lease-storm.md) | Why a storm of new leases sustained itself, and what damps it | |
+| [new-brokers](new-brokers.md) | Taking up a new broker without a restart | |
+| [links-thread](links-thread.md) | What a small bidder's links cost | |
 | [starting-with-many-campaigns](starting-with-many-campaigns.md) | Starting with many campaigns | |
 
 ## Pacing
@@ -149,6 +151,7 @@ Read these first. The rest of the design follows from them.
 | [other-supervisors](other-supervisors.md) | What container platforms do to a node, and what had to change | |
 | [planned-is-no-alarm](planned-is-no-alarm.md) | Drains, removed bidders and unpriced wins raise no alarm; one CSV reader | |
 | [ledger-cold-caches](ledger-cold-caches.md) | What the ledger, the brokers and a bidder's other threads cost | |
+| [stalls-of-a-large-ledger](stalls-of-a-large-ledger.md) | A lost leader, a shared midnight, and permits that lapsed after a cut | |
 | [a-million-notices](a-million-notices.md) | The ledger's share of 12 M requests a second, and snapshots in turn | |
 
 ## Serving requests

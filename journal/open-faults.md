@@ -28,6 +28,7 @@ Readers and testers, which were models, listed these. Nearly all cost only bids 
 ## Crashes, stalls and access
 
 - Disks that sync in over 1.3 s elect nobody.
+- Permits once lapsed 17 s after the leader's region was cut off, on two processors. That [was not reproduced](stalls-of-a-large-ledger.md#permits-that-lapsed-17-s-after-a-cut).
 - A leader that spins as it takes office stays for up to 10 s (`LeaderProgressTest`).
 - A region that lacks a bulk edit stops bidding in an election of over 1.5 s (`QuorumTest`).
 - A cut whose majority is lost 0.23 s after it arrives is refused after 0.6 s, in an election or if its node still hears a minority (`QuorumTest`).
