@@ -87,17 +87,17 @@ What stands in the way is that the rest is mostly settings, limits, steps and pr
 
 ## The second reading
 
-A model that had written none of it read each rewritten page beside its text at e0de861b. The script had looked only for names and numbers, so it could not see a lost rule. **87 passages were put back,** on 21 pages, in about 1,200 words. The kinds are model-labelled.
+A model that had written none of it read each rewritten page beside its text at e0de861b. The script had looked only for names and numbers, so it could not see a lost rule. **89 passages were put back,** on 23 pages, in about 1,200 words. The kinds are model-labelled.
 
 | Kind | Put back | For example |
 |---|---|---|
 | A promise that was gone or vaguer | 37 | A campaign that joins an order and overdraws it stops within 2 s. An import delays other work by under a quarter of a second |
-| A limit, or the exception to a promise | 28 | An import of over 64 KiB goes to one node. An erasure's answer can show that a user was known, if a fence refuses it |
+| A limit, or the exception to a promise | 30 | An import of over 64 KiB goes to one node. An erasure's answer can show that a user was known, if a fence refuses it |
 | A format | 13 | Protobuf's five content types, three of which had become "or the like" |
 | A step | 7 | After a restore, audiences wait for every profiles node. Rebuild ledger disks one at a time |
 | A reason | 2 | Why old price keys need not wait for open bids |
 
-The worst kind was a dropped exception, which leaves a stronger promise than the product keeps. The changelog had lost no step from 0.3.0-beta.3, and the guarantees no promise.
+The worst kind was a dropped exception, which leaves a stronger promise than the product keeps. The changelog had lost no step from 0.3.0-beta.3. Two of the limits were missed in this reading too, and found by a third: the first promise's assumption that no packet of the request is lost, and the figure for crowds.
 About twenty of the passages were checked against the code, and none against a running fleet. Timers that nobody sets, which are in [mechanisms](mechanisms.md), were left out again, and so were the lab tools' options and most of the spellings that an import refuses. The figures in `benchmarks.md` were not compared.
 
 The manual now has about 59,300 words, with fees, cookie sync, live audiences, Kubernetes and this release's changelog. **So 40,000 is still missed.** A further pass over formats, finance, the runbook and users removed only what another page says, and gave about 400 words, where we had guessed 3,000. The guarantees and conversions were left as they were. We found no way to the count that keeps every fact that holds.
