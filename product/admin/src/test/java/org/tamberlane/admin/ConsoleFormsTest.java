@@ -45,6 +45,20 @@ class ConsoleFormsTest extends BrowserTest {
                 .containsExactly("120.00", "12.50", "0.75");
     }
 
+    @Test
+    void aPercentageMayHaveItsSignAndIsNotTypedInDollars() {
+        api.commit(new TimeCommand.Step(0, 1, false, true, Format.REVISION));
+        api.shards.forEach(Shard::catchUp);
+        api.put(TestApi.campaign("ours")).expect(201);
+        open("write", "campaigns/ours/settings");
+        type("fee_percent", "12.5 %");
+        assertThat(save()).doesNotStartWith("Not saved");
+
+        type("fee_percent", "$2");
+        assertThat(save()).startsWith("Not saved").contains("type a percentage");
+        assertThat(api.get("/v1/campaigns/ours").text("fee_percent")).isEqualTo("12.50");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "campaigns/sale, daily_budget, daily budget",

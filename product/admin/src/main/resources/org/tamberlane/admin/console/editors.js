@@ -85,6 +85,13 @@ export const money = inDollars(faultOfAmount);
 /** As in an import, its point never marks thousands. */
 export const price = inDollars(faultOfPrice);
 
+/** @type {Kind} */
+export const percentage = (value) =>
+  typed(set(el("input"), { inputmode: "decimal" }), value, value ?? "", (entered) => {
+    const number = entered.trim().replace(/\s*%$/, "");
+    return AMOUNT.test(number) ? number : refuse("type a percentage with a point for decimals, such as 12.5.");
+  });
+
 /** The first is the default. @type {(...values: (string | boolean)[]) => Kind} */
 export const choice =
   (...values) =>

@@ -11,6 +11,7 @@ import {
   longText,
   money,
   names,
+  percentage,
   price,
   record,
   rows,
@@ -138,7 +139,7 @@ export function formOf(collection, stored, zone = "UTC") {
       bid_strategy: ["Strategy", choice("fixed", "lowest_cost")],
       min_bid_cpm: ["Lowest bid, $ CPM", price],
       ...(!isLimited() && {
-        fee_percent: ["Fee, % of media", price],
+        fee_percent: ["Fee, % of media", percentage],
         fee_cpm: ["Fee, $ CPM", price],
       }),
       bid_model: ["Model", text],
