@@ -65,6 +65,28 @@ So the arithmetic and the mask explain little of the difference. The rest may be
 - `lab/promise-check/run --fees 42 2 clients` held every check, with 45,409 wins. The other scenarios have not been run with fees.
 - A broker and a bidder of e0de861b each exited at their first reply from this ledger.
 
+## A try at breaking them
+
+A model that had written none of this used fees on real processes, and worked out each expected amount in exact fractions. It found no wrong amount and no leak.
+
+| What | How much | Result |
+|---|---|---|
+| Ranges and spreadsheets | 62 JSON values, 22 sheets with commas, semicolons or tabs, and an export imported back | Each was stored as meant, or got 400 with its field |
+| Single wins: above the bid, zero, corrections, multipliers, euros, a long window, and fees edited before the win | 40 cases | All were exact. A stated multiplier of 0 counts as none, so it pays `fee_cpm` for all that was reserved |
+| Budgets of campaigns, an order and an advertiser on two shards, with kills of both bidders, the broker and two of three ledger nodes | Two runs of 80 s, with 1,979 wins, 187 edits of fees, 84 lines flagged late, and spools through a kill | No win was lost, and each paid terms that were in force within 2 s of its bid. The second run charged 82% to 98% of each budget |
+| A late win, and `ledger settle`, for a campaign and an order | Budgets of exactly the gross, and of a nano-dollar less | The first was charged and the second written off, also where the backup lacked the fees |
+| A loss, by `lurl` and by feedback, after an edit of the fees | Two bids each | Each freed exactly its gross |
+| Corrections of a final day, up and down | One each | The next day's line had the difference in `fees` |
+| Reports | 144 groupings and ranges, and `spend reconcile` | All summed to the win log |
+| Upgrades | A roll from 76440c80, and a stop and start on data and a spool of e0de861b. Then a restore of each one's backup | Fees got 400 until the roll's `ledger upgrade`. Earlier bids paid none |
+| A limited token | 544 reads of 31 routes, 35 writes and dry runs, and 151 writes that raced 93 edits of the fees | It saw none and changed none |
+| An exchange | 750 bids under five sets of terms, at five exchanges | Tokens had the same lengths for all four sets with fees, and those of dollar bids had no plain gross |
+
+- The console read `fee_percent` as dollars. It refused `15%` and saved `$15` as 15 percent. It now has an editor of its own.
+- The manual said that an empty cell changes nothing, but `--replace` removes the fee, as it does any field that a row lacks. It now says so.
+- Pacing first looked wrong. After their first 30 s, three `even` campaigns with fees spent $0.35 in two minutes, and two of three with the same gross and no fees spent $0.22. With six of each in a shuffled order and a common start, they ended at means of $1.515 and $1.533. In the delivery simulation the two kinds were charged the same at six times on each of four seeds. So fees are not the cause, though what was is not known.
+- The check for tenfold raises, in imports and the console, passes over fees. A `fee_cpm` of 75 for 0.75 is taken without a question.
+
 ## What nearly went wrong
 
 - The loss address and the feedback token hold the reserved amount too. Beside the price, that alone gives the margin away.
