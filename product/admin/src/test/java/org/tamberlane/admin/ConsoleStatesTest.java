@@ -108,7 +108,7 @@ class ConsoleStatesTest extends BrowserTest {
         assertThat(text(".region")).contains("Degraded", "profiles · silent", "caps or audiences");
 
         wait.until(_ -> {
-            api.api.stores().hear("east", 1, 1);
+            api.api.stores().hear("east", 1, 1, 0);
             return text(".region").contains("Healthy");
         });
     }

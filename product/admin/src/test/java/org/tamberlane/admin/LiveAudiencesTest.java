@@ -2,10 +2,12 @@ package org.tamberlane.admin;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +81,38 @@ class LiveAudiencesTest {
         add("a", "[]", "Content-Type", "application/json").expect(415);
         assertThat(api.get("/v1/audiences/a").text("additions")).isEqualTo("0");
         assertThat(add("a", ids(100_000)).expect(200).text("additions")).isEqualTo("100000");
+    }
+
+    @Test
+    void aLongFileWaitsForEachStoreThatIsServing() throws Exception {
+        put("a", "acme", "1d").expect(200);
+        long heardNanos = System.nanoTime();
+        api.api.stores().hear("east", 1, 1, 0);
+        var answer = CompletableFuture.supplyAsync(() -> add("a", ids(100_000)));
+        long stored = 0;
+        do {
+            long added = api.get("/v1/audiences/a").json().get("additions").asLong();
+            assumeTrue(System.nanoTime() - heardNanos < 3e9, "the test stalled, so its store counted as silent");
+            assertThat(added - stored).as("ahead of the store").isLessThanOrEqualTo(32_768);
+            stored = Math.min(added, stored + 500);
+            heardNanos = System.nanoTime();
+            api.api.stores().hear("east", 1, 1, stored);
+        } while (stored < 100_000 && !(answer.isDone() && answer.get().status() != 200));
+        assertThat(answer.get().expect(200).text("additions")).isEqualTo("100000");
+    }
+
+    @Test
+    void aStoreThatFallsSilentHoldsUpNoFileForLong() {
+        put("a", "acme", "1d").expect(200);
+        api.api.stores().hear("east", 1, 1, 0);
+        assertThat(add("a", ids(100_000)).expect(200).text("additions")).isEqualTo("100000");
+    }
+
+    @Test
+    void underAnotherUserKeyItsWarningNamesACallThatItTakes() {
+        put("a", "acme", "1d").expect(200);
+        TestUsers.vote(api, "another-key-under-which-ids-are-hashed");
+        assertThat(api.get("/v1/audiences/a").text("warning")).contains("PUT it again", "pixel_url");
     }
 
     @Test

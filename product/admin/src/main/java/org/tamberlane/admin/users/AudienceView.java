@@ -94,9 +94,10 @@ record AudienceView(Shard shard, StoreBoard stores, Supplier<FleetConfig> fleet)
                         "the restored ledger may lack erasures, so no campaign targets a list until each region's profiles node "
                                 + "runs on its data folder from before the restore, or with --accept-loss");
             }
-            return isOfOtherKey
-                    ? json.put("warning", "it was hashed under another user key, so upload it again")
-                    : json;
+            String remedy = books.state().users().liveListOf(id).isPresent()
+                    ? "PUT it again, which empties it, and use its new pixel_url"
+                    : "upload it again";
+            return isOfOtherKey ? json.put("warning", "it was hashed under another user key, so " + remedy) : json;
         }));
     }
 

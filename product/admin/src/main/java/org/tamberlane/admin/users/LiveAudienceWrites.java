@@ -33,7 +33,7 @@ import org.tamberlane.escrow.token.UserHasher;
 import org.tamberlane.escrow.wire.Format;
 
 /** Makes live audiences, and adds to them. */
-record LiveAudienceWrites(Shards shards, UserShard home, AudienceView view) {
+record LiveAudienceWrites(Shards shards, UserShard home, AudienceView view, AdditionPace pace) {
     private static final int MOST_IDS = 100_000;
     private static final int MAX_MIB = 64;
     private static final Duration SHORTEST_TTL = Duration.ofSeconds(10);
@@ -120,6 +120,7 @@ record LiveAudienceWrites(Shards shards, UserShard home, AudienceView view) {
                 throw new UnavailableException(
                         "the audience was removed meanwhile, or the ledger awaits the time, so some ids are not added");
             }
+            pace.afterAdding(page.length);
         }
         view.sendLatest(call);
     }

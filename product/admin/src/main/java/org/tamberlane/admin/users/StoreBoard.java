@@ -9,13 +9,13 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class StoreBoard {
     private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
-    private record Heard(long epoch, long nextSerial, long nanos) {}
+    private record Heard(long epoch, long nextSerial, long nextRow, long nanos) {}
 
     private final Map<String, Heard> heardByRegion = new ConcurrentHashMap<>();
 
-    /** The lists before {@code nextSerial} are in force there. */
-    public void hear(String region, long epoch, long nextSerial) {
-        heardByRegion.put(region, new Heard(epoch, nextSerial, System.nanoTime()));
+    /** The lists before {@code nextSerial} are in force there, and it has the first shard's win log up to {@code nextRow}. */
+    public void hear(String region, long epoch, long nextSerial, long nextRow) {
+        heardByRegion.put(region, new Heard(epoch, nextSerial, nextRow, System.nanoTime()));
     }
 
     /** A profiles node reports only while its store is up to date. */
@@ -27,6 +27,15 @@ public final class StoreBoard {
         return lately(region)
                 .filter(heard -> heard.epoch == epoch && serial < heard.nextSerial)
                 .isPresent();
+    }
+
+    /** The first row of the first shard's win log that a serving store may lack. With none serving, it is past every row. */
+    long leastRow() {
+        return heardByRegion.keySet().stream()
+                .flatMap(region -> lately(region).stream())
+                .mapToLong(Heard::nextRow)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private Optional<Heard> lately(String region) {

@@ -45,7 +45,7 @@ public final class UserRoutes {
         this.shard = shards.all().getFirst();
         this.home = new UserShard(shard, fleet);
         this.view = new AudienceView(shard, stores, fleet);
-        this.live = new LiveAudienceWrites(shards, home, view);
+        this.live = new LiveAudienceWrites(shards, home, view, new AdditionPace(shard, stores));
     }
 
     public List<Route> routes() {

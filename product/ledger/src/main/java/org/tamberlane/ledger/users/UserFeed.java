@@ -123,7 +123,8 @@ public final class UserFeed {
                     .ifPresent(node -> board.hear(
                             node.region(),
                             ask.progress().epoch(),
-                            ask.progress().serial()));
+                            ask.progress().serial(),
+                            ask.progress().winRows().stream().findFirst().orElse(Long.MAX_VALUE)));
             return;
         }
         Thread.startVirtualThread(() -> {
