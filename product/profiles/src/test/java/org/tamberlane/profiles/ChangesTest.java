@@ -11,6 +11,7 @@ import org.tamberlane.books.command.Members;
 import org.tamberlane.books.users.Audience;
 import org.tamberlane.campaign.PartialCaps;
 import org.tamberlane.campaign.Profile;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.profiles.feed.Batch;
 import org.tamberlane.profiles.feed.Catalog;
 import org.tamberlane.profiles.feed.Progress;
@@ -193,6 +194,43 @@ class ChangesTest {
                 .containsExactly(old.items().getFirst());
         assertThat(next.loadedBefore(1, old).items()).isEmpty();
         assertThat(next.loadedBefore(5, old)).isEqualTo(next);
+    }
+
+    @Test
+    void aLiveListWaitsForNoUploadToLoad() {
+        var old = new Catalog(List.of(new Catalog.Item(1, 10, 1)), PartialCaps.NONE, List.of(live(10)));
+        var madeAgain = new Catalog.Item(1, 11, 3);
+        var fresh = new Catalog.Item(3, 30, 4);
+        var next = new Catalog(
+                List.of(madeAgain, new Catalog.Item(2, 20, 2), fresh), PartialCaps.NONE, List.of(live(11), live(30)));
+        assertThat(next.loadedBefore(2, old).items()).containsExactly(madeAgain, fresh);
+    }
+
+    @Test
+    void aDeletedLiveListDoesNotStandInForAnUploadOfItsId() {
+        var old = new Catalog(List.of(new Catalog.Item(1, 10, 1)), PartialCaps.NONE, List.of(live(10)));
+        assertThat(new Catalog(List.of(new Catalog.Item(1, 11, 2)))
+                        .loadedBefore(2, old)
+                        .items())
+                .isEmpty();
+    }
+
+    @Test
+    void aNodeThatWouldKeepALiveListsMembersForGoodCannotReadItsBatch() {
+        var items = List.of(new Catalog.Item(1, 10, 1));
+        assertThat(encodedWith(new Catalog(items))[0]).isEqualTo((byte) Format.USERS);
+
+        var withLive = new Catalog(items, PartialCaps.NONE, List.of(live(10)));
+        assertThat(encodedWith(withLive)[0]).isEqualTo((byte) 92);
+        assertThat(Batch.decode(encodedWith(withLive)).catalog()).isEqualTo(withLive);
+    }
+
+    private static byte[] encodedWith(Catalog lists) {
+        return new Batch(1, "", Progress.NONE, true, NOW, 0, lists, List.of(), List.of(), List.of(), false).encode();
+    }
+
+    private static Catalog.Live live(long list) {
+        return new Catalog.Live(list, 60_000, 0, false);
     }
 
     @Test

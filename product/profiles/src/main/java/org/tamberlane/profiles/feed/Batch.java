@@ -108,8 +108,10 @@ public record Batch(
     }
 
     public byte[] encode() {
+        // A node of revision 1 would pass over the live lists' terms, and so keep their members for good.
+        boolean hasLiveLists = catalog != null && !catalog.live().isEmpty();
         return new WireWriter()
-                .header(Format.USERS)
+                .header(hasLiveLists ? Format.header(Format.REVISED, Format.LIVE_AUDIENCES_REVISION) : Format.USERS)
                 .inFormat(Format.NEWEST)
                 .number(id)
                 .text(refusal)

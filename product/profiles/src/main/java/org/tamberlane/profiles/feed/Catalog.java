@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.tamberlane.books.users.Audience;
 import org.tamberlane.campaign.PartialCaps;
@@ -77,13 +78,21 @@ public record Catalog(List<Item> items, PartialCaps partial, List<Live> live) {
         return ByteBuffer.wrap(encode()).getLong();
     }
 
-    /** This one's lists as far as they are loaded, and for the other audiences what the older one had. */
+    /**
+     * This one's lists as far as they are loaded, and for the other audiences the upload that the older one had. A live list has
+     * nothing to load, as its members come with the wins.
+     */
     public Catalog loadedBefore(long serial, Catalog older) {
-        Map<Long, Item> olderItems = older.items.stream().collect(Collectors.toMap(Item::audience, item -> item));
+        Long2ObjectMap<Live> liveNow = liveByList();
+        Long2ObjectMap<Live> liveBefore = older.liveByList();
+        Map<Long, Item> olderItems = older.items.stream()
+                .filter(item -> !liveBefore.containsKey(item.list))
+                .collect(Collectors.toMap(Item::audience, item -> item));
+        Predicate<Item> isLoaded = item -> item.isLoadedBefore(serial) || liveNow.containsKey(item.list);
         return new Catalog(
                 items.stream()
-                        .map(item -> item.isLoadedBefore(serial) ? item : olderItems.getOrDefault(item.audience, item))
-                        .filter(item -> item.isLoadedBefore(serial))
+                        .map(item -> isLoaded.test(item) ? item : olderItems.getOrDefault(item.audience, item))
+                        .filter(isLoaded)
                         .toList(),
                 partial,
                 live);
