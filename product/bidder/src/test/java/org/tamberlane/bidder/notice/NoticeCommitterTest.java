@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -621,6 +622,42 @@ class NoticeCommitterTest {
         committer.tick("a", 0, terms, nowNanos);
         assertThat(sent.getFirst().notices()).extracting(Notice::kind).containsExactly(Notice.Kind.WIN);
         assertThat(sent.stream().skip(1).map(Lane::of)).containsOnly(Lane.LOSSES);
+    }
+
+    @Test
+    void aFloodOfOneAudiencesPixelLeavesRoomForTheOthers() {
+        var before = new LedgerTerms(Format.REVISED, 1, 300_000, 0, 0, 0, 0, List.of());
+        var terms = new LedgerTerms(
+                Format.REVISED,
+                1,
+                300_000,
+                0,
+                0,
+                0,
+                0,
+                List.of(),
+                before.time(),
+                before.keyPins(),
+                before.rates(),
+                0,
+                Format.LIVE_AUDIENCES_REVISION);
+        for (int round = 0; round < 2; round++) { // The places come back.
+            committer.tick("a", 0, terms, nowNanos);
+            assertThat(LongStream.rangeClosed(1, 7).mapToObj(this::placesInAFloodOf))
+                    .containsExactly(2_000L, 200L, 200L, 200L, 200L, 200L, 0L);
+            for (int second = 0; second < 10; second++) {
+                nowNanos += 1_000_000_000;
+                committer.tick("a", 0, terms, nowNanos);
+            }
+        }
+    }
+
+    private long placesInAFloodOf(long audience) {
+        Notice addition = new Addition(audience, 2, 3).into(new NoticeFields()).notice();
+        return Stream.generate(() -> submit(addition))
+                .limit(5_000)
+                .filter(outcome -> !outcome.isDone())
+                .count();
     }
 
     private void tick(String broker, long stampMillis, long atNanos) {

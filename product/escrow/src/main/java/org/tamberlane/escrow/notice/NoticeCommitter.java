@@ -136,9 +136,8 @@ public final class NoticeCommitter {
 
     /** A loss, a click, a conversion or an addition is never spooled. If it is shed or has no receipt in time, its sender is told so. */
     private void submitBehindWins(NoticeFields notice, Sender sender, int ticket) {
-        Sender admitted = inMemory.get() >= SHED_LOSSES_AT
-                ? null
-                : notice.isLoss() ? sender : eventPlaces.take(notice.kind(), sender);
+        Sender admitted =
+                inMemory.get() >= SHED_LOSSES_AT ? null : notice.isLoss() ? sender : eventPlaces.take(notice, sender);
         if (admitted == null) {
             sender.answer(ticket, NoticeOutcome.UNSAVED);
         } else {
