@@ -27,8 +27,7 @@ public final class PixelEndpoint {
                     403, "not a pixel of ours; add only the privacy parameters to one")
             .forBrowsers();
     private static final Answer ONLY_GET = Answer.methodNotAllowed("GET").forBrowsers();
-    private static final Pattern PRIVACY_PARAMETER =
-            Pattern.compile("(?s)(?:gdpr|gdpr_consent|us_privacy|gpp|gpp_sid)=.*|");
+    private static final Pattern PRIVACY_PARAMETER = Pattern.compile("(?s)" + Visitors.SIGNALS + "=.*|");
 
     private record Keys(String userKey, PixelNames names, UserHasher hasher) {}
 

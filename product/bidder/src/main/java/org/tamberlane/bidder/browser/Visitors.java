@@ -33,6 +33,13 @@ public final class Visitors {
     private static final Pattern SENT_ID =
             Pattern.compile("(?:^|;)\\s*+" + COOKIE + "=(?!0++\\b)([0-9a-f]{" + 2 * ID_BYTES + "})\\s*+(?:;|$)");
 
+    /** The privacy parameters' names. */
+    static final String SIGNALS = "(?:gdpr|gdpr_consent|us_privacy|gpp|gpp_sid)";
+
+    /** A parameter that was meant as a signal but would not be read as one: by its case, its escapes, or the sign before it. */
+    private static final Pattern MISWRITTEN_SIGNAL =
+            Pattern.compile("^(?!" + SIGNALS + "=)(?i:" + SIGNALS + "(?:=|%3D))|[?;](?i:" + SIGNALS + "=)");
+
     private final SecureRandom random = new SecureRandom();
     private final Context context = new Context();
     private final Effort effort = new Effort();
@@ -71,6 +78,7 @@ public final class Visitors {
         signals.clear();
         effort.allow(Long.MAX_VALUE); // A head's limit bounds it.
         signals.forbidIf("1".equals(request.header("sec-gpc")) || "1".equals(request.header("dnt")));
+        signals.forbidIf(Parameters.pairs(query).anyMatch(MISWRITTEN_SIGNAL.asPredicate()));
         read("gdpr", query, value -> {
             signals.gdprAffirmed |= value.equals("1") || value.equals("true");
             signals.gdprDenied |= value.equals("0") || value.equals("false");

@@ -69,6 +69,11 @@ class SyncEndpointTest {
             gpp_sid=7                |
             gpp_sid=seven            |
             gpp=unreadable           |
+            GDPR=1                   |
+            gdpr=0&US_Privacy=1YYN   |
+            cb=17?gdpr=1             |
+            cb=17;us_privacy=1YYN    |
+            gdpr%3D1                 |
             gdpr=0                   | Sec-GPC: 1
             gdpr=0                   | DNT: 1
             """)
@@ -79,6 +84,12 @@ class SyncEndpointTest {
                     .doesNotContain("Set-Cookie", "Location");
         }
         assertThat(call("GET /sync/x", "")).as("the next browser's").startsWith("HTTP/1.1 302 ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cb=17", "my_gdpr=1", "gdpr_pd=1", "r=https%3A%2F%2Fx.example%3Fgdpr%3D1&gdpr=0"})
+    void anExchangesOwnParametersAreNoSignals(String query) throws Exception {
+        assertThat(call("GET /sync/x?" + query, "")).startsWith("HTTP/1.1 302 ");
     }
 
     @ParameterizedTest
