@@ -26,3 +26,11 @@ The price is that a list's entry matches that text at any such exchange, as it a
 
 Nothing is stored, so faults have little to act on: any bidder answers, with or without a ledger. The signals go through the same `PrivacyPolicy` and the same macros as a bid request's. A parameter that can't be read, such as an unfilled `${GDPR}`, is an opt-out.
 No macro may stand in the host of `sync_url`, and values are percent-encoded, so no caller chooses where it leads. A cookie that is not 32 hex digits is replaced, since its text would go into that address. It is not renewed on use, so that it ends within 13 months.
+
+## An independent try
+
+A model that had written none of this called a sync and a pixel on real processes with 41 queries and headers each. One fault showed: a sync passed over `GDPR=1`, `US_PRIVACY=1YYN`, `gdpr%3D1` and `cb=1?gdpr=1`, and so gave those browsers an id.
+It can't refuse unknown parameters as the pixel does, since exchanges add their own. So a signal's name in another case, with an escaped `=`, or after a `?` or `;` now counts as unreadable. Any other misspelling is still passed over.
+
+Twelve requests with several kinds of id matched as the manual says. One of them had 201 `eids`, and got neither a targeted nor a blocking bid. A cap by `user.id` held at its own exchange in JSON and protobuf, did not reach another exchange, and was lifted by an erasure. It worked at format 8 too.
+Only the first `Cookie` header is read, so a proxy that turns HTTP/2 into HTTP/1.1 must join them.

@@ -64,10 +64,43 @@ The 2.08 million rows took 14.7 bytes each. The estimate of the size was between
 - The browser's test first got no bid. That Chromium blocks third-party cookies by default, so the pixel and the sync had each made an id. The test now allows them. A browser that blocks them adds a useless member at each visit.
 - A page that calls the pixel and the sync at once gives a new browser two ids. The manual's snippet calls one after the other.
 
+## An independent try
+
+A model that had written none of this used it on real processes, against 04088f27. It found five faults, and each fix has a test that failed first. Every figure is from one run, on three to eight processors that had other work. The runs after the fixes had the busier ones.
+
+| Fault | Before | After | Fix |
+|---|---|---|---|
+| Twelve files of 100,000 ids, one after the other, outran the feed of a Redis. It lost its seal, so any advertiser's token could stop every capped and targeted campaign | The calls took 4.3 s, capped bids stopped for 11.5 s, and a further addition took 9.5 s to hold. With four calls at once: 2.0, 10.7 and 10.9 s | 31.1, 0.04 and 0.30 s. With four at once: 28.6, 0.13 and 0.26 s | `AdditionPace` keeps calls within 24,576 additions of the slowest store that is serving |
+| A live audience waited for earlier uploads to load. If it was deleted and made again meanwhile, its old list stood in for it | While 2.5 million ids loaded, for over 21 s, new members were neither targeted nor blocked, and deleted ones were targeted | Right within 2 s, while that list still loaded | A live list is in force at once, and never stands in for another |
+| A flood of one pixel took all of a bidder's 2,000 places | At 55,000 calls a second, 24 of 27 visitors of another audience were lost | At 28,000 a second, of which 69% were dropped, none of 200 was lost | 1,000 more places, for audiences with under 200 waiting |
+| A profiles node of e0de861b that was left running passed over the catalog's new tag | A member for 10 s was still targeted after 15 s | That node seals nothing, so no such campaign bids | A batch with live lists in its catalog starts with 92 |
+| Under a new user key, a live audience's warning said to upload it again, which gets 409 | | | It names the `PUT` |
+
+The pace costs speed: calls now add about 40,000 ids a second, and 34,000 with a store 70 to 150 ms away. A fixed rate would have been simpler, but no one rate suits both a near store and a far or slow one.
+It goes by the rows that profiles nodes already report, and counts only additions, so that wins don't slow it. A silent store holds calls up for 3 s at most.
+
+These held:
+
+| Tried | Seen |
+|---|---|
+| Redis flushed, or restarted from an old dump; a killed profiles node; each of three ledger nodes killed in turn, with two shards | No wrong bid in 2,073 pairs of requests for a blocked and an erased user. All 87 acknowledged additions held |
+| Erasures before and after additions, then rebuilds and a restore | Nobody came back, and later additions held. Redis kept the additions that the restore lost, until it was flushed |
+| A region that is cut off | Its last bid for a newly blocked user came 1.3 s after the addition. The member held there 2.2 s after the link healed |
+| Expiry, and a longer or shorter `member_ttl`, also through a rebuild | A member for 10 s went after 10.6 s, and no change revived one |
+| Deleting an audience, and making it again for the same or another advertiser, or as an upload | It started empty, and the pixel served only its own advertiser |
+| 55,000 pixels a second for a minute, of which 8,600 a second were saved | The p99 of a win's answer was 202 to 223 ms, against 202 without. `/v1/wins` had exactly the 2,259 acknowledged wins |
+| `audit` of 2,398 requests and 24 wins among 166,000 additions; reports and `/v1/events` | Every rule that it exercised held, and no row of an addition showed |
+| Four kinds of token, 15 id files, 11 bad `PUT`s, mixing with uploads, a rotated signing key | As the manual says, but that another's audience gets 403 from a read, which it now says |
+| A fleet of 76440c80, rolled node by node | 409 until `ledger upgrade`, which waited for the old profiles node. In one of two runs, the first pixel after the upgrade was dropped |
+| A search of data folders, logs and a backup for raw ids | None |
+
 ## Left open
 
+- Pixels are not held to the stores' pace. One bidder saves about 8,600 a second and one Redis took about 90,000, so a flood at ten or more bidders may cost a store its seal. That was not run.
+- A profiles node with a heap of 96 MB that was its own store ran out of it at about 850,000 members, and exited. It was ready 3.6 s after a start once the audience had been deleted. A full Redis recovered 1 s after the deletion.
+- A live audience's `ready` still waits for earlier uploads to load, though it is in force.
 - An addition is dated after its user's last erasure. If that has a false date in the future, the member stays until then and `member_ttl` more, unless erased again.
 - After a restore, a store that was not emptied keeps the additions that the books lost, until they expire or are erased. Regions may then differ.
 - The ration bounds the ledger's disk, but is far more than a profiles node that is its own store can hold. A flood that fills one stops the region's capped and targeted campaigns until the audience is deleted.
-- No addition was fed to a Valkey or Redis, whose code did not change. No test covers the win log being kept for a `member_ttl` that is longer than `win_retention`.
+- No addition was fed to a Valkey, or to a cluster. No test covers the win log being kept for a `member_ttl` that is longer than `win_retention`.
 - Additions are not in the simulator. They move no money.
