@@ -190,7 +190,7 @@ public final class User {
         return kind == IdKind.EXCHANGES_OWN ? context.terms.userIdScope() : 0;
     }
 
-    /** Says that the store was not asked for all of the request's ids, so that the user may be in any audience. */
+    /** Says that the store was not asked for all of the request's ids, so that the user may be in further audiences. */
     public void lackSomeIds() {
         lacksSomeIds = true;
     }
@@ -234,7 +234,9 @@ public final class User {
 
     /** Whether an audience's absence from the {@link #memberships} can be relied on. */
     public boolean shows(long audience) {
-        return showsAudiences() && Objects.requireNonNull(audiences).has(audience);
+        return showsAudiences()
+                && !lacksSomeIds
+                && Objects.requireNonNull(audiences).has(audience);
     }
 
     public boolean mayBeTargeted() {
@@ -252,7 +254,7 @@ public final class User {
     }
 
     private boolean showsAudiences() {
-        return status() == Status.KNOWN && audiences != null && !lacksSomeIds;
+        return status() == Status.KNOWN && audiences != null;
     }
 
     /** For the funnel, after the auctions: has the campaigns match that only a missing profile may have kept out. */

@@ -129,11 +129,11 @@ class LookUpsTest implements StoreReader, Postponed {
     }
 
     @Test
-    void tooManyFurtherIdsLeaveTheCapsAndPassNoBlock() {
+    void tooManyFurtherIdsLeaveTheFirstChoiceAndPassNoBlock() {
         List<String> many = IntStream.range(0, 100).mapToObj(i -> "id-" + i).toList();
         useIds(Map.of(User.IdKind.BUYER, List.of("cookie"), User.IdKind.EXTENDED, many));
         askWithAnAudience();
-        assertThat(context.user.status()).isEqualTo(User.Status.KNOWN);
+        assertThat(context.user.mayBeTargeted()).isTrue();
         assertThat(context.user.shows(AUDIENCE)).isFalse();
     }
 

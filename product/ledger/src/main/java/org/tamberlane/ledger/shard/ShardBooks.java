@@ -467,8 +467,8 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
             noteOwner();
             // The books read the history as they apply entries, and never the win log.
             boolean inRanges = books.state().timeline().format() >= Format.COPIED_RANGES;
-            winScans = new WinScans(winLog, WinScans.PART_BYTES);
             winLog.moveEnd(winLogEnd, inRanges ? Filling.BEHIND_IF_LONG : Filling.SINGLY);
+            winScans = new WinScans(winLog, WinScans.PART_BYTES);
             history.blocks().moveEnd(books.state().history().end(), inRanges ? Filling.AT_ONCE : Filling.SINGLY);
         } finally {
             lock.unlock();
