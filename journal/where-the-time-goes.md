@@ -107,3 +107,7 @@ The bidders shed 0.07% where they had shed 0.26%, and 21% of answers were missed
 - The generators share the bidders' machines, and no balancer follows [the weights](weights.md), so this layout can't show whether they cut the tail.
 
 The three runs took 167 vCPU-hours.
+
+## The fourth run
+
+The question: with [the storm's loops broken](lease-storm.md), do 600 real bidders open one lease each, and keep it through 1.2, 1.8 and 2.4 M requests a second? The played bidders of one machine churned in one run of three, and the last change to that rule came after those runs. The plan and the layout are the same, on other hosts.
