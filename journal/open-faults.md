@@ -11,6 +11,9 @@ Readers and testers, which were models, listed these. Nearly all cost only bids 
 - A clock report that is delayed through a second outage can end a doubt of the date.
 - Nothing enforces the 30 days for which conversions need an old signing key.
 - A signing key's wait is too short if `max_billing_window` was raised and lowered again with no run of `config keygen` between.
+- A stated multiplier of 0 counts as unstated, so such a win pays `fee_cpm` on all that was reserved.
+- In one run on real processes, `even` campaigns spent three times their plan's rate from second 30 to 90, and ended 1% of their budget ahead. [It was not compared](fees.md) with an earlier build.
+- Two checks of `PacingTest` hold on only about 60% of seeds, so any change to the timing of leases can turn them.
 
 ## Cuts and writes
 

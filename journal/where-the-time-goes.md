@@ -111,3 +111,19 @@ The three runs took 167 vCPU-hours.
 ## The fourth run
 
 The question: with [the storm's loops broken](lease-storm.md), do 600 real bidders open one lease each, and keep it through 1.2, 1.8 and 2.4 M requests a second? The played bidders of one machine churned in one run of three, and the last change to that rule came after those runs. The plan and the layout are the same, on other hosts.
+
+It ran on 86058857. **No storm came, though the bidders still open too many leases:** 1,877 as they started, and 288 more in the whole load. Only 34 requests of 251 M lacked a permit, with hosts that withheld up to 53% of a machine.
+
+| | The start: 600 bidders at once | Serving 1.2 M requests a second | Saving a win |
+|---|---|---|---|
+| It took | 157 s | 82.5 cores, or **69 µs a request**: bidders 79.0, ledger 2.1, brokers 1.3 | 502 ms for the slowest 1% |
+| The limit, as above | About 5 s | 20 µs | About 200 ms |
+| Half; 90%; the last | 80 s; 98 s; 157 s | A typical request took 6.5 ms. The slowest 1% took 15 ms on the median machine, 78 ms on the machine at 90% and 1.0 s on the last | Not measured by machine |
+| Computing; in the kernel | 82%; 10% | 28%; 26% | 9%; 5% |
+| Waiting for the disk; withheld; idle | 0%; 7%; 1% | 6%; 8%; 31% | 0%; 10%; 75% |
+| Why the last were last | The last lost 44% to its host | The last four lost 17% to 53% | |
+
+A bidder's 66 µs were 42.6 on the request thread, 7.2 in the compilers, 6.1 on links, 5.2 for pages of wins and 2.8 for our reading of the metrics. That is a tenth less than in the third run, but only the last part is known to be our gain, since hosts differ by more. The generators missed 9% of answers, 22% at 1.8 M and about 70% at 2.4 M, where they starved.
+
+All 5,786,333 wins were charged once, and no budget was passed. **The audit failed on one late bid in 105 M,** which took 83.3 ms of 80, in second 86, when the hosts withheld most. Three of the four runs have had one.
+A bid is sent by 50 ms or not at all, so this one spent over 33 ms after the kernel's last check. We take that for a virtual processor that stopped inside the send, which [nothing in a guest can prevent](limits-of-a-deadline.md), but no capture shows it. The run took 52 vCPU-hours.
