@@ -13,6 +13,7 @@ Readers and testers, which were models, listed these. Nearly all cost only bids 
 - A signing key's wait is too short if `max_billing_window` was raised and lowered again with no run of `config keygen` between.
 - A stated multiplier of 0 counts as unstated, so such a win pays `fee_cpm` on all that was reserved.
 - In one run on real processes, `even` campaigns spent three times their plan's rate from second 30 to 90, and ended 1% of their budget ahead. [It was not compared](fees.md) with an earlier build.
+- Seed 31001179, the one failure in 20,000 from 31000000, ends with the ledger's time 7.6 s behind, where 5 s are allowed. One of five clocks is still 16 s slow then. It fails on e0de861b too, and is untraced.
 - Two checks of `PacingTest` hold on only about 60% of seeds, so any change to the timing of leases can turn them.
 
 ## Cuts and writes

@@ -65,3 +65,5 @@ There were 468 Python files in one folder, and no list named 141 of them. A sort
 
 The rest are now in folders by subject, under their old names, so that the journal's entries still find them. The folder decides what `run` runs, and a script's options and expected symptom are in its own header, which ends the list that everyone edited. Shared code is in `lib`, and the recorders are beside the promise check.
 **The rigs are not merged.** One drives `cluster up`, and the other starts nodes by hand from a fleet file, as an operator does. Over 300 scripts depend on their details and take about 20 processor-hours to run, so a merge could not be checked cheaply.
+
+With 141 jobs, a whole run took 34 minutes on 28 processors. `bin/check --quick` on four, beside other work, had not ended after seven minutes, against a goal of three: the lint and build took nearly four, and the books' tests three.
