@@ -415,6 +415,7 @@ Each of these tells of one bug: who found it, its cause, the fix, what failed on
 | [bug-equal-writes-keep-out-stop](bug-equal-writes-keep-out-stop.md) | Writes that change nothing keep out the end of a flight |
 | [bug-erased-device-counts-earlier-bid](bug-erased-device-counts-earlier-bid.md) | An erased device with capitals in its id keeps the count of an earlier bid |
 | [bug-idle-lowest-cost-price-falls](bug-idle-lowest-cost-price-falls.md) | A small `lowest_cost` campaign's price fell while it had no traffic |
+| [bug-late-batch-hides-failed-download](bug-late-batch-hides-failed-download.md) | A download that failed behind nginx could look whole |
 | [bug-late-copy-of-erasure-lifts-cap](bug-late-copy-of-erasure-lifts-cap.md) | An erasure that is handed in late lifts the caps of later wins |
 | [bug-old-mark-blocks-approval](bug-old-mark-blocks-approval.md) | A file can't approve an ad that was changed at the last release |
 | [bug-reconcile-drops-rows-above-header](bug-reconcile-drops-rows-above-header.md) | Charges above a bill's first known header are passed over |

@@ -33,7 +33,8 @@ final class Http10Body extends OutputStream {
     private final long startNanos = System.nanoTime();
     private @Nullable FileChannel gathered;
     private long gatheredBytes;
-    private @Nullable OutputStream chunks;
+    private volatile @Nullable OutputStream chunks;
+    private boolean isDiscarded;
 
     Http10Body(Head head) {
         this.head = head;
@@ -46,12 +47,20 @@ final class Http10Body extends OutputStream {
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
+        gatherOrStart(bytes, offset, length);
+        if (chunks != null) {
+            chunks.write(bytes, offset, length);
+        }
+    }
+
+    /** A {@link Download}'s threads may write after its handler has failed, and must not put a 200 before the refusal. */
+    private synchronized void gatherOrStart(byte[] bytes, int offset, int length) throws IOException {
+        if (isDiscarded) {
+            throw new IOException("the answer was given up");
+        }
         if (chunks == null && !gather(bytes, offset, length)) {
             chunks = head.send(WebRequest.UNKNOWN_LENGTH);
             sendGathered(chunks);
-        }
-        if (chunks != null) {
-            chunks.write(bytes, offset, length);
         }
     }
 
@@ -87,7 +96,8 @@ final class Http10Body extends OutputStream {
     }
 
     /** Frees the file, whether or not the answer was finished. */
-    void discard() throws IOException {
+    synchronized void discard() throws IOException {
+        isDiscarded = true;
         if (gathered != null) {
             gathered.close();
         }
@@ -98,7 +108,7 @@ final class Http10Body extends OutputStream {
             // A write that failed may have left a part.
             Channels.newInputStream(gathered.truncate(gatheredBytes).position(0))
                     .transferTo(out);
+            gathered.close();
         }
-        discard();
     }
 }
