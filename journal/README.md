@@ -265,6 +265,7 @@ Read these first. The rest of the design follows from them.
 | [floor-and-wire](floor-and-wire.md) | The C floor, and measuring over HTTPS and gzip | |
 | [full-size-runs](full-size-runs.md) | What each step up to full size broke | |
 | [failover-at-full-size](failover-at-full-size.md) | A lost region, many bidders and too many wins, on separate machines | |
+| [cost-of-revision-2](cost-of-revision-2.md) | What revision 2 and its features cost | |
 | [failover-and-power-loss](failover-and-power-loss.md) | The failover, and a loss of power, at full size | |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, beside the hardware's limits | |
 
