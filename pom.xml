@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.tamberlane</groupId>
   <artifactId>tamberlane</artifactId>
-  <version>0.4.0-beta.2</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A real-time ad bidder that bids only from leased budget.</description>
   <licenses>

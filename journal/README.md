@@ -253,6 +253,11 @@ Read these first. The rest of the design follows from them.
 | [spool-in-the-simulator](spool-in-the-simulator.md) | The real spool in the simulator | |
 | [seeds-after-format-9](seeds-after-format-9.md) | Eight of 20,000 fresh seeds failed | |
 | [tests-read-again](tests-read-again.md) | The changed tests, read by one who wrote none of them | |
+| [promise-check-of-0.4.0](promise-check-of-0.4.0.md) | Every feature at once under faults, judged from the clients' record | |
+| [soak-of-0.4.0](soak-of-0.4.0.md) | Forty minutes of random faults, and what levelled off | |
+| [seeds-of-0.4.0](seeds-of-0.4.0.md) | Fresh seeds, a check that was wrong, and suspected wrong answers about money | |
+| [fault-scripts-of-0.4.0](fault-scripts-of-0.4.0.md), [operators-scripts-of-0.4.0](operators-scripts-of-0.4.0.md) | Whether the old bugs stayed fixed | |
+| [tests-read-for-0.4.0](tests-read-for-0.4.0.md) | The last fixes and changed tests, read by one who wrote none of them | |
 
 ## Measuring
 
@@ -273,6 +278,10 @@ Read these first. The rest of the design follows from them.
 
 | Entry | Tells of | Replaced |
 |---|---|---|
+| [targets-of-0.4.0](targets-of-0.4.0.md) | Each target of that release: met, missed with its figure and cause, or not reached | |
+| [figures-of-0.4.0](figures-of-0.4.0.md) | Every run behind its figures | |
+| [upgrade-to-0.4.0](upgrade-to-0.4.0.md), [betas-of-0.4.0](betas-of-0.4.0.md) | Its upgrade as an operator met it, and what each beta brought | |
+| [newcomers-trial](newcomers-trial.md), [ten-pages-checked](ten-pages-checked.md) | The manual, tried by two models that had not seen it | |
 | [mechanisms](mechanisms.md) | The timers, sizes and smaller mechanisms that the manual had until 0.4.0-beta.1 | |
 | [formats-7-and-8](formats-7-and-8.md) | The fields and rules that those formats added | |
 | [earlier-releases](earlier-releases.md) | The changelog and upgrade steps up to 0.3.0-beta.3 | |

@@ -520,3 +520,20 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-store-address-moves](bug-store-address-moves.md) | A bidder stays with a store that is no longer fed |
 | [bug-wins-wait-behind-repeats](bug-wins-wait-behind-repeats.md) | Wins waited unread behind repeats, where a kill could take them |
 | [bug-zero-price-charged-at-bid](bug-zero-price-charged-at-bid.md) | A stated price of zero was charged the whole bid |
+
+## Fixed for 0.4.0
+
+| Entry | Tells of |
+|---|---|
+| [bug-erasure-misses-own-ids](bug-erasure-misses-own-ids.md) | An erasure missed the wins of an exchange that no longer had `uses_user_id` |
+| [bug-mistyped-fee](bug-mistyped-fee.md) | A mistyped fee was taken without a question |
+| [bug-old-key-and-conversions](bug-old-key-and-conversions.md) | An old signing key could go while conversions needed it |
+| [bug-own-store-outgrows-heap](bug-own-store-outgrows-heap.md) | A profiles node exited when its own store outgrew its heap |
+| [bug-restore-keeps-lost-additions](bug-restore-keeps-lost-additions.md) | A store kept the additions that a restore lost |
+| [bug-single-edits-outgrow-bidders](bug-single-edits-outgrow-bidders.md) | Single campaigns and models were not checked against the bidders' heaps |
+| [bug-delayed-reports-end-a-doubt](bug-delayed-reports-end-a-doubt.md) | Clock reports that waited through a second outage let an edit into an ended date |
+| [bug-attempts-fill-the-heap](bug-attempts-fill-the-heap.md) | Racing edits of an order ran a ledger node out of memory |
+| [bug-overtaken-patch-loses-a-field](bug-overtaken-patch-loses-a-field.md) | A patch was acknowledged, and only half of it was made |
+| [bug-additions-dated-before-an-outage](bug-additions-dated-before-an-outage.md) | After an outage, members left a live audience early |
+| [bug-erasure-dated-before-an-outage](bug-erasure-dated-before-an-outage.md) | An erasure just after an outage missed a pixel that had waited |
+| [bug-second-outage-leaves-time-behind](bug-second-outage-leaves-time-behind.md) | A second outage during the wait for the time left the ledger 10 s behind |

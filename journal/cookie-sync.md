@@ -20,7 +20,7 @@ A question says whether it had all of its request's ids. One that did not, becau
 ## `user.id`
 
 Its wins are filed under its hash mixed with a key of the exchange, so that two exchanges' user 17 have two counts. Lists and erasures have no way to name an exchange, and a form such as `google:ID` would have made every export need rewriting. So a list matches the plain id, and an erasure also names the mixed hash for each exchange that uses it.
-The price is that a list's entry matches that text at any such exchange, as it already did for any `buyeruid` or `eids` id. An exchange that loses `uses_user_id` is no longer reached by erasures, and its wins leave the profile only as they age.
+The price is that a list's entry matches that text at any such exchange, as it already did for any `buyeruid` or `eids` id. An exchange that loses `uses_user_id` was no longer reached by erasures, until [a later fix](bug-erasure-misses-own-ids.md).
 
 ## The sync
 

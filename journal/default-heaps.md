@@ -36,7 +36,7 @@ On real processes, a bidder with 200 MiB and 40,000 campaigns had an import of 3
 
 ## What it does not cover
 
-- Writes of single campaigns, models, and two imports that are checked at once. `HeapNearlyFull` is for those.
+- Two imports that are checked at once. `HeapNearlyFull` is for those. Single campaigns and models were [added later](bug-single-edits-outgrow-bidders.md).
 - A bidder that is down, or starts later. Brokers' and ledger nodes' heaps.
 - Rewriting every campaign of a nearly full bidder, which holds old and new rows for a moment. That was not measured.
 - Campaigns whose ads repeat each other take less than the estimate, so they may be refused early.

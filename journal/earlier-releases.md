@@ -1,6 +1,6 @@
 # The changelog of releases up to 0.3.0-beta.3
 
-These sections stood in the [changelog](../CHANGELOG.md) until 0.4. Each has its release's own steps, and what changed for its users.
+These sections stood in the [changelog](../CHANGELOG.md) until 0.4. Each has its release's own steps, and what changed for its users. [The betas of 0.4.0](betas-of-0.4.0.md) have a page of their own.
 
 ## 0.3.0-beta.3
 

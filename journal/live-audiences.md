@@ -97,10 +97,10 @@ These held:
 ## Left open
 
 - Pixels are not held to the stores' pace. One bidder saves about 8,600 a second and one Redis took about 90,000, so a flood at ten or more bidders may cost a store its seal. That was not run.
-- A profiles node with a heap of 96 MB that was its own store ran out of it at about 850,000 members, and exited. It was ready 3.6 s after a start once the audience had been deleted. A full Redis recovered 1 s after the deletion.
+- A profiles node with a heap of 96 MB that was its own store ran out of it at about 850,000 members, and exited. It was ready 3.6 s after a start once the audience had been deleted. A full Redis recovered 1 s after the deletion. The node now [stays up](bug-own-store-outgrows-heap.md).
 - A live audience's `ready` still waits for earlier uploads to load, though it is in force.
 - An addition is dated after its user's last erasure. If that has a false date in the future, the member stays until then and `member_ttl` more, unless erased again.
-- After a restore, a store that was not emptied keeps the additions that the books lost, until they expire or are erased. Regions may then differ.
+- After a restore, a store that was not emptied keeps the additions that the books lost, until they expire or are erased. Regions may then differ. That was [fixed later](bug-restore-keeps-lost-additions.md).
 - The ration bounds the ledger's disk, but is far more than a profiles node that is its own store can hold. A flood that fills one stops the region's capped and targeted campaigns until the audience is deleted.
 - No addition was fed to a Valkey, or to a cluster. No test covers the win log being kept for a `member_ttl` that is longer than `win_retention`.
 - Additions are not in the simulator. They move no money.

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.tamberlane</groupId>
     <artifactId>tamberlane</artifactId>
-    <version>0.4.0-beta.2</version>
+    <version>0.4.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tamberlane-exchange</artifactId>

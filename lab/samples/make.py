@@ -21,7 +21,7 @@ from lib.check import command, eventually, in_parallel, require, run  # noqa: E4
 from lib.client import path_and_query  # noqa: E402
 from lib.fixtures import banner, campaign  # noqa: E402
 from lib.clocks import shifted_clock  # noqa: E402
-from lib.users import Shop, capped, new_id, shop  # noqa: E402
+from lib.users import TEXT, Shop, capped, new_id, shop, targeting  # noqa: E402
 
 LOGS = "product/books/src/test/resources/books/logs-of-{}.zip"
 DATA = "product/ledger/src/test/resources/org/tamberlane/ledger/written-by-{}.zip"
@@ -32,12 +32,14 @@ MIDNIGHT = datetime(2098, 1, 1, tzinfo=UTC).timestamp()
 LEAD_S = 120
 DAYS = "&from=2097-12-27&to=2098-01-03"
 KEY = {"key_files": ["secrets/exchange"]}
+SYNC_URL = "https://match.example/set?uid=${TAMBERLANE_USER_ID}"
 EXCHANGES = [
-    {"name": "default", "eid_sources": ["ids.example"]} | KEY,
+    {"name": "default", "eid_sources": ["ids.example"], "sync_url": SYNC_URL} | KEY,
     {"name": "euro", "currency": "EUR"} | KEY,
     {"name": "slow", "billing_window": "4h"} | KEY,
 ]
-OBJECTS = "advertisers/acme orders/spring audiences/buyers audiences/later models/shade rates bidding".split()
+AUDIENCES = [f"audiences/{name}" for name in ("buyers", "later", "visitors", "leads")]
+OBJECTS = ["advertisers/acme", "orders/spring", *AUDIENCES, "models/shade", "rates", "bidding"]
 MEASURED = banner(
     markup='<a href="${TAMBERLANE_CLICK_URL}" id="${TAMBERLANE_CLICK_ID}">Buy</a>',
     click_url="https://acme.example/sale",
@@ -76,6 +78,7 @@ def make_data(release: Path, target: str) -> None:
                 path = f"/v1/{report}?format=jsonl" + ("" if report == "campaigns" else DAYS)
                 archive.writestr(f"{report}.jsonl", fleet.api("GET", path).body)
             shown = {f"/v1/{name}": fleet.api("GET", f"/v1/{name}").json() for name in OBJECTS}
+            shown["/v1/ledger/members"] = {"leader_region": fleet.members()["leader_region"]}
             archive.writestr("objects.json", json.dumps(shown))
             archive.write(fleet.backup(), "ledger.backup")
             fleet.kill(*fleet.nodes)
@@ -88,6 +91,7 @@ def make_data(release: Path, target: str) -> None:
 def story(users: Shop, midnight: float) -> None:
     """Each ledger node restarts on the way, and the end is only in the log."""
     fleet = users.fleet
+    region = fleet.settings["regions"][0]["name"]
 
     def win(name: str, count: int = 4, price: str | None = None, **request) -> list:
         bids = fleet.bids(name, count, **request)
@@ -101,8 +105,20 @@ def story(users: Shop, midnight: float) -> None:
             for terms in "", "?ref=order-1&value=19.99":
                 require(eventually(lambda: fleet.notify(f"/conversion/{click_id}{terms}") == 204, 20), "no conversion")
 
+    def add_members() -> None:
+        """Three by a call, and a browser that is synced, calls the pixel and is then shown an ad."""
+        fleet.api("POST", "/v1/audiences/leads/members", "\n".join([lead, new_id(), new_id()]).encode(), TEXT)
+        bidder = fleet.bidders[0].bid_address
+        sync = fleet.client.call("GET", f"{bidder}/sync/default?gdpr=0")
+        require(sync.status == 302, str(sync))
+        cookie = {"Cookie": sync.headers["set-cookie"].partition(";")[0]}
+        pixel = path_and_query(users.audience("visitors")["pixel_url"])
+        require(fleet.client.call("GET", f"{bidder}{pixel}?gdpr=0", headers=cookie).status == 204, "no pixel was taken")
+        users.win("retargeted", {"user": {"buyeruid": sync.headers["location"].partition("uid=")[2]}})
+
     def win_everywhere() -> None:
         click_and_convert()
+        add_members()
         for name in "a", "b", "joiner", "late-joiner", "shaded", "tokyo", "moved":
             win(name)
         win("a", exchange="euro")
@@ -127,7 +143,7 @@ def story(users: Shop, midnight: float) -> None:
             "PUT", f"/v1/models/{name}?default=0.8", b"property,factor\nb.example,0.5\n", {"Content-Type": "text/csv"}
         )
 
-    buyers = [new_id() for _ in range(3)]
+    buyers, lead = [new_id() for _ in range(3)], new_id()
     approved = banner(exchanges={"default": {"status": "approved"}})
     fleet.api("PUT", "/v1/advertisers/acme", {"total_budget": "80000"})
     fleet.api("PUT", "/v1/orders/spring", {"advertiser": "acme", "name": "Frühling", "daily_budget": "500"})
@@ -136,12 +152,16 @@ def story(users: Shop, midnight: float) -> None:
     put_model("unused")
     users.upload("buyers", buyers)
     users.upload("dropped", buyers)
+    for name in "visitors", "leads", "dropped-live":
+        fleet.api("PUT", f"/v1/audiences/{name}", {"advertiser": "acme", "member_ttl": "7d"})
+    fleet.api("POST", "/v1/audiences/dropped-live/members", lead.encode(), TEXT)
     fleet.create(
-        campaign("a", time_zone="UTC", order="spring", labels=["q1"]) | {"name": "First"},
-        campaign("b", time_zone="UTC", order="spring", total_budget="700"),
+        campaign("a", time_zone="UTC", order="spring", labels=["q1"], fee_percent="15") | {"name": "First"},
+        campaign("b", time_zone="UTC", order="spring", total_budget="700", fee_percent="7.25", fee_cpm="0.75"),
+        targeting("retargeted", "visitors") | {"time_zone": "UTC"},
         capped("capped", 50, time_zone="UTC"),
         campaign("shaded", time_zone="UTC", bid_model="shade"),
-        campaign("tokyo", time_zone="Asia/Tokyo", advertiser="other"),
+        campaign("tokyo", time_zone="Asia/Tokyo", advertiser="other", fee_cpm="0.1234"),
         campaign("approved", time_zone="UTC", creatives=[approved]) | {"name": "e\u0301" * 200},
         campaign("measured", time_zone="UTC", creatives=[MEASURED]),
         *(campaign(name, time_zone="UTC") for name in ("joiner", "late-joiner", "moved", "deleted")),
@@ -165,6 +185,8 @@ def story(users: Shop, midnight: float) -> None:
     users.erase(buyers[0])
     fleet.api("DELETE", "/v1/models/unused")
     fleet.api("DELETE", "/v1/audiences/dropped")
+    fleet.api("DELETE", "/v1/audiences/dropped-live")
+    fleet.operate("ledger", "lead", region)
     restart(fleet.ledgers[1])
 
     def is_final() -> bool:
@@ -178,14 +200,16 @@ def story(users: Shop, midnight: float) -> None:
     restart(fleet.ledgers[2])
 
     patch("campaigns/late-joiner", order="spring")
-    patch("campaigns/a", daily_budget="900")
+    patch("campaigns/a", daily_budget="900", fee_percent="20")
+    fleet.api("PUT", "/v1/audiences/leads", {"advertiser": "acme", "member_ttl": "14d"})
     patch("orders/spring", daily_budget="400")
     fleet.api("PUT", "/v1/rates", {"rates": {"EUR": "1.09", "JPY": "0.0067"}})
     users.upload("later", [new_id()])
     users.erase(buyers[1])
     fleet.operate("bidding", "stop", "--exchange", "slow")
     win_everywhere()
-    fleet.operate("bidding", "drain", "--region", fleet.settings["regions"][0]["name"])
+    fleet.operate("bidding", "drain", "--region", region)
+    users.erase(lead)
 
 
 def make() -> str:

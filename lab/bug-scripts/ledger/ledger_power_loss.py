@@ -152,11 +152,13 @@ def check() -> str:
                         print(f"{what}: {len(wins)} wins and {len(edits)} edits were acknowledged", flush=True)
                         cluster.leader(seconds=120)
                         for node in cluster.cluster.ledgers:
-                            kept = eventually(lambda: cluster.win_ids(node), 30) or []
+                            kept = eventually(lambda: cluster.win_ids(node), 30)
+                            require(kept is not None, f"{what}: {node.name} did not deliver its win log")
                             require(wins <= set(kept), f"{what}: {node.name} lacks {len(wins - set(kept))} wins")
                             require(len(kept) == len(set(kept)), f"{what}: {node.name} has a win twice")
-                            listed = cluster.call(node, "GET", "/v1/campaigns?format=csv").body
-                            lost = set(edits) - set(re.findall(r"edit-\d+", listed.decode()))
+                            listed = cluster.call(node, "GET", "/v1/campaigns?format=csv")
+                            require(listed.status == 200, f"{what}: {listed}")
+                            lost = set(edits) - set(re.findall(r"edit-\d+", listed.text))
                             require(not lost, f"{what}: {node.name} lacks {len(lost)} edits")
                         damaged = [path.parent.name for path in (cluster.cluster.dir / "data").glob("*/damaged")]
                         print(

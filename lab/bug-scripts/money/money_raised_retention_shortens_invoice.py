@@ -25,6 +25,16 @@ def restart_ledger(cluster: Cluster, settings: dict[str, str]) -> None:
         cluster.start(cluster.ledgers[0])
 
 
+def boot_ledger(cluster: Cluster, ahead_s: int) -> None:
+    """Its monotonic clock falls back to the real one, as at a boot, so it waits for `ledger confirm-time`."""
+    cluster.kill(cluster.ledgers[0])
+    with environment(faketime(f"+{ahead_s}") | SNAPSHOTS):
+        cluster.cli("cluster", "start", cluster.ledgers[0].name)
+    cluster.read_nodes()
+    confirmed = eventually(lambda: cluster.cli("ledger", "confirm-time", must_succeed=False).returncode == 0, 90, 2)
+    require(confirmed, "setup: the time was not confirmed")
+
+
 def check() -> str:
     with local_cluster(regions=1, rtt="0", window_s=10, options=[*ONE_LEDGER, "--horizon", "150m"]) as cluster:
         set_fleet(cluster, win_retention="1h")
@@ -39,7 +49,7 @@ def check() -> str:
         bill(cluster, bids[20:])
         files = cluster.ledgers[0].data_dir
         require(eventually(lambda: any(files.rglob("kept-from-*")), 100 * 60 / SPEED, 1), "setup: no wins have expired")
-        restart_ledger(cluster, faketime(f"+{int((time.time() - began) * SPEED)}"))
+        boot_ledger(cluster, int((time.time() - began) * SPEED))
         before = eventually(lambda: (status := cluster.admin("GET", path).status) != 503 and status, 30)
         if not CONTROL:
             set_fleet(cluster, win_retention="35d")

@@ -28,7 +28,7 @@ def check() -> str:
         fleet.settings["brokers"].append(fleet.entry(broker) | {"region": "west"})
         fleet.save()
         key = fleet.dir / "secrets/signing-1"
-        fleet.cli("config", "keygen", fleet.file)
+        fleet.cli("config", "keygen", fleet.file, must_succeed=CONTROL)
         require(key.exists() == CONTROL, "config keygen made another value for a key in use")
         if not CONTROL:
             key.write_text("a new value of more than thirty-two characters\n")

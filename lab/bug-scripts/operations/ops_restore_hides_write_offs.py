@@ -1,3 +1,4 @@
+# Seconds allowed: 1500
 """`MoneyWrittenOff` fires on over $1 in 15 minutes, after a restore too (O27).
 
 A real Prometheus has the shipped rules. After a backup, $9 is written off. The ledger is restored, which takes the

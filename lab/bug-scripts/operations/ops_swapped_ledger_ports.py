@@ -1,6 +1,6 @@
 """A broker has one link to each ledger node after two of them have swapped their link ports.
 
-With --control they move to new ports.
+A link is a pair of connections, for control and for bulk. With --control they move to new ports.
 """
 
 import time
@@ -26,8 +26,8 @@ def check() -> str:
 
         sockets = command("ss", "-Htnp", "state", "established").stdout.splitlines()
         far_ends = [line.split()[3] for line in sockets if f"pid={fleet.brokers[0].process.pid}," in line]
-        links = [sum(end.endswith(f":{node.ports['link_port']}") for end in far_ends) for node in fleet.ledgers]
-        require(links == [1] * 5, f"the broker's links to the five nodes number {links}")
+        counts = [sum(end.endswith(f":{node.ports['link_port']}") for end in far_ends) for node in fleet.ledgers]
+        require(counts == [2] * 5, f"the broker's connections to the five nodes number {counts}")
         return "the broker has one link to each"
 
 

@@ -23,9 +23,13 @@ def check() -> str:
 
         fleet.stop(odd)
         odd.config = fleet.dir / "other.yaml"
-        odd.config.write_text(json.dumps(fleet.settings | {"user_key_file": "secrets/other-user-key"}))
+        signing = fleet.settings["signing"] | {"fingerprints_file": "other.fingerprints"}
+        own = {"user_key_file": "secrets/other-user-key", "signing": signing}
+        odd.config.write_text(json.dumps(fleet.settings | own))
         if CONTROL:
             shutil.copy(fleet.dir / "secrets/user-key", fleet.dir / "secrets/other-user-key")
+        else:
+            (fleet.dir / "secrets/other-user-key").write_text("another value of more than thirty-two characters\n")
         fleet.cli("config", "keygen", odd.config)
         fleet.launch(odd)
         ready = eventually(lambda: fleet.is_ready(odd), 40)

@@ -9,7 +9,6 @@ time, rests on a model of the faults, or asks for more than the docs promise.
 
 import itertools
 import json
-import math
 import re
 import sys
 from bisect import bisect_left, bisect_right
@@ -20,32 +19,16 @@ from pathlib import Path
 from zoneinfo import ZoneInfo
 
 from record_check import Steps
+from record_events_check import check_events
+from record_fees_check import FEES, Fee, check_agency, check_win_fees, fitting_fees, media_only, with_fees
+from record_lead_check import check_leaders
+from record_live_check import check_live
 from record_prices import Terms, best_reading, check_refusals, effect
+from record_rules import INF, brief, broken, figures, judged, nanos, rule, worst
 
-INF, MICRO = math.inf, Decimal("1e-6")
+MICRO, NOTHING = Decimal("1e-6"), (0, 0, 0, 0, 0)
 MONEY = ("daily_budget", "total_budget", "bid_cpm", "min_bid_cpm")
-judged, broken, figures, nearest = Counter(), defaultdict(list), Counter(), Counter()
-
-
-def rule(name, holds, why=""):
-    judged[name] += 1
-    if not holds:
-        broken[name].append(why() if callable(why) else why)
-    return holds
-
-
-def nanos(text):
-    return None if text is None else int(Decimal(text) * 10**9)
-
-
-def worst(name, value):
-    figures[name] = round(max(figures.get(name, -INF), value), 2)
-
-
-def brief(call):
-    return {
-        k: round(v, 2) if isinstance(v, float) else v for k, v in call.items() if k not in ("k", "ts", "good", "bids")
-    }
+nearest = Counter()
 
 
 class Faults:
@@ -127,6 +110,8 @@ class Faults:
 def value_of(field, value):
     if field == "bid_modifiers" and value:
         return [(m["targeting"], Decimal(m["factor"])) for m in value]
+    if field in FEES:
+        return nanos(value) or None
     return nanos(value) if field in MONEY else value
 
 
@@ -138,6 +123,7 @@ def flat(body):
 
 def applied(state, op):
     merged = flat(op["body"]) if op["method"] == "PUT" else state | flat(op["body"])
+    merged |= {field: state.get(field) for field in FEES if op["limited"]}
     return {k: v for k, v in merged.items() if v is not None}
 
 
@@ -166,7 +152,7 @@ def gather_ops(log, faults):
     for call in log["try"]:
         tries[call["op"]].append(call)
     for op in log["op"]:
-        op["tries"] = tries[op["op"]]
+        op["tries"] = [call | {"hidden": FEES * op["limited"]} for call in tries[op["op"]]]
         op["good"] = [c for c in op["tries"] if c["status"] in (200, 201) and c["reply"]]
         op["done"] = min((c["t1"] for c in op["good"]), default=INF)
         op["refused"] = bool(op["tries"]) and all(400 <= c["status"] < 500 for c in op["tries"])
@@ -289,7 +275,8 @@ class Objects:
             version, what = reply["version"], lambda: (path, brief(call))
             if rule(
                 "A1 G2 an answer shows a version that is on record",
-                version < len(states) and flat(reply) == states[version],
+                version < len(states)
+                and flat(reply) == {k: v for k, v in states[version].items() if k not in call.get("hidden", ())},
                 what,
             ):
                 rule("A1 G2 an answer is no older than an earlier one", version >= known_by.before(call["t0"]), what)
@@ -572,11 +559,12 @@ def check_bids(log, asks, objects, faults, rates, models, setup):
             bids[bid["id"]] = bid | {
                 "ask": ask,
                 "terms": terms,
-                "reserve": min(each.reserve for each in terms),
+                "fees": {Fee.of(state) for state in states if state},
                 "days": days,
                 "long": bool(needed),
             }
             bids[bid["id"]] |= {"until": ask["t0"] + window, "notices": [], "lines": [], "lost": INF}
+            bids[bid["id"]]["reserve"] = with_fees(min(each.reserve for each in terms), bids[bid["id"]])
             figures["long bids"] += bool(needed)
             figures["euro bids"] += euro
             figures["protobuf bids"] += ask["binary"]
@@ -599,8 +587,8 @@ def check_bids(log, asks, objects, faults, rates, models, setup):
 def check_wins(log, faults, bids, objects, setup):
     rows, horizon = log["end-wins"][-1]["reply"], setup["options"]["horizon"]
     for row in rows:
-        row["n"] = [nanos(row[k]) for k in ("cost", "charged", "written_off")]
-        rule("M35 cost = charged + written off", row["n"][0] == row["n"][1] + row["n"][2], row)
+        row["n"] = [nanos(row[k]) for k in ("cost", "charged", "written_off", "fees")]
+        rule("M35 cost = charged - fees + written off", row["n"][0] == row["n"][1] - row["n"][3] + row["n"][2], row)
         if rule("B3 a logged win was a bid", row["bid_id"] in bids, row):
             bids[row["bid_id"]]["lines"].append(row)
     for notice in log["notice"]:
@@ -680,7 +668,7 @@ def check_wins(log, faults, bids, objects, setup):
         bid["effects"] = effects
         if not its:
             continue
-        first, (cost, charged, _) = its[0], map(sum, zip(*(r["n"] for r in its)))
+        first, (cost, charged, _) = its[0], map(sum, zip(*(r["n"] for r in media_only(its))))
         rule(
             "B3 one line for a win",
             ["correction" in r["flags"] for r in its] == [False] + [True] * (len(its) - 1),
@@ -701,14 +689,16 @@ def check_wins(log, faults, bids, objects, setup):
             story,
         )
         paid = [(said, name.endswith("?")) for said, name in timely if bid["lost"] == INF]
-        reading = best_reading(bid["terms"], effects, its, paid)
-        reserve = bid["reserve"] = reading.terms.reserve if reading else bid["reserve"]
+        reading = best_reading(bid["terms"], effects, media_only(its), paid, lambda each: fitting_fees(bid, each))
+        reserve = reading.terms.reserve if reading else min(terms.reserve for terms in bid["terms"])
         bid["uncovered"] = uncovered = reading.uncovered if reading else min(cost, reserve) - charged
         figures["wins"] += 1
         if not rule("R14 M38 a win whose notices all got 410 is not on record", effects, story):
             continue
         if not rule("M11 M15 E53 R34 the costs follow from the notices", reading, story):
             continue
+        check_win_fees(bid, reading, story)
+        bid["reserve"] = with_fees(reserve, bid)
         rule("E55 a bid's lines sum to its bill, within 2 nanos", reading.bill_error <= 2, story)
         if reading.is_settled:
             rule("E55 a bid's lines sum exactly to its bill, once that is stated", not reading.bill_error, story)
@@ -797,13 +787,15 @@ class Day:
     """The sums of each start of one campaign's lines for a day, and which of them a read may show."""
 
     def __init__(self):
-        self.sums, self.known, self.earliest, self.bids = [(0, 0, 0, 0)], [], [], []
+        self.sums, self.known, self.earliest, self.bids = [NOTHING], [], [], []
+        self.earlier = [0]
 
     def add(self, row, bid):
         win = "correction" not in row["flags"]
         self.sums.append(
             tuple(a + b for a, b in zip(self.sums[-1], (win, win and "late" in row["flags"], *row["n"][1:])))
         )
+        self.earlier.append(self.earlier[-1] + row["n"][1] * ("after_final_day" in row["flags"]))
         self.earliest.append(max(self.earliest[-1:] + [min((e["sent"] for e in bid["effects"].values()), default=0)]))
         acks = [
             n["t1"]
@@ -815,13 +807,18 @@ class Day:
     def may_show(self, read):
         return self.sums[self.known_by.before(read["t0"]) : bisect_right(self.earliest, read["t1"]) + 1]
 
+    def may_have_used(self, read):
+        """Of its budget, which gains nothing by a credit for a final day."""
+        first = self.known_by.before(read["t0"])
+        return [sums[2] - min(0, earlier) for sums, earlier in zip(self.may_show(read), self.earlier[first:])]
+
     def surely_open(self, read, only_long=False):
         first, last = (bisect_left(self.bids, t, key=lambda b: b["ask"]["t1"]) for t in (read["t1"] - 45, read["t0"]))
         return sum(b["reserve"] for b in self.bids[first:last] if b["freed"] > read["t1"] and b["long"] >= only_long)
 
 
 def totals(line):
-    return line["wins"], line["late_wins"], nanos(line["charged"]), nanos(line["written_off"])
+    return line["wins"], line["late_wins"], *(nanos(line[k]) for k in ("charged", "written_off", "fees"))
 
 
 def check_spend(log, rows, bids, objects, faults, setup):
@@ -926,7 +923,7 @@ def check_spend(log, rows, bids, objects, faults, setup):
             own["above"] += sum(r["n"][2] for r in bid["lines"]) - bid["uncovered"]
             own["loss" if "after_loss" in bid["lines"][0]["flags"] else "window"] += bid["uncovered"]
         elif prices := [
-            terms.due(n["effect"])
+            terms.counted(n["effect"])
             for n in bid["notices"]
             for terms in bid["terms"]
             if n["effect"] and n["status"] != 204
@@ -952,7 +949,7 @@ def check_spend(log, rows, bids, objects, faults, setup):
         if reply := read["reply"]:
             shown = days[read["c"], reply["day"]].may_show(read)
             holds = (
-                nanos(reply["charged"]) in [s[2] for s in shown]
+                nanos(reply["charged"]) in days[read["c"], reply["day"]].may_have_used(read)
                 if read["k"] == "money"
                 else reply["won"] in [s[0] for s in shown]
             )
@@ -1021,15 +1018,15 @@ def check_spend(log, rows, bids, objects, faults, setup):
     for read in log["report"]:
         if read["reply"] is not None:
             everything = list(itertools.product(names, dates))
-            sums = [sum(totals(line)[i] for line in read["reply"]) for i in range(4)]
+            sums = [sum(totals(line)[i] for line in read["reply"]) for i in range(5)]
             rule(
                 "A1 M34 a grouped report has every acknowledged win",
-                all(within(sums[i], i, set(everything), everything, read) for i in range(4)),
+                all(within(sums[i], i, set(everything), everything, read) for i in range(5)),
                 lambda: (read["c"], read["node"], read["t0"], sums),
             )
     for read in log["end-report"]:
         query = dict(term.split("=") for term in read["c"].split("&"))
-        by, want = query["group_by"].split(","), defaultdict(lambda: (0, 0, 0, 0))
+        by, want = query["group_by"].split(","), defaultdict(lambda: NOTHING)
         period = "month" if "month" in by else "day"
         field = next((f for f in by if f not in ("day", "month")), None)
         for row in rows:
@@ -1048,7 +1045,7 @@ def check_spend(log, rows, bids, objects, faults, setup):
         for key in {*got, *want}:
             rule(
                 "M34 M60 F1 F6 G20 grouped, monthly and zoned reports sum the win log",
-                got.get(key, (0, 0, 0, 0)) == want[key],
+                got.get(key, NOTHING) == want[key],
                 (read["c"], key, got.get(key), want[key]),
             )
     for call in log["delete"]:
@@ -1081,10 +1078,13 @@ def check_budgets(bids, objects, faults, reads):
     for t, change, day, bid, _ in sorted(events, key=lambda e: e[0]):
         side = moves[bid["cid"], day][change < 0]
         side.append((t, change + (side[-1][1] if side else 0)))
+    credits = Counter()
+    for row in (row for bid in bids.values() for row in bid["lines"] if "after_final_day" in row["flags"]):
+        credits[row["campaign"], row["day"]] += min(0, row["n"][1])
     for read, line in reads:
         until = lambda side, t: side[i - 1][1] if (i := bisect_left(side, (t,))) else 0
         up, down = moves[line["campaign"], line["day"]]
-        least = until(up, read["t0"]) + until(down, read["t1"])
+        least = until(up, read["t0"]) + until(down, read["t1"]) + credits[line["campaign"], line["day"]]
         rule(
             "B6 M12 R16 charged and held money covers the exchange's books",
             nanos(line["charged"]) + nanos(line["held"]) >= least,
@@ -1351,7 +1351,10 @@ def judge(log, folder=None):
         for line in open(path, errors="replace")
         if " ERROR " in line
         and not re.search(
-            "Failed appendEntries|No space left" + "|not a member|leader-watch" * bool(log["listed"]), line
+            "Failed appendEntries|No space left"
+            + "|not a member|no longer a member|leader-watch" * bool(log["listed"])
+            + "|Cannot write" * any(sick["how"] == "full" for sick in log["sick"]),
+            line,
         )
     ]
     rule("L17 no node logs an error?", not errors, (len(errors), errors[:3]))
@@ -1395,7 +1398,20 @@ def judge(log, folder=None):
                 (kind, name, len(same)),
             )
     deleted = {call["c"] for call in log["delete"]}
-    for kind in ("get", "spend", "spends", "group-spend", "report", "list", "bidding", "money", "funnel", "audience"):
+    for kind in (
+        "get",
+        "spend",
+        "spends",
+        "group-spend",
+        "report",
+        "list",
+        "bidding",
+        "money",
+        "funnel",
+        "audience",
+        "live",
+        "details",
+    ):
         for read in log[kind]:
             figures["reads"] += 1
             excused = read["status"] == 404 and (read["c"] in deleted or read["c"] == "advertisers/late")
@@ -1412,6 +1428,10 @@ def judge(log, folder=None):
     reads = check_spend(log, rows, bids, objects, faults, setup)
     check_budgets(bids, objects, faults, reads)
     check_users(log, asks, bids, objects, faults)
+    check_agency(log)
+    check_events(log, bids, rows, reads, objects, faults)
+    check_live(log, asks, faults)
+    check_leaders(log)
     check_return(log, reads, objects, faults, setup)
     check_gaps(log, asks, faults)
     figures.update({f"fault {how}": count for how, count in Counter(s["how"] for s in faults.spans).items()})

@@ -4,7 +4,6 @@
     record_all_doctor.py DIR [FIRST LAST]
 """
 
-import copy
 import os
 import sys
 from collections import Counter
@@ -12,40 +11,16 @@ from decimal import Decimal
 from pathlib import Path
 
 import record_all_check as check
-
-CASES = []
-
-
-def case(expected):
-    return lambda alter: CASES.append((expected, alter))
-
-
-def bids(log, holds=lambda ask: True):
-    return [ask for ask in log["ask"] if ask["bids"] and not ask["test"] and holds(ask)]
-
-
-def add_bid(log, like, at, **fields):
-    ask = copy.deepcopy(like) | {"t0": at, "ts": at, "t1": at + 0.002} | fields
-    ask["bids"] = [ask["bids"][0] | {"id": f"forged-{len(log['ask'])}"}]
-    log["ask"].append(ask)
-
-
-def change_line(log, holds, alter):
-    """In every replica's win log."""
-    once = {row["bid_id"] for row in log["end-wins"][0]["reply"] if "correction" in row["flags"]}
-    acked = {n["bid"] for n in log["notice"] if n["status"] == 204 and not n.get("loss")}
-    at = next(i for i, row in enumerate(log["end-wins"][0]["reply"]) if row["bid_id"] in acked - once and holds(row))
-    for read in log["end-wins"]:
-        alter(read["reply"], at)
+import record_events_doctor  # noqa: F401
+import record_fees_doctor  # noqa: F401
+import record_lead_doctor  # noqa: F401
+import record_live_doctor  # noqa: F401
+from record_cases import CASES, add_bid, bids, case, change_line, replies
 
 
 def good_ops(log, holds):
     done = {t["op"]: t for t in reversed(log["try"]) if t["status"] == 200}
     return [(op, done[op["op"]]) for op in log["op"] if op["op"] in done and holds(op)]
-
-
-def replies(log, kind, holds):
-    return [read for read in log[kind] if read["reply"] and holds(read)]
 
 
 @case("B3 an acknowledged win is on record")
@@ -82,6 +57,7 @@ def a_price_above_the_bid_is_charged_for_fewer_impressions(log):
         price = cpms[rows[at]["bid_id"]] * Decimal("1.5")
         its[rows[at]["bid_id"]].update(price=str(price), qty="1")
         rows[at].update(dict.fromkeys(("cost", "charged", "exchange_cost"), str(price / 1000)), flags=["above_bid"])
+        rows[at]["fees"] = "0"
 
     change_line(log, lambda row: row["bid_id"] in its and row["exchange"] != "euro" and not row["flags"], raise_price)
 
@@ -102,7 +78,7 @@ def a_refused_win_is_charged(log):
 @case("R13 W9")
 def a_timely_long_win_is_written_off(log):
     holds = lambda row: row["exchange"] == "slow" and not row["flags"] and Decimal(row["cost"]) > 0
-    change_line(log, holds, lambda rows, at: rows[at].update(written_off=rows[at]["cost"], charged="0"))
+    change_line(log, holds, lambda rows, at: rows[at].update(written_off=rows[at]["cost"], charged="0", fees="0"))
 
 
 @case("B1 no bid is late")

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Uses every feature at once on a small cluster, under seeded faults, and records each call for record_all_check.py.
 
-    record_all_load.py --seed 1 --out DIR [--shards 3 --regions 3] [--midnight 60] [--members] [--faults kill,slow]
+    record_all_load.py --seed 1 --out DIR [--shards 3 --regions 3] [--midnight 60] [--members] [--redis]
     record_all_check.py DIR
 
 It has what record_load.py lacks: orders and advertisers, joinings, deletions, long windows, feedback, euros and
 changing rates, protobuf, caps, audiences and erasures, modifiers, models and `lowest_cost`, and changes of members.
+The parts that README.md lists add fees, clicks and conversions, live audiences, and moves of the leaders.
 `--midnight` ends a month. Each write carries a tag, so that every version can be traced to its request.
 """
 
@@ -18,7 +19,6 @@ import random
 import resource
 import shutil
 import signal
-import socket
 import struct
 import subprocess
 import time
@@ -27,10 +27,16 @@ from decimal import ROUND_DOWN, Decimal
 from pathlib import Path
 
 import record_load
+from record_events_load import Events, ad
+from record_fees_load import Fees, some_fees
+from record_lead_load import Leaders
+from record_live_load import SYNC_URL, TTLS, LiveAudiences
 from record_load import NANO, Fleet, Http, now, shifted_clock
+from record_ports import free_ports
+from record_stores import Store
 
 EXCHANGES = """
-- {name: euro, currency: EUR, bid_feedback: true}
+- {name: euro, currency: EUR, bid_feedback: true, sync_url: "SYNC_URL"}
 - {name: slow, billing_window: 25s, bid_feedback: true, final_losses: true}
 """
 AMPLE, BID = 10**4 * NANO, 2 * 10**6
@@ -93,13 +99,14 @@ def as_protobuf(r):
     ]
     device = {4: {3: r["device"]["geo"]["country"]}, 18: r["device"]["devicetype"], 20: r["device"].get("ifa")}
     message = {1: r["id"], 2: imps, 3: {3: r["site"]["domain"]}, 5: device, 7: r["at"], 8: r["tmax"], 15: r["test"]}
+    message |= {6: {2: r["user"]["buyeruid"]}} if "user" in r else {}
     return encode(message | {1018: {1: told} if told else None})
 
 
 def from_protobuf(body):
     answer, bids = decode(body), []
     for fields in (decode(bid) for seat in answer[2] for bid in decode(seat)[1]):
-        names = {"id": 1, "impid": 2, "cid": 9, "burl": 22, "lurl": 23}
+        names = {"id": 1, "impid": 2, "adm": 6, "cid": 9, "burl": 22, "lurl": 23}
         bid = {name: fields[number][0].decode() for name, number in names.items() if number in fields}
         bid |= {"price": repr(struct.unpack("<d", fields[3][0])[0]), "exp": fields[21][0]}
         if token := decode(fields.get(1014, [b""])[0]).get(8):
@@ -143,6 +150,7 @@ class Run(record_load.Run):
         self.last_notice = self.fault_end = float("inf")
         together = [("gd", "k"), ("gt", "k"), ("gn", "go"), ("gp", "gq"), ("gj", "gk", "j"), ("gl",)]
         self.sharp = {kind for kinds in self.rng.sample(together, 4) for kind in kinds}
+        self.fees, self.events, self.live, self.lead = Fees(self), Events(self), LiveAudiences(self), Leaders(self)
 
     def tag(self):
         return next(self.serial) % 10**6
@@ -162,7 +170,8 @@ class Run(record_load.Run):
         def add(kind, count, weight, features=True, **fields):
             for number in range(count):
                 name, cpm = f"{kind}{number}", rng.choice(["0.75", "2.00", "3.333333", "6.50"])
-                row = record_load.campaign(name, self.tagged(AMPLE), cpm, time_zone=self.zone)
+                row = record_load.campaign(name, self.tagged(AMPLE), cpm, time_zone=self.zone, creatives=[ad(name)])
+                row |= some_fees(rng) if rng.random() < 0.6 else {}
                 if features and rng.random() < 0.4:
                     row["bid_modifiers"] = MODIFIERS
                 if features and rng.random() < 0.25:
@@ -219,19 +228,29 @@ class Run(record_load.Run):
         add("ud", 2, 1.5, frequency_caps=[{"impressions": 6, "per": "24h"}])
         add("ui", 1, 4, targeting={"audiences": ["list"]})
         add("ub", 1, 4, targeting={"blocked_audiences": ["list"]})
+        add("f", 1, 2, features=False)
+        add("m", 1, 1, features=False)
+        for kind, field in (("vi", "audiences"), ("vb", "blocked_audiences")):
+            names = iter(TTLS)
+            add(kind, len(TTLS), 0.2, targeting=lambda: {field: [next(names)]})
+        await asyncio.gather(self.fees.prepare(), self.live.prepare())
         await asyncio.gather(self.set_rates(patient=True), self.set_model(patient=True), self.set_audience())
         await asyncio.gather(*(self.edit(path, "PUT", body, patient=True) for path, body in groups.items()))
         await asyncio.gather(*(self.edit(f"campaigns/{n}", "PUT", row, patient=True) for n, row in rows.items()))
         self.groups = groups
 
-    async def edit(self, path, method, body, if_match=None, keyed=True, patient=False, read=None, raw=None, query=""):
+    async def edit(
+        self, path, method, body, if_match=None, keyed=True, patient=False, read=None, raw=None, query="", token=None
+    ):
         """With a key it also goes to other nodes after a refusal or silence, and at times much later."""
         op, rng = next(self.serial), self.rng
         headers = {"Idempotency-Key": f"k{op}"} if keyed else {}
         headers |= {} if if_match is None else {"If-Match": f'"{if_match}"'}
         headers |= {"Tamberlane-Fence": read["position"]} if read else {}
         headers |= {"Content-Type": "text/csv"} if raw else {}
-        self.note("op", op=op, t=now(), c=path, method=method, body=body, if_match=if_match, keyed=keyed, read=read)
+        headers |= {"Authorization": f"Bearer {token}"} if token else {}
+        terms = {"if_match": if_match, "keyed": keyed, "read": read, "limited": bool(token)}
+        self.note("op", op=op, t=now(), c=path, method=method, body=body, **terms)
 
         async def attempt():
             node, wait = self.ledger(), 12 if patient else rng.choice([0.05, 0.7, 3, 12, 12])
@@ -376,8 +395,8 @@ class Run(record_load.Run):
                 return
             await asyncio.sleep(1)
 
-    async def erase(self):
-        user, node = self.rng.choice(USERS), self.ledger()
+    async def erase(self, user=None):
+        user, node = user or self.rng.choice(USERS), self.ledger()
         answer = await self.admin(node, "DELETE", f"/v1/users/{user}")
         self.note("erase", user=user, node=node, **answer.times())
 
@@ -523,13 +542,18 @@ class Run(record_load.Run):
             "device": device | ({"ifa": user.upper() if rng.random() < 0.2 else user} if user else {}),
             "test": int(not probe and rng.random() < 0.01),
         }
+        if probe and probe.get("is_browser"):
+            request |= {"device": device, "user": {"buyeruid": user}}
+        binary, opted_out = rng.random() < 0.3, bool(probe and probe.get("opted_out"))
+        regs = {} if binary else rng.choice([{}, {"gdpr": 0}, {"us_privacy": "1YNN"}])
+        binary, regs = (False, {"us_privacy": "1YYN"}) if opted_out else (binary, regs)
+        request |= {"regs": regs} if regs else {}
         queue, told = self.feedback.get(exchange), []
         while queue and len(told) < 20:
             told.append(queue.popleft())
         if told:
             entries = [{"creative_status_code": c, "event_notification_token": {"payload": p}} for _, c, p, _ in told]
             request["ext"] = {"bid_feedback": entries}
-        binary = rng.random() < 0.3
         body = as_protobuf(request) if binary else json.dumps(request).encode()
         kind = {"Content-Type": "application/x-protobuf" if binary else "application/json"}
         answer = await self.http.call(node["bid_port"], "POST", node["paths"][exchange], body, kind, timeout=2)
@@ -546,10 +570,13 @@ class Run(record_load.Run):
                 bids.append(bid | {"qty": imp.get("qty", {}).get("multiplier", 1)})
                 if not probe:
                     self.outcome(bids[-1], made, bidder, exchange, request["test"])
+                    self.events.served(bids[-1], made["adm"])
         facts = {k: request[k] for k in ("id", "tmax", "at", "test")} | {
             "user": user,
             "binary": binary,
             "cur": currency,
+            "regs": regs,
+            "opted_out": opted_out,
         }
         facts |= {"country": device["geo"]["country"], "device": device["devicetype"], "probe": bool(probe)}
         self.note("ask", node=bidder, c=name, x=exchange, bids=bids, imps=len(imps), **facts, **answer.times())
@@ -626,7 +653,7 @@ class Run(record_load.Run):
     async def probe(self):
         """With ample money and no fault, every campaign must bid at every bidder, in both kinds of window."""
         ample = lambda: {"status": "active", "daily_budget": self.tagged(AMPLE), "total_budget": self.tagged(AMPLE)}
-        names = [name for name in self.weights if name[0] not in "pke"]
+        names = [name for name in self.weights if name[0] not in "pke" and name[:2] != "vi"]
         paths = [*self.groups, *(f"campaigns/{name}" for name in names if name[0] in "dtcr" or name[:2] == "gt")]
         await asyncio.gather(*(self.edit(path, "PATCH", ample(), patient=True) for path in paths))
         await self.set_audience()
@@ -772,12 +799,10 @@ class Run(record_load.Run):
             await asyncio.sleep(rng.uniform(3, 10))
             if now() > self.fault_end - 20:
                 return
-            new, sockets = f"added-{number}", [socket.create_server(("127.0.0.1", 0)) for _ in range(3)]
-            ports = ", ".join(f"{k}_port: {s.getsockname()[1]}" for k, s in zip(("http", "link", "raft"), sockets))
+            new = f"added-{number}"
+            ports = ", ".join(f"{k}_port: {port}" for k, port in zip(("http", "link", "raft"), free_ports(3)))
             entry = f"- {{name: {new}, region: {rng.choice(self.regions)}, host: 127.0.0.1, {ports}}}\n"
             rewrite(path.read_text().replace("\nbrokers:", f"\n{entry}brokers:"))
-            for each in sockets:
-                each.close()
             self.note("listed", t=now(), node=new)
             self.busy.add(new)
             await fleet.cli("start", new)
@@ -806,10 +831,12 @@ class Run(record_load.Run):
 
     async def main(self):
         o, fleet = self.o, self.fleet
-        (self.out / "exchanges.yaml").write_text(EXCHANGES)
+        (self.out / "exchanges.yaml").write_text(EXCHANGES.replace("SYNC_URL", SYNC_URL))
         shape = {k: getattr(o, k) for k in ("regions", "ledgers", "shards", "brokers", "bidders", "rtt")}
         shape |= {"bidder-threads": o.threads, "win-window": f"{o.window}s", "horizon": f"{o.horizon}s"}
         words = [word for k, v in shape.items() for word in (f"--{k}", v)]
+        stores = [Store(self, number) for number in range(o.regions * o.redis)]
+        words += ["--profile-store", ",".join(f"127.0.0.1:{store.port}" for store in stores)] * o.redis
         try:
             if await fleet.cli("up", *words, "--profiles", "--exchanges", self.out / "exchanges.yaml"):
                 raise SystemExit("the cluster did not start")
@@ -849,12 +876,15 @@ class Run(record_load.Run):
                 *((f"campaigns/{n}", r) for n, r in self.rows.items() if n[0] in "dt"),
             ]:
                 jobs += [self.refill(path, f) for f in ("daily_budget", "total_budget") if Decimal(body.get(f, 99)) < 9]
+            jobs += [*self.fees.jobs(), *self.events.jobs(), *self.live.jobs(), self.every(8, 30, self.lead.move)]
             editors = [self.spawn(job) for job in jobs]
             for job in [self.traffic(), self.reads(), *(self.drain(name) for name in self.rows if name[0] in "pk")]:
                 self.spawn(job)
             tails = [self.spawn(self.tail(*each)) for each in (("all", ""), ("euro", "exchange=euro"))]
+            tails.append(self.spawn(self.events.tail()))
             changing = [self.spawn(self.change_members())] if o.members else []
             upsets = [self.spawn(self.fault_at_midnight()) for _ in range(2 * bool(o.midnight and o.faults))]
+            upsets += [self.spawn(store.upset()) for store in stores if o.faults]
             await self.faults()
             await asyncio.gather(*upsets)
             await asyncio.sleep(self.fault_end - now())
@@ -874,13 +904,15 @@ class Run(record_load.Run):
             self.loading = False
             self.note("probing", t=now())
             await self.probe()
-            await self.settle()
+            await asyncio.gather(self.settle(), self.lead.last_move())
             self.reading = False
             await asyncio.wait(tails, timeout=30)
             await self.last_reads()
             self.note("end", t=now(), ledgers=fleet.named("ledger"))
         finally:
             self.record.flush()
+            for store in stores:
+                store.kill()
             await fleet.destroy()
             shutil.rmtree(self.out / "old", ignore_errors=True)
 
@@ -909,6 +941,7 @@ class Run(record_load.Run):
             for kind in ("wins", "changes", "refused-notices"):
                 await self.read(f"end-{kind}", None, f"/v1/{kind}", node, lines=True)
             await self.read("end-spends", None, "/v1/spend?" + self.days, node, lines=True)
+            await self.events.last_reads(node)
             for query in self.reports():
                 await self.read("end-report", query, f"/v1/spend?{query}&{self.days}", node, lines=True)
             for group in self.groups:
@@ -952,6 +985,7 @@ def arguments():
     for name, default in defaults.items():
         parser.add_argument("--" + name.replace("_", "-"), type=type(default), default=default)
     parser.add_argument("--members", action="store_true", help="keeps changing the ledger's members")
+    parser.add_argument("--redis", action="store_true", help="keeps the profiles in servers that fail too")
     return parser.parse_args()
 
 

@@ -387,6 +387,19 @@ def is_repriced(bid):
     return any(row["taken"] > min(acks, default=INF) + 0.5 and row["n"][0] for row in bid["lines"][1:])
 
 
+def source_of(bid, faults):
+    return bid["ask"]["x"], faults.nodes[bid["ask"]["node"]]["region"]
+
+
+def earliest_doubts(rows, bids, faults):
+    """An exchange's losses in a region can be doubted only once 20 wins have followed theirs."""
+    sent = defaultdict(list)
+    for row in rows:
+        if "after_loss" in row["flags"] and "correction" not in row["flags"] and (bid := bids.get(row["bid_id"])):
+            sent[source_of(bid, faults)].append(min((n["t0"] for n in bid["notices"] if not n.get("loss")), default=0))
+    return defaultdict(lambda: INF, {source: sorted(times)[19] for source, times in sent.items() if len(times) >= 20})
+
+
 def check_wins(log, faults, bids, horizon, wall):
     rows, lines = log["end-wins"][-1]["reply"], defaultdict(list)
     place = Counter()
@@ -402,6 +415,7 @@ def check_wins(log, faults, bids, horizon, wall):
     for notice in log["notice"]:
         bids[notice["bid"]]["notices"].append(notice)
         rule("M4 a notice gets only 204, 410 or 503", notice["status"] in (0, 204, 410, 503), notice)
+    doubted_from = earliest_doubts(rows, bids, faults)
     for bid in bids.values():
         ask, its, window = bid["ask"], lines[bid["id"]], 2 * bid["exp"]
         bid["lines"], effects, timely = its, {}, []
@@ -497,15 +511,13 @@ def check_wins(log, faults, bids, horizon, wall):
         rule("R34 a joined cost is rounded once", reading.rounded_once, story)
         figures["joined wins"] = figures.get("joined wins", 0) + reading.is_joined
         rule("M9 `after_loss` only after a loss", "after_loss" not in first["flags"] or lost < INF, story)
-        if any(
-            n.get("loss")
-            and n["status"] == 204
-            and n["t1"] < ask["t0"] + window
-            and n["t1"] < min(e["sent"] for e in effects.values())
-            for n in bid["notices"]
-        ):
+        before = min([ask["t0"] + window] + [e["sent"] for e in effects.values()])
+        told = [n["t1"] for n in bid["notices"] if n.get("loss") and n["status"] == 204 and n["t1"] < before]
+        if told and ("after_loss" in first["flags"] or min(told) < doubted_from[source_of(bid, faults)]):
             rule("M9 a win after a loss is late", "late" in first["flags"], story)
             rule("M9 a win after a loss is flagged `after_loss`", "after_loss" in first["flags"], story)
+        elif told and any(n["effect"] and n["status"] == 204 and n["t1"] < ask["t0"] + window for n in bid["notices"]):
+            rule("M9 a doubted loss frees nothing", "late" not in first["flags"], story)
         made = datetime.fromisoformat(first["bid_time"]).timestamp() - wall
         rule("M35 `bid_time` is the bid's", ask["t0"] - 0.5 <= made <= ask["t1"] + 0.05, lambda: (made, story()))
         if "after_final_day" not in first["flags"] and len(bid["days"]) == 1:

@@ -117,6 +117,22 @@ def refused_write_made(record: Record) -> None:
     next(write for write in of(record, "fenced") if write["status"] == 200)["status"] = 412
 
 
+def loss_ignored(record: Record) -> None:
+    """The first wins after losses, when no loss can be doubted yet."""
+    for read in of(record, "end-wins"):
+        for line in sorted((x for x in read["reply"] if "after_loss" in x["flags"]), key=lambda x: x["notice_time"])[
+            :10
+        ]:
+            line["flags"].remove("after_loss")
+
+
+def doubted_loss_believed(record: Record) -> None:
+    lost = {notice["bid"] for notice in of(record, "notice") if notice.get("loss")}
+    for read in of(record, "end-wins"):
+        for line in read["reply"]:
+            line["flags"] += ["late"] * (line["bid_id"] in lost and not line["flags"])
+
+
 FORGERIES: list[tuple[str, Callable[[Record], None]]] = [
     ("B3 an acknowledged win is on record", lambda r: rewrite_win(r, lambda line: [])),
     ("B3 one line for a win", lambda r: rewrite_win(r, lambda line: [line, line])),
@@ -135,6 +151,8 @@ FORGERIES: list[tuple[str, Callable[[Record], None]]] = [
     ("B2 a day's charges fit that day's highest budget", lambda r: overspend(r, "d", min, False)),
     ("B2 a day's charges fit that day's highest budget", lambda r: overspend(r, "d", max, False)),
     ("M1 all days' charges fit the highest total budget", lambda r: overspend(r, "t", max, False)),
+    ("M9 a win after a loss is flagged `after_loss`", loss_ignored),
+    ("M9 a doubted loss frees nothing", doubted_loss_believed),
     ("B1 no bid is late", late_bid),
     ("B5 A7 every edit holds within 2 s", bid_after_pause),
     ("A1 spend has every acknowledged win", stale_spend),

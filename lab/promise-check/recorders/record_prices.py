@@ -83,6 +83,10 @@ class Terms:
     def due(self, said: Said) -> int:
         return min(self.cost(said), self.limit(said))
 
+    def counted(self, said: Said) -> int:
+        """Against the budgets, where a doubted price counts for its whole bid."""
+        return self.reserve if said.kind == "unpriced" else self.due(said)
+
     def joined(self, win: Said, notice: Said) -> Said:
         """A notice that says more of the price corrects the win, and any other can only bring its first multiplier."""
         if RANK[notice.kind] > RANK[win.kind]:
@@ -145,12 +149,16 @@ def readings(terms: Terms, effects: dict[Said, Json], lines: list[Json]) -> Iter
 
 
 def best_reading(
-    choices: list[Terms], effects: dict[Said, Json], lines: list[Json], timely: list[tuple[Said, bool]]
+    choices: list[Terms],
+    effects: dict[Said, Json],
+    lines: list[Json],
+    timely: list[tuple[Said, bool]],
+    fits_fees: Callable[[Reading], object] = lambda _: True,
 ) -> Reading | None:
     """The one that breaks the fewest rules. A foreign bid may have been made at any of several rates."""
 
     def faults(r: Reading) -> tuple[object, ...]:
         held = [r.within_bid, r.flags_above_bid, r.flags_unpriced, *(r.charges(*each) for each in timely)]
-        return held.count(False), r.uncovered, r.bill_error, not r.rounded_once, r.terms.reserve
+        return held.count(False), r.uncovered, r.bill_error, not fits_fees(r), not r.rounded_once, r.terms.reserve
 
     return min((r for terms in choices for r in readings(terms, effects, lines)), key=faults, default=None)

@@ -1,6 +1,7 @@
 package org.tamberlane.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -50,12 +51,23 @@ class FailedSeedsTest {
         "222086104904870, the model missed a doubt that ended and returned within an entry",
         "222086104896693, a loss of power brought back a deleted file whose sector had not been mended",
         "222086104902146, a bidder took a page that skipped a listing",
-        "222086104894223, the model missed that an unreadable page's wins took the money of others"
+        "222086104894223, the model missed that an unreadable page's wins took the money of others",
+        "31001179, the check gave no time to make up for a slow clock that a majority had needed",
+        "47015733, a replica counted from reports that a second outage had made old"
     })
     void keepsThePromises(long seed, String fault) {
         assertThat(Simulation.run(Simulation.Plan.ANY, seed, _ -> {}).failure())
                 .as("simulate --seed %d --runs 1, in which once %s", seed, fault)
                 .isNull();
+    }
+
+    /** Expected to fail. See journal/seeds-of-0.4.0.md. */
+    @ParameterizedTest(name = "{0}: {1}")
+    @CsvSource({"48003380, wall time is still", "48038742, wall time is still", "48042856, of what it can"})
+    void aKnownIssueStillShows(long seed, String symptom) {
+        var outcome = Simulation.run(Simulation.Plan.ANY, seed, _ -> {});
+        assertThat(outcome.failure()).hasMessageContaining(symptom);
+        expectToFail(() -> assertThat(outcome.failure()).isNull());
     }
 
     /** These seeds would now draw another scenario. */

@@ -96,16 +96,17 @@ public final class AdminApi implements WebServer.Handler {
         funnels = new Funnels(shards, InstantSource.system());
         view = () -> new FleetView(fleet.get(), replicas, board, stores);
         var gates = BulkGate.forEach(shards);
+        var bidders = new BidderRoom(shards, board::liveBidders);
         routes = Stream.of(
-                        new CampaignRoutes(shards, gates).routes(),
-                        new BulkRoutes(shards, gates, new BidderRoom(shards, board::liveBidders)).routes(),
+                        new CampaignRoutes(shards, gates, bidders).routes(),
+                        new BulkRoutes(shards, gates, bidders).routes(),
                         new CreativeRoutes(shards).routes(),
                         new GroupRoutes(GroupId.Kind.ADVERTISER, shards, shares).routes(),
                         new GroupRoutes(GroupId.Kind.ORDER, shards, shares).routes(),
                         new GroupSpend(GroupId.Kind.ADVERTISER, shards, shares::level).routes(),
                         new GroupSpend(GroupId.Kind.ORDER, shards, shares::level).routes(),
                         new RateRoutes(shards).routes(),
-                        new ModelRoutes(shards, gates).routes(),
+                        new ModelRoutes(shards, gates, bidders).routes(),
                         new SpendRoutes(shards).routes(),
                         new WinRoutes(shards).routes(),
                         new UserRoutes(shards, stores, fleet).routes(),

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.tamberlane.admin.shard.Shard;
@@ -32,7 +33,8 @@ class ConsoleFormsTest extends BrowserTest {
         api.put(TestApi.campaign("ours")).expect(201);
         open("write", "campaigns/ours/settings");
         type("fee_percent", "12.5", "fee_cpm", "0.75");
-        assertThat(save()).doesNotStartWith("Not saved");
+        assertThat(save("Raise the fee from 0% to 12.5%?", "Raise the CPM fee from $0.00 to $0.75?"))
+                .doesNotStartWith("Not saved");
         open("write", "campaigns/ours");
         awaitText("main", "12.5% fee");
 
@@ -52,7 +54,7 @@ class ConsoleFormsTest extends BrowserTest {
         api.put(TestApi.campaign("ours")).expect(201);
         open("write", "campaigns/ours/settings");
         type("fee_percent", "12.5 %");
-        assertThat(save()).doesNotStartWith("Not saved");
+        assertThat(save("Raise the fee from 0% to 12.5%?")).doesNotStartWith("Not saved");
 
         type("fee_percent", "$2");
         assertThat(save()).startsWith("Not saved").contains("type a percentage");
@@ -365,9 +367,14 @@ class ConsoleFormsTest extends BrowserTest {
         awaitText("main", "No campaign has the advertiser “Acme”");
     }
 
-    /** Returns what the form says of it. */
-    private String save() {
+    /** Agrees to these questions, and returns what the form then says. */
+    private String save(String... questions) {
         control("#save").sendKeys(Keys.ENTER);
+        for (String question : questions) {
+            Alert asked = wait.until(alertIsPresent());
+            assertThat(asked.getText()).isEqualTo(question);
+            asked.accept();
+        }
         return wait.until(_ -> {
             String said = text("#outcome");
             return said.matches("|Saving…|Not confirmed yet.*") ? null : said;

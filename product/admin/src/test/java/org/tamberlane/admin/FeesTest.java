@@ -42,6 +42,26 @@ class FeesTest extends ApiTest {
     }
 
     @Test
+    void aFeeThatRisesMoreThanTenfoldIsRefusedIfTheCallerAsks() {
+        api.put(campaign("free")).expect(201);
+        String guard = "?refuse_steep_raises=true";
+        String file = "id,fee_percent,fee_cpm\nacme,173.51,43.21\nfree,0,75";
+        assertThat(api.bulk("PATCH", guard, file)
+                        .expect(409)
+                        .json()
+                        .get("errors")
+                        .findValuesAsText("detail"))
+                .containsExactlyInAnyOrder(
+                        "fee_percent rises from 17.35 to 173.51",
+                        "fee_cpm rises from 0.4321 to 43.21",
+                        "fee_cpm rises from 0.00 to 75.00");
+        assertThat(api.get(PATH).text("fee_cpm")).isEqualTo("0.4321");
+
+        api.bulk("PATCH", guard, "id,fee_percent,fee_cpm\nacme,173.5,0").expect(200);
+        api.bulk("PATCH", "", file).expect(200);
+    }
+
+    @Test
     void everyReportHasTheFeesAsAPartOfWhatIsCharged() {
         for (String path : List.of(
                 "/v1/wins",

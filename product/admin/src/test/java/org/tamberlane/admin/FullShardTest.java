@@ -93,6 +93,69 @@ class FullShardTest extends ApiTest {
         api.bulk("POST", "", file).expect(200);
     }
 
+    @Test
+    void norIsASingleCampaignTakenThatItCannotHold() {
+        api.put(TestApi.campaign("sale")).expect(201);
+        api.shards.forEach(shard -> fill(shard, 200 / api.shards.size(), new byte[1 << 20]));
+        hearBidders(256);
+
+        assertThat(api.put(TestApi.campaign("more")).expect(507).text("detail")).contains("bidder-256 has 256 MiB");
+        api.patch("sale", "{\"name\": \"Sale\"}").expect(507);
+        api.patch("sale", "{\"name\": \"Paused\", \"status\": \"paused\"}").expect(200);
+    }
+
+    @Test
+    void aFullBidderStopsNoEarlierEnd() {
+        api.put(TestApi.campaign("sale")).expect(201);
+        api.put(TestApi.campaign("other")).expect(201);
+        hearBidders(96);
+
+        api.patch("sale", "{\"end_time\": \"2099-01-01T00:00:00Z\"}").expect(200);
+        api.bulk("PATCH", "", "{\"id\": \"other\", \"end_time\": \"2099-01-01T00:00:00Z\"}\n")
+                .expect(200);
+    }
+
+    @Test
+    void aFilesPauseMayRenameButNotEnlargeWhatBiddersHold() {
+        api.put(TestApi.campaign("sale")).expect(201);
+        hearBidders(96);
+        String pause = "{\"id\": \"sale\", \"status\": \"paused\", %s}\n";
+
+        api.bulk("PATCH", "", pause.formatted("\"targeting\": {\"segments\": [\"" + "s".repeat(50) + "\"]}"))
+                .expect(507);
+        api.bulk("PATCH", "", pause.formatted("\"name\": \"Paused until the new ads have come\""))
+                .expect(200);
+    }
+
+    @Test
+    void aSingleDryRunIsRefusedAsItsWriteWouldBe() {
+        hearBidders(96);
+
+        api.call(
+                        "PUT",
+                        "/v1/campaigns/sale?dry_run=true",
+                        TestApi.campaign("sale").toString())
+                .expect(507);
+    }
+
+    @Test
+    void modelsCountAgainstABiddersHeapToo() {
+        // This leaves 2 MiB for campaigns and models.
+        hearBidders(102);
+        assertThat(putModel("large", 100_000).expect(507).text("detail")).contains("bidder-102 has 102 MiB");
+        putModel("first", 30_000).expect(201);
+        putModel("second", 30_000).expect(507);
+        putModel("first", 29_000).expect(200);
+        api.bulk("POST", "", TestApi.lines(IntStream.range(0, 1_000).mapToObj(i -> TestApi.campaign("c" + i))))
+                .expect(507);
+    }
+
+    private TestApi.Answer putModel(String name, int rows) {
+        String csv =
+                "property,factor\n" + TestApi.lines(IntStream.range(0, rows).mapToObj(i -> i + ".example,0.5"));
+        return api.call("PUT", "/v1/models/" + name, csv);
+    }
+
     private void hearBidders(long... heapsMib) {
         List<NodeReport> bidders = LongStream.of(heapsMib)
                 .mapToObj(mib -> new NodeReport("bidder-" + mib, Role.BIDDER, "east", List.of(), Traffic.NONE)

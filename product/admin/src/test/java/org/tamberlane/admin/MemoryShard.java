@@ -46,6 +46,7 @@ final class MemoryShard implements Shard {
     volatile int bulkCredit = 2 << 20;
     volatile boolean measuring;
     final AtomicLong mostBytesAllocatedInARead = new AtomicLong();
+    final AtomicLong winsRead = new AtomicLong();
     volatile long failingWinRow = -1;
 
     private volatile EditPosition position;
@@ -225,6 +226,7 @@ final class MemoryShard implements Shard {
                 throw new UnavailableException("the win log is damaged");
             }
             if (row == rows.size() - 1 || isWanted.test(WinSpan.EMPTY.with(rows.get((int) row)))) {
+                winsRead.incrementAndGet();
                 visitor.visit(row, rows.get((int) row));
             }
         }

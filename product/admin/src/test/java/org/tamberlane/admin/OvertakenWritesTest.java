@@ -2,6 +2,7 @@ package org.tamberlane.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.admin.TestApi.campaign;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -45,6 +46,8 @@ class OvertakenWritesTest extends ApiTest {
             campaigns/a | {"end_time": "2090-01-01T00:00:00Z"}   | {"time_zone": "Europe/Paris"}
             campaigns/a | {"targeting": {"segments": ["s#"]}}    | {"end_time": "2020-01-01T00:00:00Z"}
             campaigns/a | {"targeting": {"segments": ["s#"]}}    | {"status": "paused", "pacing": "even"}
+            campaigns/a | {"targeting": {"segments": ["s#"]}}    | {"daily_budget": "5.00", "pacing": "even"}
+            campaigns/a | {"targeting": {"segments": ["s#"]}}    | {"end_time": "2020-01-01T00:00:00Z", "pacing": "even"}
             campaigns/a | {"name": "Spring", "status": "active"} | {"name": "Over", "status": "paused"}
             campaigns/a | {"labels": ["red"]}                    | {"targeting": {"countries": ["FRA"]}}
             campaigns/a | {"daily_budget": 10#}                  | {"daily_budget": "5.00"}
@@ -56,6 +59,8 @@ class OvertakenWritesTest extends ApiTest {
             orders/a    | {"end_time": "2090-01-01T00:00:00Z"}   | {"end_time": "2020-01-01T00:00:00Z"}
             orders/a    | {"end_time": "2090-01-01T00:00:00Z"}   | {"time_zone": "Europe/Paris"}
             orders/a    | {"start_time": "201#-01-01T00:00:00Z"} | {"status": "paused", "time_zone": "UTC"}
+            orders/a    | {"start_time": "201#-01-01T00:00:00Z"} | {"daily_budget": "5.00", "time_zone": "UTC"}
+            orders/a    | {"start_time": "201#-01-01T00:00:00Z", "status": "paused"} | {"status": "paused", "time_zone": "UTC"}
             orders/a?if_daily_budget=100 | {"name": "Spring #"}  | {"daily_budget": "5.00"}
             """)
     void aWriteThatLoosensNothingOfTheirsGetsThrough(String target, String stream, String write) {
@@ -94,6 +99,39 @@ class OvertakenWritesTest extends ApiTest {
         assertThat(api.get("/v1/changes").expect(200).lines())
                 .isNotEmpty()
                 .noneMatch(change -> change.get("value").toString().matches("\"(900|9|60).00\"|.*(Paris|FRA|2090).*"));
+    }
+
+    /** Expected to fail: to get through, a cut stops naming the settings that it would not change. */
+    @Test
+    void aCutSetsAllThatItNamesThoughTheValueWasThereJustBefore() {
+        beforeEachAttempt(api.shardOf("a"), () -> {
+            if (attempts.get() <= 7) {
+                String zone = attempts.get() % 2 == 0 ? "UTC" : "Europe/Paris";
+                api.patch("a", "{\"time_zone\": \"" + zone + "\"}").expect(200);
+            }
+        });
+
+        api.patch("a", "{\"daily_budget\": 5, \"time_zone\": \"UTC\"}").expect(200);
+
+        TestApi.Answer stored = api.get("/v1/campaigns/a");
+        assertThat(stored.text("daily_budget")).isEqualTo("5.00");
+        expectToFail(() -> assertThat(stored.text("time_zone")).isEqualTo("UTC"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/campaigns/a", "/v1/orders/a"})
+    void oneThatIsNoCutSetsAllThatItNamesThoughTheValueWasThereJustBefore(String path) {
+        beforeEachAttempt(path.contains("orders") ? api.shards.getFirst() : api.shardOf("a"), () -> {
+            if (attempts.get() <= 7) {
+                String zone = attempts.get() % 2 == 0 ? "UTC" : "Europe/Paris";
+                api.call("PATCH", path, "{\"time_zone\": \"" + zone + "\"}").expect(200);
+            }
+        });
+
+        api.call("PATCH", path, "{\"name\": \"Over\", \"time_zone\": \"UTC\"}").expect(200);
+
+        assertThat(api.get(path).text("name")).isEqualTo("Over");
+        assertThat(api.get(path).text("time_zone")).isEqualTo("UTC");
     }
 
     @Test

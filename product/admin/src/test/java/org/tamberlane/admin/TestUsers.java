@@ -47,7 +47,10 @@ final class TestUsers {
 
     /** As the majority of the ledger nodes. */
     static void vote(TestApi api, String key) {
-        long millis = TestApi.START.toEpochMilli();
+        report(api, key, TestApi.START.toEpochMilli());
+    }
+
+    static void report(TestApi api, String key, long millis) {
         api.commit(new TimeCommand.WallTime(
                 "ledger",
                 new ClockReading(millis, 1, millis),

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,24 @@ class UsersTest {
                 .read(books -> books.state().users().erasures().after(0));
         assertThat(erasures.getFirst().wallMillis()).isBetween(NOW_MILLIS, NOW_MILLIS + 3_000);
         assertThat(upload("a", "ann\nbob").text("members")).isEqualTo("2");
+    }
+
+    @Test
+    void anErasureJustAfterAnOutageCoversWhatWasSentDuringIt() throws IOException {
+        api = TestUsers.api(dir);
+        MemoryShard home = api.shards.getFirst();
+        long sentMillis = System.currentTimeMillis();
+        var reads = new AtomicInteger();
+        home.beforeRead = () -> {
+            if (reads.incrementAndGet() == 10) { // A call that does not wait has taken its date by then.
+                TestUsers.report(api, TestUsers.KEY, System.currentTimeMillis());
+                home.catchUp();
+            }
+        };
+        erase().expect(200);
+
+        boolean isCovered = home.read(books -> books.state().users().erasures().coversWin(BOB, sentMillis, false));
+        assertThat(isCovered).isTrue();
     }
 
     @Test

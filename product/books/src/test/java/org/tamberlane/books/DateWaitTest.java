@@ -1,6 +1,7 @@
 package org.tamberlane.books;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.knownissues.KnownIssues.expectToFailIf;
 
 import java.time.Instant;
 import java.util.ArrayList;
@@ -10,11 +11,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.ClockReading;
+import org.tamberlane.books.command.Conditions;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.books.leader.Leader;
+import org.tamberlane.books.users.LiveList;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.escrow.message.Addition;
 import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 import org.tamberlane.escrow.message.LeaseMessage.Reply;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.message.NoticeMessage.Notices;
+import org.tamberlane.escrow.wire.Format;
 
 /** The replica "a" leads after an outage, and the others' last reports are from before it. */
 class DateWaitTest {
@@ -109,6 +118,65 @@ class DateWaitTest {
         assertThat(story.spend("2027-01-05").budgetNanoUsd()).isEqualTo(Story.DOLLAR);
     }
 
+    /** They were read just before the leader froze, and waited in its sockets. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsThatEndADoubtAfterASecondOutageLetNoBidOrEditIntoTheEndedDate(boolean haveBooted) {
+        outage(-300, -300);
+        story.pass(4_000);
+        boot = haveBooted ? 2 : 1;
+        nowMillis = MIDNIGHT - 60_000;
+        List<String> heard = haveBooted ? List.of("a", "b", "c") : List.of("a");
+        heard.forEach(replica -> story.apply(report(replica)));
+        leader = elect();
+        assertThat(isStopped()).isTrue();
+        List<TimeCommand.WallTime> delayed =
+                Story.REPLICAS.stream().map(this::report).toList();
+        if (haveBooted) {
+            story.pass(5_000);
+        }
+
+        nowMillis = MIDNIGHT + 10_000;
+        if (!leader.holdsEditsAt(clocks())) {
+            story.put(Story.campaign(1));
+        }
+        delayed.forEach(leader::report);
+        boolean wasStopped = isStopped();
+        assertThat(story.books.state().timeline().doubtsDate()).isFalse();
+
+        assertThat(story.spend("2027-01-04").budgetNanoUsd()).isEqualTo(10 * Story.DOLLAR);
+        assertThat(wasStopped).isTrue();
+        Story.REPLICAS.forEach(replica -> story.apply(report(replica)));
+        assertThat(story.spend().day()).isEqualTo("2027-01-05");
+        assertThat(leader.holdsEditsAt(clocks())).isFalse();
+        assertThat(isStopped()).isFalse();
+    }
+
+    /** Expected to fail once the leader has stopped waiting for its own count, after 4 s. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 10})
+    void norDoReportsThatAreDelayedWhileTheLedgerRuns(int delaySeconds) {
+        outage(-300, -300);
+        story.pass(4_000);
+        nowMillis = MIDNIGHT - 1_000;
+        story.apply(report("a"));
+        leader = elect();
+        List<TimeCommand.WallTime> delayed =
+                Story.REPLICAS.stream().map(this::report).toList();
+        for (int tenth = 0; tenth < 10 * delaySeconds; tenth++) {
+            assertThat(isStopped()).isTrue();
+        }
+
+        delayed.forEach(leader::report);
+        isStopped();
+        if (!leader.holdsEditsAt(clocks())) {
+            story.put(Story.campaign(1));
+        }
+
+        long endedNanoUsd = story.spend("2027-01-04").budgetNanoUsd();
+        expectToFailIf(delaySeconds > 4, () -> assertThat(endedNanoUsd).isEqualTo(10 * Story.DOLLAR));
+    }
+
     @Test
     void aLeaderThatCannotCountGoesByTheOthersOnceTheirOldReportsHaveRunOut() {
         outage(-300, -300);
@@ -126,6 +194,30 @@ class DateWaitTest {
         assertThat(isStopped()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAdditionIsNotDatedBeforeAnOutageThatItFollows(boolean leaderWasFrozen) {
+        story.apply(
+                new TimeCommand.Step(story.books.state().timeline().ledgerMillis(), 1, false, true, Format.REVISION));
+        outage(-300, leaderWasFrozen ? -300 : -240);
+        leader.checkDate(clocks());
+        nowMillis = MIDNIGHT - 240_000;
+        story.apply(new UserCommand.SetLiveAudience("live", 1, "acme", 30_000, 1, Conditions.NONE));
+        LiveList list = story.books.state().users().liveListOf("live").orElseThrow();
+        Notice pixel = new Addition(list.pixel(), 7, nowMillis)
+                .into(new NoticeFields())
+                .notice();
+        leader.receive("broker", new Notices(0, 1, List.of(pixel)));
+
+        assertThat(isStopped()).isFalse();
+        assertThat(leader.holdsEditsAt(clocks())).isFalse();
+        Story.REPLICAS.forEach(replica -> story.apply(report(replica)));
+        isStopped();
+
+        assertThat(list.additions()).isEqualTo(1);
+        assertThat(list.members(nowMillis + 25_000)).isEqualTo(1);
+    }
+
     /** The seconds are from midnight. */
     private void outage(long fromSecond, long toSecond) {
         story.wall(Instant.ofEpochMilli(MIDNIGHT).plusSeconds(fromSecond).toString());
@@ -134,11 +226,23 @@ class DateWaitTest {
     }
 
     private Leader elect() {
-        return new Leader(story.books, (_, _, _) -> List.of(), (_, reply) -> replies.add((Reply) reply), nowNanos());
+        return new Leader(
+                story.books,
+                (_, _, _) -> List.of(),
+                (_, message) -> {
+                    if (message instanceof Reply reply) {
+                        replies.add(reply);
+                    }
+                },
+                nowNanos());
     }
 
     private ClockReading clocks() {
         return new ClockReading(nowMillis + wallErrorMillis, boot, nowMillis);
+    }
+
+    private TimeCommand.WallTime report(String replica) {
+        return new TimeCommand.WallTime(replica, clocks(), 0, Story.REPLICAS, null);
     }
 
     private long nowNanos() {

@@ -62,6 +62,16 @@ class FeesTest {
         assertThat(story.wins.getLast().feesNanoUsd()).isEqualTo(30 * CENT);
     }
 
+    /** A bidder reads a multiplier of zero so too, since OpenRTB allows none. */
+    @Test
+    void aWinWithoutItsMultiplierPaysForAllThatWasReservedUntilOneComes() {
+        Bid bid = bid(start(10));
+        story.notify(new Notice(Notice.Kind.WIN_WITHOUT_MULTIPLIER, bid, 40 * CENT, 0));
+        assertCents(75, 35, 0);
+        story.notify(new Notice(Notice.Kind.WIN, bid, 8 * CENT, 0, TakenBy.NONE, 0, 200_000));
+        assertCents(15, 7, 0);
+    }
+
     @Test
     void aLateWinWhoseFeesDoNotFitIsWrittenOffWithoutThem() {
         Story.Holder holder = start(2);

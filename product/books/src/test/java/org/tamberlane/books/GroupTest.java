@@ -44,6 +44,7 @@ import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.Naming;
 import org.tamberlane.campaign.Offer;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.escrow.message.Bid;
@@ -168,6 +169,29 @@ class GroupTest {
         write(story, group(ACME, 1_000_000_000L, null), false);
 
         assertThat(member(story, "a", null).want(1).granted).isZero();
+    }
+
+    @Test
+    void anAttemptIsRememberedWithoutACopyOfItsOrder() {
+        List<String> labels =
+                IntStream.range(0, 20).mapToObj(n -> n + "x".repeat(250)).toList();
+        Group order = group(ORDER, 1L, null).withNaming(new Naming(null, labels));
+        write(story, order, false);
+        int bytesBefore = Story.bytes(story.books.capture()).length;
+
+        var stale = new GroupCommand.Write(order.withLimits(order.status(), null, null), Merge.Part.ALL, 7, false);
+        List<Result> refusals = IntStream.rangeClosed(1, 100)
+                .mapToObj(attempt -> story.apply(stale.with(1_000, null, attempt)))
+                .toList();
+
+        assertThat(Story.bytes(story.books.capture()).length - bytesBefore).isLessThan(100 * 50);
+        story.restart();
+        assertThat(story.apply(stale.with(1_000, null, 1)))
+                .isEqualTo(refusals.getFirst())
+                .isInstanceOfSatisfying(Result.GroupWritten.class, repeat -> {
+                    assertThat(repeat.kind()).isEqualTo(WriteOutcome.Kind.STALE);
+                    assertThat(repeat.group()).matches(order::sameSettings);
+                });
     }
 
     @Test
@@ -566,6 +590,34 @@ class GroupTest {
         story.restart();
 
         assertThat(story.holder("a", 0).want(9).granted).isEqualTo(leftOnTuesday);
+    }
+
+    /** Monday's $4 were shared, and the second shard left its half unspent. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "2, 2"})
+    void onSeveralShardsTheyTakeOnlyWhatTheirOwnShareLeft(int chargedOnMonday, long takenFromTuesday) {
+        List<Story> shards = List.of(story, new Story());
+        shards.forEach(shard -> write(shard, group(ORDER, 4L, null), true));
+        Holder holder = member(story, "a", "spring");
+        member(shards.getLast(), "b", "spring");
+        runRound(shards);
+        List<Bid> late = List.of(holder.want(2).bid(), holder.bid());
+        story.pass(Story.UNTIL_CLOSED, holder);
+        IntStream.range(0, chargedOnMonday)
+                .forEach(_ -> story.win(story.holder("a", 0).want(1).bid(), 1));
+        for (Story shard : shards) {
+            shard.confirm("2027-01-05T00:00:01Z");
+            shard.pass(1_000);
+            shard.pass(shard.books.state().timeline().settings().horizonMillis() + 120_000);
+        }
+        runRound(shards);
+
+        assertThat(late).map(bid -> story.win(bid, 1)).containsOnly(Receipt.GONE);
+        runRound(shards);
+
+        long granted = story.holder("a", 0).want(9).granted
+                + shards.getLast().holder("b", 0).want(9).granted;
+        assertThat(granted).isEqualTo(4 - takenFromTuesday);
     }
 
     private boolean isOpen(String id) {

@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.tamberlane.books.history.MemoryHistoryLog;
+import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.books.wins.WinRows;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
@@ -27,6 +29,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * wins past the horizon and a wrong date. Those of b37adb33 and 3ed93135 have those in format 6, and restores.
  * That of 996f03a2 has those in format 7, with groups, long windows and rates, and those of b3ad4fd6 and 76440c80 have
  * them in format 8. That of e0de861b has format 9, with final days' wins, spools, clicks and conversions.
+ * That of e23659a7 has those in its revision 2, with fees.
  * {@code lab/samples/make.py} makes a new release's.
  */
 class ReleasedLogTest {
@@ -50,6 +53,7 @@ class ReleasedLogTest {
         logs.addAll(logsOf("b3ad4fd6"));
         logs.addAll(logsOf("76440c80"));
         logs.addAll(logsOf("e0de861b"));
+        logs.addAll(logsOf("e23659a7"));
         return logs;
     }
 
@@ -96,6 +100,19 @@ class ReleasedLogTest {
                     .as("from entry %d", saved.entriesApplied())
                     .isEqualTo(expected);
         }
+    }
+
+    @Test
+    void theLogsOfCampaignsWithFeesChargeThemAgain() throws IOException {
+        assertThat(logsOf("e23659a7"))
+                .filteredOn(log -> log.name().contains("fees"))
+                .isNotEmpty()
+                .allSatisfy(log -> {
+                    var books = new Books();
+                    List<WinRow> rows = new ArrayList<>();
+                    log.entries().forEach(entry -> books.apply(entry, rows::add));
+                    assertThat(rows).anyMatch(row -> row.feesNanoUsd() > 0);
+                });
     }
 
     private static byte[] replay(Books books, List<byte[]> entries) {

@@ -18,6 +18,8 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.TimeCommand.WallTime.Taken;
+import org.tamberlane.books.leader.Leader;
+import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.BooksTime;
 import org.tamberlane.escrow.message.KeyPins;
@@ -400,6 +402,24 @@ class WrongClockTest {
         assertThat(lead()).isZero();
     }
 
+    /** The other two that are heard may be the wrong ones, and a correction looks like a leap. */
+    @Test
+    void timeThatWasLostToASlowClockOfABareMajorityIsMadeUpByAMillisecondASecond() {
+        named("de").forEach(machine -> machine.isUp = false);
+        setErrors(-7, "c");
+        boot("abc");
+        nowMillis += 20_000;
+        run(10);
+        assertThat(lead()).isEqualTo(Duration.ofSeconds(-7));
+
+        setErrors(0, "c");
+        machines.forEach(machine -> machine.isUp = true);
+        run(1_000);
+        assertThat(lead()).isCloseTo(Duration.ofSeconds(-6), Duration.ofMillis(10));
+        run(6_000);
+        assertThat(lead()).isZero();
+    }
+
     @Test
     void clocksThatAreMinutesAheadAfterEveryMachineBootedAreBelievedUntilTheOperatorCorrectsThem() {
         boot("abcde");
@@ -582,6 +602,62 @@ class WrongClockTest {
         assertThat(((Reply) broker.renew()).stops().everything()).isFalse();
     }
 
+    /** Every clock is right. These replicas report first, in this order, and "e" was not heard before the outage. */
+    @ParameterizedTest
+    @CsvSource({"e, false", "e, true", "ae, false", "ae, true"})
+    void aCountThatBeganByReportsFromBeforeASecondOutageLeavesNoLag(String first, boolean leaderWasFrozen) {
+        machines.getLast().isUp = false;
+        run(4);
+        boot("abcde");
+        run(5);
+        story.pass(500);
+        Leader frozen = elect();
+        reportTo(frozen, "abcd");
+        story.pass(500);
+        assertThat(awaitsTime()).isTrue();
+
+        nowMillis += 9_700;
+        boot("abcd");
+        Leader leader = leaderWasFrozen ? frozen : elect();
+        first.chars().forEach(name -> reportTo(leader, Character.toString(name)));
+        runUnder(leader, 30);
+
+        assertThat(awaitsTime()).isFalse();
+        assertThat(lead()).isBetween(Duration.ofSeconds(-1), Duration.ZERO);
+    }
+
+    @Test
+    void aNewLeaderLogsALoneReportAtOnceUnlessTheTimeIsAwaited() {
+        run(1);
+        assertThat(reportTo(elect(), "a")).containsExactly("a");
+    }
+
+    @Test
+    void whileItIsAwaitedAMajoritysReportsGoTogetherAndTheUnheardLast() {
+        machines.getLast().isUp = false;
+        run(4);
+        boot("abcde");
+        run(1);
+        Leader leader = elect();
+
+        assertThat(reportTo(leader, "e")).isEmpty();
+        assertThat(reportTo(leader, "a")).isEmpty();
+        assertThat(reportTo(leader, "b")).containsExactly("a", "b", "e");
+        assertThat(reportTo(leader, "c")).containsExactly("c");
+    }
+
+    @Test
+    void aMinoritysReportsWaitOnlyUntilTheOldOnesAreSilent() {
+        machines.getLast().isUp = false;
+        boot("abcde");
+        run(1);
+        Leader leader = elect();
+
+        assertThat(reportTo(leader, "a")).isEmpty();
+        story.pass(3_000);
+        assertThat(reportTo(leader, "")).containsExactly("a");
+    }
+
     @Test
     void aDoubtThatTheTrueTimeHasEndedMayReturnInTheSameEntry() {
         boot("abcde");
@@ -713,6 +789,30 @@ class WrongClockTest {
             story.pass(1_000);
             report();
         }
+    }
+
+    private Leader elect() {
+        return new Leader(story.books, (_, _, _) -> List.of(), (_, _) -> {}, nowMillis * Terms.NANOS_PER_MILLI);
+    }
+
+    private void runUnder(Leader leader, long seconds) {
+        for (long tenth = 0; tenth < 10 * seconds; tenth++) {
+            reportTo(leader, tenth % 10 == 9 ? "abcde" : "");
+        }
+    }
+
+    /** Takes a tenth of a second, and returns those whose reports were logged. */
+    private List<String> reportTo(Leader leader, String names) {
+        nowMillis += 100;
+        long nowNanos = nowMillis * Terms.NANOS_PER_MILLI;
+        named(names).forEach(machine -> leader.report(machine.read()));
+        leader.checkDate(machines.getLast().read().clocks());
+        List<Command> entry = leader.poll(nowNanos);
+        leader.applied(story.books.apply(entry, _ -> {}), nowNanos);
+        return entry.stream()
+                .filter(TimeCommand.WallTime.class::isInstance)
+                .map(time -> ((TimeCommand.WallTime) time).replica())
+                .toList();
     }
 
     private void outageUntil(String time) {

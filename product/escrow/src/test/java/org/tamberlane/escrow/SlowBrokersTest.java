@@ -1,11 +1,14 @@
 package org.tamberlane.escrow;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.knownissues.KnownIssues.expectToFailIf;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.escrow.broker.Broker;
 import org.tamberlane.escrow.message.LeaseMessage;
 import org.tamberlane.escrow.message.LeaseMessage.Renewal;
@@ -91,6 +94,27 @@ class SlowBrokersTest {
 
         assertThat(rig.wallet.broker()).isEqualTo("b");
         assertThat(rig.bid()).isTrue();
+    }
+
+    /** Expected to fail after a late answer, which makes the bidder wait for its broker. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBidderKeepsItsPermitWhenItsBrokerFreezes(boolean hasAnsweredLate) {
+        rig.delayMillis = hop -> hasAnsweredLate && !hop.withLedger() && hop.message() instanceof Reply ? 900 : 0;
+        rig.run(2_000);
+        rig.delayMillis = _ -> 0;
+        rig.run(2_000);
+        assertThat(rig.wallet.permit().isValid(rig.nowNanos)).isTrue();
+
+        String frozen = rig.wallet.broker();
+        rig.lost = hop -> hop.broker().equals(frozen);
+        int steps = 0;
+        for (; steps < 500 && rig.wallet.permit().isValid(rig.nowNanos); steps++) {
+            rig.run(10);
+        }
+
+        int permittedMillis = 10 * steps;
+        expectToFailIf(hasAnsweredLate, () -> assertThat(permittedMillis).isEqualTo(5_000));
     }
 
     @Test

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -23,10 +24,11 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.campaign.json.Json;
 
 /**
- * What 0.1.0 (commit 6ab5048) and commits f5b803d, 346d2d1, 8187283, b6e10370, b37adb33, 3ed93135, 996f03a2, b3ad4fd6, 76440c80 and e0de861b stored must open
+ * What 0.1.0 (commit 6ab5048) and commits f5b803d, 346d2d1, 8187283, b6e10370, b37adb33, 3ed93135, 996f03a2, b3ad4fd6, 76440c80, e0de861b and e23659a7 stored must open
  * whole. Never make an archive again with a later version. {@code lab/samples/make.py} makes a new release's.
  *
  * <p>Each holds the data folders of three ledger nodes that were killed after real bidding and edits, with wins and edits
@@ -39,6 +41,7 @@ import org.tamberlane.campaign.json.Json;
  * Those of 996f03a2 and b3ad4fd6 have an order, joinings, audiences, erasures, a model, caps, wins in euros and long windows.
  * That of 76440c80 has those, a final day that ends a month, multipliers, a refused win, deletions and turns of the stop switch.
  * That of e0de861b has those in format 9, with clicks, conversions and a drained region.
+ * That of e23659a7 has those in its revision 2, with fees, live audiences and a preferred region for the leaders.
  */
 @ParameterizedClass
 @CsvSource({
@@ -52,14 +55,21 @@ import org.tamberlane.campaign.json.Json;
     "996f03a2, &from=2097-12-27&to=2098-01-03",
     "b3ad4fd6, &from=2097-12-27&to=2098-01-03",
     "76440c80, &from=2097-12-27&to=2098-01-03",
-    "e0de861b, &from=2097-12-27&to=2098-01-03"
+    "e0de861b, &from=2097-12-27&to=2098-01-03",
+    "e23659a7, &from=2097-12-27&to=2098-01-03"
 })
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("cluster")
 class ReleasedDataTest {
     private static final String[] ALL = {"us-east-ledger-1", "us-east-ledger-2", "us-east-ledger-3"};
 
-    private static final List<String> FROM_FORMAT_7 = List.of("996f03a2", "b3ad4fd6", "76440c80", "e0de861b");
+    private static final List<String> FROM_FORMAT_7 =
+            List.of("996f03a2", "b3ad4fd6", "76440c80", "e0de861b", "e23659a7");
+
+    private static final List<String> FROM_REVISION_2 = List.of("e23659a7");
+
+    /** Three times a call added three members and a pixel one, and an audience that was deleted had one. */
+    private static final int ADDITIONS = 13;
 
     /** These fall as the old leases run out. */
     private static final List<String> PASSING_FIGURES = List.of("held", "limit");
@@ -160,6 +170,9 @@ class ReleasedDataTest {
             compareReports("events");
         }
         compareObjects();
+        if (FROM_REVISION_2.contains(release)) {
+            assertFeesAndAdditionsAreBack();
+        }
         List<JsonNode> wins = released("wins");
         int middle = wins.size() / 2;
         String rest = "/v1/wins?format=jsonl" + days + "&after="
@@ -167,6 +180,20 @@ class ReleasedDataTest {
         assertThat(fleet.json(ALL[0], "GET", rest, ""))
                 .map(this::lasting)
                 .containsExactlyElementsOf(wins.subList(middle + 1, wins.size()));
+    }
+
+    /** No report shows additions, but the stores of users are rebuilt from their rows. */
+    private void assertFeesAndAdditionsAreBack() throws Exception {
+        for (String name : ALL) {
+            for (String report : List.of("wins", "spend")) {
+                assertThat(fleet.json(name, "GET", "/v1/" + report + "?format=jsonl" + days, ""))
+                        .as("%s at %s", report, name)
+                        .anyMatch(row -> row.path("fees").asDouble() > 0);
+            }
+            List<WinRow> rows = new ArrayList<>();
+            fleet.shard(name, 0).scanWins(0, (_, row) -> rows.add(row));
+            assertThat(rows).as(name).filteredOn(WinRow::isAddition).hasSize(ADDITIONS);
+        }
     }
 
     private void compareReports(String... reports) throws Exception {
@@ -205,8 +232,8 @@ class ReleasedDataTest {
         for (var object : Json.parseObject(Files.exists(file) ? Files.readString(file) : "{}")
                 .properties()) {
             JsonNode shown = fleet.json(ALL[0], "GET", object.getKey(), "").getFirst();
-            ObjectNode stored =
-                    ((ObjectNode) object.getValue()).remove(List.of("ready", "waiting_for", "stale", "enabled"));
+            ObjectNode stored = ((ObjectNode) object.getValue())
+                    .remove(List.of("ready", "waiting_for", "stale", "enabled", "pixel_url"));
             if (wentBack) { // It dates the rates anew.
                 stored.remove(List.of("set_time", "expiry_time"));
             }

@@ -21,6 +21,7 @@ import java.util.stream.LongStream;
 import org.tamberlane.books.command.Erasure;
 import org.tamberlane.books.command.Members;
 import org.tamberlane.campaign.Profile;
+import org.tamberlane.escrow.token.UserHasher;
 import org.tamberlane.profiles.feed.Batch;
 import org.tamberlane.profiles.feed.Catalog;
 
@@ -95,6 +96,17 @@ final class Changes {
         }
     }
 
+    /** Has the batch's erasures take the wins under each of these exchanges' own ids too. They leave no mark there. */
+    void eraseWithin(List<Long> scopes) {
+        Map.copyOf(winsErasedUntilByUser).forEach((user, untilMillis) -> {
+            for (long scope : scopes) {
+                long own = UserHasher.within(scope, user);
+                winsErasedUntilByUser.merge(own, untilMillis, Math::max);
+                touch(own);
+            }
+        });
+    }
+
     long[] users() {
         return addedByUser.keySet().toLongArray();
     }
@@ -131,6 +143,16 @@ final class Changes {
                     || !erasedTailsOf(user).contains(entry.tail)
                     || isErased(entry, user)) {
                 out.putLong(entry.head).putLong(entry.tail);
+            }
+        }
+        return Arrays.copyOf(out.array(), out.position());
+    }
+
+    static byte[] withoutLists(byte[] profile, LongPredicate lists) {
+        ByteBuffer out = ByteBuffer.allocate(profile.length);
+        for (int at = 0; at < profile.length; at += Profile.ENTRY_BYTES) {
+            if (!lists.test(Profile.headAt(profile, at))) {
+                out.put(profile, at, Profile.ENTRY_BYTES);
             }
         }
         return Arrays.copyOf(out.array(), out.position());

@@ -7,7 +7,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.tamberlane.escrow.token.UserHasher;
 import org.tamberlane.profiles.feed.Ask;
 import org.tamberlane.profiles.feed.Batch;
 import org.tamberlane.profiles.feed.Catalog;
@@ -28,27 +32,43 @@ final class Feeder {
         void report(Ask report);
     }
 
+    private record Rewritten(long[] users, byte[][] profiles) {}
+
     private final String region;
     private final Source ledger;
     private final Store store;
     private final ErasureFile erasures;
     private final LastCatalog last;
+    private final Supplier<List<String>> exchanges;
     private Progress progress;
     private Catalog inForce;
     private Catalog ofLedger = Catalog.EMPTY;
     private long sealedUntilNanos = System.nanoTime();
     private long renewAtNanos = System.nanoTime();
 
+    /** No addition in the store is from other books than this epoch's. */
+    private long epochOfAdditions;
+
     /** Until then, seals of another feeder may vouch for any list. */
     private boolean hasWritten;
 
-    Feeder(String region, Source ledger, Store store, ErasureFile erasures, LastCatalog last) throws IOException {
+    /** @param exchanges the names of all that the fleet file lists */
+    Feeder(
+            String region,
+            Source ledger,
+            Store store,
+            ErasureFile erasures,
+            LastCatalog last,
+            Supplier<List<String>> exchanges)
+            throws IOException {
         this.region = region;
         this.ledger = ledger;
         this.store = store;
         this.erasures = erasures;
         this.last = last;
+        this.exchanges = exchanges;
         progress = store.progress();
+        epochOfAdditions = progress.epoch();
         inForce = store.catalog().sharedWith(last.read()).loadedBefore(progress.serial(), Catalog.EMPTY);
     }
 
@@ -68,6 +88,10 @@ final class Feeder {
             return false; // Those books may lack erasures until the keeper has handed them in.
         }
         ofLedger = Objects.requireNonNullElse(batch.catalog(), ofLedger);
+        if (batch.next().epoch() != epochOfAdditions) {
+            dropAdditions();
+            epochOfAdditions = batch.next().epoch();
+        }
         try {
             apply(batch, renews, renews && batch.hasAllWins() ? askedNanos + Seal.LIFE.toNanos() : sealedUntilNanos);
         } catch (Store.FullException e) {
@@ -87,6 +111,39 @@ final class Feeder {
         return hasMore;
     }
 
+    /**
+     * A new epoch is fed from the start, and its books may lack additions that the store has. The store's progress stays at none
+     * until all are gone, so a node that dies meanwhile does this again.
+     */
+    private void dropAdditions() throws IOException {
+        if (ofLedger.live().isEmpty()) {
+            return;
+        }
+        LongPredicate isLive = ofLedger.liveByList()::containsKey;
+        progress = Progress.NONE;
+        sealedUntilNanos = System.nanoTime();
+        var unsealed = new Store.State(progress, Catalog.EMPTY, new Seal(0, 0, 0, false), sealedUntilNanos);
+        store.tidy(new long[0], new byte[0][], unsealed);
+        store.visitUsers(users -> {
+            Rewritten changed = rewrite(users, (_, profile) -> Changes.withoutLists(profile, isLive));
+            store.tidy(changed.users, changed.profiles, unsealed);
+        });
+    }
+
+    /** Returns those that differ from the stored ones. */
+    private Rewritten rewrite(long[] users, BiFunction<Long, byte[], byte[]> change) throws IOException {
+        byte[][] profiles = store.read(users);
+        int changed = 0;
+        for (int i = 0; i < users.length; i++) {
+            byte[] profile = change.apply(users[i], profiles[i]);
+            if (!Arrays.equals(profile, profiles[i])) {
+                users[changed] = users[i];
+                profiles[changed++] = profile;
+            }
+        }
+        return new Rewritten(Arrays.copyOf(users, changed), Arrays.copyOf(profiles, changed));
+    }
+
     private void apply(Batch batch, boolean tidies, long untilNanos) throws IOException, InterruptedException {
         // Bidders go by the old catalog until this batch is written, so its lists stay until the next.
         var listsInUse = new LongOpenHashSet();
@@ -96,17 +153,12 @@ final class Feeder {
                 tidies ? store.someUsers() : new long[0],
                 list -> !hasWritten || listsInUse.contains(list),
                 ofLedger);
-        pruneOtherIds(changes);
-        long[] users = changes.users();
-        byte[][] profiles = store.read(users);
-        int changed = 0;
-        for (int i = 0; i < users.length; i++) {
-            byte[] profile = changes.applyTo(users[i], profiles[i]);
-            if (!Arrays.equals(profile, profiles[i])) {
-                users[changed] = users[i];
-                profiles[changed++] = profile;
-            }
+        if (!batch.erasures().isEmpty()) {
+            changes.eraseWithin(
+                    exchanges.get().stream().map(UserHasher::scopeOf).toList());
         }
+        pruneOtherIds(changes);
+        Rewritten changed = rewrite(changes.users(), changes::applyTo);
         Catalog catalog = ofLedger.loadedBefore(
                 batch.next().serial(),
                 batch.next().epoch() == progress.epoch() ? inForce.at(batch.wallMillis()) : Catalog.EMPTY);
@@ -123,9 +175,9 @@ final class Feeder {
         }
         var state = new Store.State(batch.next(), catalog, seal, untilNanos);
         if (batch.impressions().isEmpty() && batch.members().isEmpty()) {
-            store.tidy(Arrays.copyOf(users, changed), Arrays.copyOf(profiles, changed), state);
+            store.tidy(changed.users, changed.profiles, state);
         } else {
-            store.write(Arrays.copyOf(users, changed), Arrays.copyOf(profiles, changed), state);
+            store.write(changed.users, changed.profiles, state);
         }
         progress = batch.next();
         inForce = catalog;

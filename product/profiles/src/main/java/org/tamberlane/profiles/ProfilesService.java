@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.node.Node;
 import org.tamberlane.node.Service;
+import org.tamberlane.node.config.ExchangeConfig;
 import org.tamberlane.node.config.ProfilesConfig;
 import org.tamberlane.node.config.StoreConfig;
 import org.tamberlane.node.link.Links;
@@ -28,7 +29,7 @@ final class ProfilesService implements Service {
     private final Node<ProfilesConfig> node;
     private final LedgerLinks ledger;
     private final ErasureFile erasures;
-    private final OwnStore ownStore = new OwnStore();
+    private final OwnStore ownStore = new OwnStore(Runtime.getRuntime().maxMemory());
 
     private volatile long sealedUntilNanos = System.nanoTime();
     private volatile String trouble = CATCHING_UP;
@@ -114,7 +115,10 @@ final class ProfilesService implements Service {
                     ledger,
                     store,
                     erasures,
-                    new LastCatalog(node.self().dataDir().resolve("lists")));
+                    new LastCatalog(node.self().dataDir().resolve("lists")),
+                    () -> node.fleet().exchanges().stream()
+                            .map(ExchangeConfig::name)
+                            .toList());
             while (Objects.equals(config, storeConfig()) && fleet.equals(Owner.of(node.fleet()))) {
                 if (!feedBatch(feeder)) {
                     Thread.sleep(REST);

@@ -14,9 +14,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.Erasure;
 import org.tamberlane.books.command.Members;
+import org.tamberlane.campaign.PartialCaps;
 import org.tamberlane.campaign.Profile;
+import org.tamberlane.escrow.token.UserHasher;
 import org.tamberlane.profiles.feed.Ask;
 import org.tamberlane.profiles.feed.Batch;
 import org.tamberlane.profiles.feed.Catalog;
@@ -46,7 +50,7 @@ class FeederFaultsTest implements Feeder.Source, Store {
     void open() throws IOException {
         erasures = new ErasureFile(dir);
         erasures.markKnownTo(1);
-        feeder = new Feeder("east", this, this, erasures, new LastCatalog(dir.resolve("lists")));
+        feeder = newFeeder();
     }
 
     @AfterEach
@@ -121,6 +125,27 @@ class FeederFaultsTest implements Feeder.Source, Store {
     }
 
     @Test
+    void anErasureTakesTheWinsUnderAnExchangesOwnIdThoughItDoesNotNameThat() throws Exception {
+        long scope = UserHasher.scopeOf("one");
+        List<Batch.Impression> wins = LongStream.of(17, 18)
+                .mapToObj(user -> new Batch.Impression(
+                        UserHasher.within(scope, user),
+                        WIN.getFirst().head(),
+                        WIN.getFirst().tail(),
+                        16,
+                        0))
+                .toList();
+        next = new Batch(0, "", at(2), true, NOW, 0, Catalog.EMPTY, List.of(), wins, List.of(), false);
+        feeder.feed();
+
+        next = new Batch(0, "", at(2), true, NOW, 0, null, List.of(new Erasure(17, NOW)), List.of(), List.of(), false);
+        feeder.feed();
+
+        assertThat(profiles.get(UserHasher.within(scope, 17))).isEmpty();
+        assertThat(profiles.get(UserHasher.within(scope, 18))).isNotEmpty();
+    }
+
+    @Test
     void anErasedWinLeavesItsOtherIdThoughTheErasedIdsProfileWasLost() throws Exception {
         long erased = 0x9E3779B97F4A7C15L;
         Batch.Impression shared = WIN.getFirst();
@@ -182,6 +207,39 @@ class FeederFaultsTest implements Feeder.Source, Store {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoreTakesTheAdditionsThatItLostAndNoWin(boolean failsHalfway) throws Exception {
+        var live = new Catalog(
+                List.of(new Catalog.Item(1, LIST, 1)),
+                PartialCaps.NONE,
+                List.of(new Catalog.Live(LIST, NOW, 0, false)));
+        var kept = new Batch.Impression(2, LIST, Profile.tail(NOW - 1, 0), 1, 0);
+        var lostRenewal = new Batch.Impression(2, LIST, Profile.tail(NOW, 0), 1, 0);
+        var lost = new Batch.Impression(1, LIST, Profile.tail(NOW, 0), 1, 0);
+        var rows = List.of(kept, lostRenewal, lost, WIN.getFirst());
+        next = new Batch(0, "", at(4), true, NOW, 0, live, List.of(), rows, List.of(), false);
+        feeder.feed();
+
+        erasures.markKnownTo(2);
+        var restored = new Progress(2, List.of(1L), 0, 1, 1);
+        next = new Batch(0, "", restored, true, NOW, 0, live, List.of(), List.of(kept), List.of(), false);
+        if (failsHalfway) {
+            unwritten = 1;
+            assertThatThrownBy(feeder::feed).isInstanceOf(IOException.class);
+            assertThat(states.getLast().progress()).isEqualTo(Progress.NONE);
+            assertThat(states.getLast().sealedUntilNanos() - System.nanoTime()).isNotPositive();
+            unwritten = 0;
+            feeder = newFeeder();
+        }
+        feeder.feed();
+
+        assertThat(profiles.get(1L)).hasSize(Profile.ENTRY_BYTES);
+        assertThat(Profile.headAt(profiles.get(1L), 0)).isEqualTo(WIN.getFirst().head());
+        assertThat(profiles.get(2L)).hasSize(Profile.ENTRY_BYTES);
+        assertThat(Profile.tailAt(profiles.get(2L), 0)).isEqualTo(kept.tail());
+    }
+
     private long firstHeadAfterAWinAndAnErasureOf(long wallMillis, long winsUntilMillis) throws Exception {
         var win = new Batch.Impression(1, WIN.getFirst().head(), Profile.tail(NOW + 10, 0), 16, 0);
         next = new Batch(0, "", at(1), true, NOW, 0, Catalog.EMPTY, List.of(), List.of(win), List.of(), false);
@@ -202,6 +260,10 @@ class FeederFaultsTest implements Feeder.Source, Store {
                 List.of(winsUntilMillis));
         feeder.feed();
         return Profile.headAt(profiles.get(1L), 0);
+    }
+
+    private Feeder newFeeder() throws IOException {
+        return new Feeder("east", this, this, erasures, new LastCatalog(dir.resolve("lists")), () -> List.of("one"));
     }
 
     private static Progress at(long winRow) {
@@ -236,7 +298,7 @@ class FeederFaultsTest implements Feeder.Source, Store {
     @Override
     public void write(long[] users, byte[][] written, State state) throws IOException {
         if (isFull) {
-            throw new FullException();
+            throw new FullException("its maxmemory");
         }
         tidy(users, written, state);
     }
@@ -257,6 +319,11 @@ class FeederFaultsTest implements Feeder.Source, Store {
         if (LongStream.of(users).anyMatch(user -> user == unwritten)) {
             throw new IOException("a server is down");
         }
+    }
+
+    @Override
+    public void visitUsers(UserVisitor visitor) throws IOException {
+        visitor.visit(someUsers());
     }
 
     @Override

@@ -51,13 +51,13 @@ class FeederTest implements Feeder.Source {
     }
 
     private Catalog sealedAfter(Catalog lastInForce) throws Exception {
-        var store = new OwnStore();
+        var store = new OwnStore(1 << 30);
         store.write(new long[0], new byte[0][], new Store.State(LOADING, OLD, new Seal(0, OLD.digest(), 0, false), 0));
         try (var erasures = new ErasureFile(dir)) {
             erasures.markKnownTo(LOADING.epoch());
             var last = new LastCatalog(dir.resolve("lists"));
             last.write(lastInForce);
-            new Feeder("east", this, store, erasures, last).feed();
+            new Feeder("east", this, store, erasures, last, List::of).feed();
         }
         return store.catalog();
     }

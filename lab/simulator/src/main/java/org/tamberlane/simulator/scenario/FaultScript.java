@@ -8,6 +8,7 @@ import java.util.function.UnaryOperator;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.simulator.check.ExchangeBooks;
+import org.tamberlane.simulator.check.LagChecks;
 import org.tamberlane.simulator.check.MidnightChecks;
 import org.tamberlane.simulator.check.ReturnChecks;
 import org.tamberlane.simulator.check.Stall;
@@ -34,6 +35,9 @@ final class FaultScript extends Script {
     private final ExchangeBooks books = new ExchangeBooks(world, tally);
     private final Advertisers advertisers = new Advertisers(world, operator, new Dice(dice.seed()));
     private final Exchange exchange = new Exchange(world, new Dice(dice.seed()), advertisers::popularId);
+    private final List<LagChecks> lags = world.shards().stream()
+            .map(shard -> new LagChecks(world, shard.number()))
+            .toList();
     private final Faults faults;
     /** How much longer than other money that of its longest billing window may be held. */
     private long longHoldMillis;
@@ -75,6 +79,7 @@ final class FaultScript extends Script {
         faults = new Faults(world, operator, kinds, new Dice(dice.seed()), tally, this::trace);
         world.observe(books);
         world.observe(new TimeChecks(world));
+        lags.forEach(world::observe);
         world.observe(new MidnightChecks(world, tally));
         world.observe(exchange);
         world.observe(new LateRepeats(world, new Dice(dice.seed())));
@@ -164,13 +169,8 @@ final class FaultScript extends Script {
         }
         awaitSettled(promisedMillis, _ -> 0, "the last win");
         books.checkReports();
-        for (ShardLog shard : world.shards()) {
-            shard.store().rebuild();
-            long behindMillis = world.wallMillis() - shard.books().reports().wallMillis();
-            if (behindMillis > 5_000) {
-                throw new Violation("the ledger's wall time is still %d ms behind", behindMillis);
-            }
-        }
+        world.shards().forEach(shard -> shard.store().rebuild());
+        lags.forEach(LagChecks::checkCaughtUp);
     }
 
     private long heldLongNanoUsd(String id) {

@@ -39,6 +39,10 @@ public final class LedgerNode extends Node {
         wallErrorMillis = millis;
     }
 
+    public long wallErrorMillis() {
+        return wallErrorMillis;
+    }
+
     /** Ends the process and boots its machine, whose monotonic clock forgets the time. */
     public void reboot() {
         crash();

@@ -44,7 +44,14 @@ public final class SampleLogs implements Observer {
             Scenario.WINDOWS,
             Scenario.FINAL_DAYS,
             Scenario.SPOOLS,
-            Scenario.CLICKS);
+            Scenario.CLICKS,
+            Scenario.FEES,
+            Scenario.FEES_IN_LONG_WINDOWS,
+            Scenario.FEES_IN_GROUPS,
+            Scenario.FEES_BILLED_LATE,
+            Scenario.FEES_OF_FINAL_DAYS,
+            Scenario.FEES_RESTORED,
+            Scenario.FEES_MULTIPLIED);
 
     private static final int SEEDS = 12;
     private static final int LOGS_PER_SCENARIO = 2;

@@ -63,7 +63,7 @@ class LinesTest {
 
     @Test
     void toAProfilesNode() throws Exception {
-        var store = new OwnStore();
+        var store = new OwnStore(1 << 30);
         long[] users = LongStream.range(0, USERS).toArray();
         store.write(
                 users,

@@ -112,7 +112,7 @@ record BulkPlan(
         Map<Shard, Usage> growth = new HashMap<>();
         planned.forEach(row -> growth.merge(shards.of(row.after().id()), row.growth(), Usage::plus));
         growth.forEach(Editor::requireRoom);
-        bidders.require(growth.values().stream().reduce(Usage.NONE, Usage::plus));
+        bidders.require(planned.stream().map(Planned::growthAtBidders).reduce(Usage.NONE, Usage::plus));
         return planned;
     }
 

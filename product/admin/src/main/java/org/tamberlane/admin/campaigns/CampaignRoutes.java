@@ -31,7 +31,7 @@ import org.tamberlane.campaign.json.Json;
 import org.tamberlane.campaign.meaning.Flaws;
 
 /** Reads campaigns, and writes them one at a time. */
-public record CampaignRoutes(Shards shards, Map<Shard, BulkGate> gates) {
+public record CampaignRoutes(Shards shards, Map<Shard, BulkGate> gates, BidderRoom bidders) {
     private static final int DEFAULT_PAGE = 100;
     private static final int MAX_PAGE = 10_000;
     private static final int COPIES_TO_COMMIT = 4;
@@ -70,10 +70,10 @@ public record CampaignRoutes(Shards shards, Map<Shard, BulkGate> gates) {
             PackedCampaign stored = shards.readLatest(
                             call.seen(), call.id(), books -> books.reports().packedCampaign(call.id()))
                     .orElse(null);
+            Change change = Editor.requireUnusedId(shard, plan.apply(stored));
+            Editor.requireRoom(shard, bidders, change);
             Tally.sendDryRun(
-                    List.of(writer.requireUnfenced(
-                            shard, Joinings.requireAllowed(shard, Editor.requireUnusedId(shard, plan.apply(stored))))),
-                    call.reply());
+                    List.of(writer.requireUnfenced(shard, Joinings.requireAllowed(shard, change))), call.reply());
             return;
         }
         if (call.advertisers().isLimited()) {
@@ -81,7 +81,7 @@ public record CampaignRoutes(Shards shards, Map<Shard, BulkGate> gates) {
             shard.read(books -> books.reports().advertiserOf(call.id())).ifPresent(call.advertisers()::require);
         }
         Editor.Written written;
-        try (var editor = new Editor(shard, call.id(), writer)) {
+        try (var editor = new Editor(shard, call.id(), writer, bidders)) {
             ObjectNode json = call.json(editor);
             var plan = planner(call, mode, json);
             try (var joining = new Joining(shards)) {

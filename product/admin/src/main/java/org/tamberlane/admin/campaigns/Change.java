@@ -1,6 +1,7 @@
 package org.tamberlane.admin.campaigns;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ record Change(
         Set<Merge.Part> pinned,
         int format) {
     static final long OUTLINES_BYTES = 800;
+
+    /** A first end time takes no more than this. */
+    private static final int END_TIME_BYTES = 16;
 
     /** The first stale outcome may only show that this replica lagged. The second shows a write that came during the call. */
     private static final int STALE_BY_A_RIVAL = 2;
@@ -62,15 +66,18 @@ record Change(
     }
 
     /**
-     * What to send after so many stale outcomes. A write that leaves the rest as it is stops naming it, or a stream of changes
-     * to the rest would keep its pause or cut out. That stream has marked the rest against late writes already.
+     * What to send after so many stale outcomes. A pause or cut that leaves the rest as it is stops naming it, or a stream of
+     * changes to the rest would keep it out. That stream has marked the rest against late writes already. Any other write goes on
+     * naming it, since the stream may change the very fields that it sets.
      */
     Change afterStale(int times) {
         if (times < STALE_BY_A_RIVAL || before == null || write.merge() == null || !named.contains(Merge.Part.REST)) {
             return this;
         }
         Set<Merge.Part> others = Merge.withoutRest(named, format);
-        return others.isEmpty() || !Merge.haveSameRest(before, after, format)
+        boolean isCut = Limits.of(after).stopsBy(others)
+                || !Merge.loosened(others, after, before, format).isEmpty();
+        return !isCut || !Merge.haveSameRest(before, after, format)
                 ? this
                 : new Change(before, after, Merge.write(others, before, after, format), others, pinned, format);
     }
@@ -127,6 +134,17 @@ record Change(
 
     Usage growth() {
         return before == null ? new Usage(1, after.bytes()) : new Usage(0, after.bytes() - before.bytes());
+    }
+
+    /** What is held against the bidders' heaps. A cut or an earlier end is free, unless it brings longer ads or lists. */
+    Usage growthAtBidders() {
+        if (before == null || after.offer().length - before.offer().length > END_TIME_BYTES) {
+            return growth();
+        }
+        Instant oldEnd = before.outline().offer().endTime();
+        Instant newEnd = after.outline().offer().endTime();
+        boolean endsEarlier = newEnd != null && (oldEnd == null || newEnd.isBefore(oldEnd));
+        return endsEarlier || kind() == Kind.RECALL ? Usage.NONE : growth();
     }
 
     /** The heap that its result takes beside what the books hold. */

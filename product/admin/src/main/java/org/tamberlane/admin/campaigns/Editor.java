@@ -29,14 +29,16 @@ final class Editor implements Call.Arrival, AutoCloseable {
     private final Shard shard;
     private final String id;
     private final Writer writer;
+    private final BidderRoom bidders;
     private volatile Shard.@Nullable EmbargoedEdit embargoed;
 
     record Written(PackedCampaign campaign, boolean created) {}
 
-    Editor(Shard shard, String id, Writer writer) {
+    Editor(Shard shard, String id, Writer writer, BidderRoom bidders) {
         this.shard = shard;
         this.id = id;
         this.writer = writer;
+        this.bidders = bidders;
     }
 
     @Override
@@ -101,7 +103,7 @@ final class Editor implements Call.Arrival, AutoCloseable {
         @Override
         public Attempt<Written> get() {
             Change change = nextChange().afterStale(staleTimes);
-            requireRoom(shard, requireUnusedId(shard, change).growth());
+            requireRoom(shard, bidders, requireUnusedId(shard, change));
             EditPosition fence = writer.call().write().fenceAt(shard);
             WriteOutcome outcome = writer.commit(
                             shard,
@@ -158,6 +160,14 @@ final class Editor implements Call.Arrival, AutoCloseable {
         shard.read(books -> books.reports().usage()).whyNoRoomFor(growth).ifPresent(reason -> {
             throw new Problem(Problem.Status.FULL, reason);
         });
+    }
+
+    /** For a single campaign's edit. */
+    static void requireRoom(Shard shard, BidderRoom bidders, Change change) {
+        requireRoom(shard, change.growth());
+        if (change.kind() != Change.Kind.RECALL) { // A cut waits for no other shard.
+            bidders.require(change.growthAtBidders());
+        }
     }
 
     private static Written written(Change change, WriteOutcome outcome) {

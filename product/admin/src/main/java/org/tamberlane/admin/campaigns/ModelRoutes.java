@@ -54,10 +54,11 @@ public final class ModelRoutes {
     private final Shard home;
 
     private final BulkGate gate;
+    private final BidderRoom bidders;
 
-    public ModelRoutes(Shards shards, Map<Shard, BulkGate> gates) {
+    public ModelRoutes(Shards shards, Map<Shard, BulkGate> gates, BidderRoom bidders) {
         this.shards = shards;
-
+        this.bidders = bidders;
         home = shards.all().getFirst();
         gate = Objects.requireNonNull(gates.get(home));
     }
@@ -140,9 +141,11 @@ public final class ModelRoutes {
         }
         long key = call.write().key(TextNode.valueOf(name + ' ' + UUID.nameUUIDFromBytes(model)));
         ModelCodec.Header header = ModelCodec.header(new ByteArrayInputStream(model));
-        boolean mustHaveNoRows = header.rows() == 0
-                && !mayEmpty
-                && !home.read(books -> books.state().knowsKey(key));
+        boolean isRepeat = home.read(books -> books.state().knowsKey(key));
+        if (!isRepeat) {
+            bidders.requireModel(stored(home, name).orElse(null), header.rows(), model.length);
+        }
+        boolean mustHaveNoRows = header.rows() == 0 && !mayEmpty && !isRepeat;
         WriteOutcome outcome =
                 commit(call, key, model, mustHaveNoRows ? versionWithNoRows(call) : basedOnVersion(call));
         send(

@@ -21,6 +21,7 @@ final class Planned implements BulkPlan.Checked {
     private final Change.Kind kind;
     private final Set<Merge.Part> named;
     private final Usage growth;
+    private final Usage growthAtBidders;
     private final int bytes;
     private final int rewrittenBytes;
     private final long touchedBytes;
@@ -36,6 +37,7 @@ final class Planned implements BulkPlan.Checked {
         kind = change.kind();
         named = change.named();
         growth = change.growth();
+        growthAtBidders = change.growthAtBidders();
         bytes = change.bytes();
         rewrittenBytes = change.rewrittenBytes();
         touchedBytes = change.touchedBytes();
@@ -67,6 +69,10 @@ final class Planned implements BulkPlan.Checked {
 
     Usage growth() {
         return growth;
+    }
+
+    Usage growthAtBidders() {
+        return growthAtBidders;
     }
 
     /** Nearly its size in the log. */

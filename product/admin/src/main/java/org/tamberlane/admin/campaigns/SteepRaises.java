@@ -9,7 +9,9 @@ import org.tamberlane.admin.campaigns.BulkPlan.Fault;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.books.command.Limits;
 import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.campaign.Money;
+import org.tamberlane.campaign.json.FeesJson;
 import org.tamberlane.campaign.json.Json;
 
 /** Finds the amounts that a bulk edit would raise more than tenfold, as a misplaced decimal mark does, or remove, as an empty cell does. */
@@ -38,6 +40,8 @@ final class SteepRaises {
         if (before == null) {
             return Stream.empty();
         }
+        Fees oldFees = before.offer().pricing().fees();
+        Fees newFees = after.offer().pricing().fees();
         return Stream.of(
                         of(planned, "daily_budget", before.dailyBudget(), after.dailyBudget()),
                         of(planned, "total_budget", before.totalBudget(), after.totalBudget()),
@@ -45,7 +49,9 @@ final class SteepRaises {
                                 planned,
                                 "bid_cpm",
                                 before.offer().bidCpm(),
-                                after.offer().bidCpm()))
+                                after.offer().bidCpm()),
+                        of(planned, FeesJson.PERCENT, FeesJson.percent(oldFees), FeesJson.percent(newFees)),
+                        of(planned, FeesJson.CPM, FeesJson.cpm(oldFees), FeesJson.cpm(newFees)))
                 .filter(Objects::nonNull);
     }
 

@@ -2,6 +2,7 @@ package org.tamberlane.admin.groups;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +13,7 @@ import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.VersionCondition;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.GroupCommand;
+import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
@@ -34,8 +36,8 @@ record GroupEdit(
     /**
      * The command that does it to the group as it is stored. Throws the reason if it may not be done.
      *
-     * @param hasRival other writes have made it stale twice. It then stops naming a rest that it leaves as it is, or they
-     *     could keep its pause or cut out
+     * @param hasRival other writes have made it stale twice. A pause or cut then stops naming a rest that it leaves as it is,
+     *     or they could keep it out
      */
     GroupCommand.Write against(@Nullable Group stored, boolean shared, int format, boolean hasRival) {
         if (isPatch && stored == null) {
@@ -65,7 +67,8 @@ record GroupEdit(
         if (isPatch
                 && hasRival
                 && stored != null
-                && !others.isEmpty()
+                && (Limits.of(wanted).stopsBy(others)
+                        || !Collections.disjoint(others, Merge.loosened(wanted, stored, format)))
                 && Merge.agreeIn(Merge.Part.rest(format), stored, wanted)) {
             parts = others;
         }

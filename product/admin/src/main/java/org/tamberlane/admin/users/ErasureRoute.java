@@ -35,6 +35,9 @@ record ErasureRoute(UserShard home) {
     /** For a bidder whose clock is a little behind, and so goes uncorrected. */
     private static final long MARGIN_MILLIS = 250;
 
+    /** Replicas report their clocks each second. */
+    private static final Duration REPORTING = Duration.ofSeconds(3);
+
     private static final Duration COPYING = Duration.ofSeconds(5);
 
     Route route() {
@@ -46,6 +49,7 @@ record ErasureRoute(UserShard home) {
         UserHasher hasher = home.hasher();
         List<Long> users = usersOf(call.id(), hasher);
         long key = call.write().key(TextNode.valueOf("user " + users.getFirst()));
+        awaitLostTime();
         long nowMillis = home.nowMillis();
         long readNanos = System.nanoTime();
         // This node's clock only narrows down a time that the books bear out.
@@ -82,7 +86,20 @@ record ErasureRoute(UserShard home) {
         call.reply().json(200, Json.MAPPER.createObjectNode().put("erased", true));
     }
 
+    /**
+     * Just after an outage the books' time still lacks it, and would date the erasure before pixels that have waited.
+     * If they stay behind, it is this node's clock that is wrong.
+     */
+    private void awaitLostTime() {
+        var _ = home.comesWithin(REPORTING, state -> {
+            long booksMillis = state.timeline().wallClock().nowMillis();
+            return System.currentTimeMillis() - booksMillis < MOST_LAG_MILLIS;
+        });
+    }
+
     private List<Long> usersOf(String id, UserHasher hasher) {
+        // Nodes of 0.4.0-beta.2 don't work these out, and no profiles node does once the exchange has left the fleet
+        // file.
         LongStream asExchangesOwn = home.fleet().get().exchanges().stream()
                 .filter(exchange -> exchange.users().usesUserId())
                 .mapToLong(exchange -> UserHasher.scopeOf(exchange.name()))

@@ -10,6 +10,11 @@ import { outcomeOf, STEEP_FACTOR } from "./outcome.js";
 import { byAd, fieldsOf, patchOf, rebased } from "./patches.js";
 
 const LIMITS = { daily_budget: "daily budget", total_budget: "total budget", bid_cpm: "highest bid" };
+/** @type {[string, string, (fee: number) => string][]} */
+const FEES = [
+  ["fee_percent", "fee", (fee) => `${fee}%`],
+  ["fee_cpm", "CPM fee", dollars],
+];
 const MOST_QUOTED_CHARS = 80;
 
 /** @type {(stored: any, patch: any) => string[]} */
@@ -21,6 +26,10 @@ function questionsAbout(stored, patch) {
     const isSteep = Number(patch[field]) > STEEP_FACTOR * Number(stored[field]);
     return isSteep ? [`Raise the ${label} from ${dollars(stored[field])} to ${dollars(patch[field])}?`] : [];
   });
+  for (const [field, label, shown] of FEES) {
+    const [from, to] = [Number(stored[field] ?? 0), Number(patch[field])];
+    if (to > STEEP_FACTOR * from) raises.push(`Raise the ${label} from ${shown(from)} to ${shown(to)}?`);
+  }
   const revives = stored.status === "archived" && patch.status === "active";
   return revives ? [...raises, `${stored.id} is archived. Let it bid again?`] : raises;
 }

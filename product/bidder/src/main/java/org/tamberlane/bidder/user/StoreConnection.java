@@ -57,6 +57,7 @@ public final class StoreConnection {
     // Buckets change their seals one by one, so two catalogs may be in force.
     private volatile @Nullable Lists lists;
     private volatile @Nullable Lists listsBefore;
+    private volatile boolean hasAudiences = true;
     /** Until then a catalog is on its way. */
     private volatile long catalogDueNanos = System.nanoTime();
 
@@ -172,14 +173,25 @@ public final class StoreConnection {
         return reader;
     }
 
-    /** By the latest catalog. Without any, no request needs more than its first choice of id. */
+    /** By the catalog of the latest seal. Without any, no request needs more than its first choice of id. */
     boolean hasAudiences() {
-        Lists known = lists;
-        return known == null || !known.audienceByList.isEmpty();
+        return hasAudiences;
+    }
+
+    /** It need not be the last one fetched, since a rebuild ends with the catalog that was in force before it. */
+    private void goBy(Lists inForce) {
+        boolean hasAny = !inForce.audienceByList.isEmpty();
+        if (hasAny != hasAudiences) {
+            hasAudiences = hasAny;
+        }
     }
 
     /** Null if that catalog has yet to be fetched. */
     User.@Nullable Audiences audiencesUnder(Seal seal) {
+        return listsUnder(seal);
+    }
+
+    private @Nullable Lists listsUnder(Seal seal) {
         Lists known = lists;
         if (known == null || known.digest != seal.catalogDigest()) {
             known = listsBefore;
@@ -194,7 +206,10 @@ public final class StoreConnection {
         }
         soundUntilNanos = System.nanoTime() + StoreReader.PATIENCE.toNanos();
         correction.hear(seal.wallMillis(), System.currentTimeMillis(), System.nanoTime());
-        if (audiencesUnder(seal) == null && System.nanoTime() - catalogDueNanos >= 0) {
+        Lists named = listsUnder(seal);
+        if (named != null) {
+            goBy(named);
+        } else if (System.nanoTime() - catalogDueNanos >= 0) {
             catalogDueNanos = System.nanoTime() + LOST_NANOS;
             var _ = CompletableFuture.completedFuture(from)
                     .thenComposeAsync(StoreReader::catalog, from.thread())
@@ -204,6 +219,7 @@ public final class StoreConnection {
                             listsBefore = lists;
                             lists = fetched;
                         }
+                        goBy(fetched);
                     })
                     .whenComplete((_, _) -> catalogDueNanos = System.nanoTime());
         }

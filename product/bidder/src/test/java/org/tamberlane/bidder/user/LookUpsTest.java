@@ -129,6 +129,21 @@ class LookUpsTest implements StoreReader, Postponed {
     }
 
     @Test
+    void blocksAreJudgedAgainOnceARebuildBringsBackTheCatalogBefore() {
+        askWithAnAudience();
+        assertThat(context.user.shows(AUDIENCE)).isTrue();
+
+        catalog = CompletableFuture.completedFuture(Catalog.EMPTY.encode());
+        seals = LookUpsTest::sound;
+        askAndWait();
+        askAndWait();
+        assertThat(context.user.shows(AUDIENCE)).isFalse();
+
+        askWithAnAudience();
+        assertThat(context.user.shows(AUDIENCE)).isTrue();
+    }
+
+    @Test
     void tooManyFurtherIdsLeaveTheFirstChoiceAndPassNoBlock() {
         List<String> many = IntStream.range(0, 100).mapToObj(i -> "id-" + i).toList();
         useIds(Map.of(User.IdKind.BUYER, List.of("cookie"), User.IdKind.EXTENDED, many));
@@ -434,7 +449,8 @@ class LookUpsTest implements StoreReader, Postponed {
     /** That is the store's side, and it takes two seals to see a renewal. */
     private void hearRenewal() {
         storesBytes -= threads.getCurrentThreadAllocatedBytes();
-        while (!store.heard(sound(), this)) {
+        long digest = Catalog.decode(catalog.getNow(Catalog.EMPTY.encode())).digest();
+        while (!store.heard(new Seal(HASHER.fingerprint(), digest, 0, false, System.nanoTime()), this)) {
             Thread.onSpinWait();
         }
         storesBytes += threads.getCurrentThreadAllocatedBytes();

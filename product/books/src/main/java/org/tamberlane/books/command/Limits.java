@@ -51,6 +51,11 @@ public record Limits(Campaign.Status status, long daily, long total, long bidCpm
                 || total < before.total;
     }
 
+    /** Whether a write of these parts of it pauses or archives, though it may find that done already. */
+    public boolean stopsBy(Set<Part> parts) {
+        return parts.contains(Part.STATUS) && status != Campaign.Status.ACTIVE;
+    }
+
     public Set<Part> looserThan(Limits other) {
         return where(part -> room(part) > other.room(part));
     }

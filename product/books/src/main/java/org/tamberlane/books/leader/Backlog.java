@@ -92,7 +92,7 @@ final class Backlog {
      * Moves one entry's worth to a list, and returns how much of the window that takes. Notices come before renewals, so that
      * the money they free can be granted. Renewals never wait for the window: brokers size their reports by their own.
      */
-    int drainTo(List<Command> entry, EntryFlow flow, UnaryOperator<LeaseCommand.Renew> addGrants) {
+    int drainTo(List<Command> entry, EntryFlow flow, boolean holdsEvents, UnaryOperator<LeaseCommand.Renew> addGrants) {
         entry.addAll(opens);
         opens.clear();
         entry.addAll(counts);
@@ -108,7 +108,7 @@ final class Backlog {
             entry.add(new NoticeCommand.Keep(claims));
             claimed += claims.size();
         }
-        int settled = notices.drainTo(entry, flow.winRoom() - claimed, flow.lossRoom() - claimed);
+        int settled = notices.drainTo(entry, flow.winRoom() - claimed, flow.lossRoom() - claimed, holdsEvents);
         notices.countLag(flow.isQueuing());
         noticesFirst = Math.max(0, (claimsTurn ? claimed : noticesFirst) - settled);
         for (int taken = 0; taken < REPORTS_PER_ENTRY && !renewalByLease.isEmpty(); ) {

@@ -13,6 +13,9 @@ import org.tamberlane.books.state.WallClock;
  * Keeps bids and edits off a date that may have ended in an outage. Ledger time leaves an outage out, so just after one
  * the books take the old clock reports for fresh, and can't tell that they are behind. The leader can, by its own
  * machine's count. It waits until the books agree with that, or have run for long enough to judge by themselves.
+ * It does so even if they doubt the date already, since reports that were on their way through the outage may end that doubt.
+ *
+ * <p>Events and additions to audiences need the time as well as the date, so they wait even if no midnight is near.
  */
 public final class DateWait {
     /** Every zone's midnight is a multiple of this. */
@@ -35,6 +38,8 @@ public final class DateWait {
             CommandType.REAFFIRM,
             CommandType.PIECE);
 
+    private static final Set<CommandType> TIMED = Set.of(CommandType.SET_LIVE_AUDIENCE, CommandType.ADD_TO_AUDIENCE);
+
     private final Timeline timeline;
 
     /** The leader's monotonic clock less ledger time, at the last outage. A new leader assumes one. */
@@ -43,6 +48,7 @@ public final class DateWait {
     private long untilLedgerMillis;
     private boolean holdsEdits;
     private boolean stopsBids;
+    private boolean doubtsTime;
 
     DateWait(Timeline timeline) {
         this.timeline = timeline;
@@ -53,17 +59,26 @@ public final class DateWait {
         return NEVER_HELD.contains(command.type());
     }
 
-    void check(ClockReading now) {
+    /** Whether an admin's command must wait while the time is in doubt. */
+    public static boolean needsTime(Command command) {
+        return TIMED.contains(command.type());
+    }
+
+    /** Returns whether there has been an outage since the last check. */
+    boolean check(ClockReading now) {
         long dropped = now.monotonicMillis() - timeline.ledgerMillis();
-        if (droppedMillis.isEmpty() || dropped - droppedMillis.getAsLong() > OUTAGE_MILLIS) {
+        boolean wasOutage = droppedMillis.isEmpty() || dropped - droppedMillis.getAsLong() > OUTAGE_MILLIS;
+        if (wasOutage) {
             droppedMillis = OptionalLong.of(dropped);
             untilLedgerMillis = timeline.ledgerMillis() + LONGEST_MILLIS;
         }
         holdsEdits = false;
         stopsBids = false;
-        if (timeline.ledgerMillis() < untilLedgerMillis && !timeline.doubtsDate()) {
+        doubtsTime = false;
+        if (timeline.ledgerMillis() < untilLedgerMillis) {
             compareWith(ownMillis(now));
         }
+        return wasOutage;
     }
 
     boolean holdsEdits() {
@@ -74,6 +89,10 @@ public final class DateWait {
         return stopsBids;
     }
 
+    boolean doubtsTime() {
+        return doubtsTime;
+    }
+
     /** Empty if its machine has booted. Its wall clock says nothing then, as that may be slow by just the outage's length. */
     private OptionalLong ownMillis(ClockReading now) {
         WallClock clock = timeline.wallClock();
@@ -82,6 +101,7 @@ public final class DateWait {
 
     private void compareWith(OptionalLong own) {
         long lagMillis = own.orElse(0) - timeline.wallMillis();
+        doubtsTime = own.isEmpty() || Math.abs(lagMillis) > WallClock.USUAL_LAG_MILLIS;
         if (own.isEmpty() || lagMillis < -WallClock.USUAL_LAG_MILLIS) {
             holdsEdits = true;
             stopsBids = true;

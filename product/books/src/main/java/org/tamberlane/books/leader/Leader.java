@@ -3,9 +3,7 @@ package org.tamberlane.books.leader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.command.ClockReading;
@@ -64,15 +62,16 @@ public final class Leader {
     private final Outbox outbox;
     private final LedgerClock clock;
     private final Backlog backlog;
+    private final ClockBacklog clockReports;
     private final EntryFlow flow;
     private final DateWait dateWait;
     private final Deque<InFlight> inFlight = new ArrayDeque<>();
-    private final Map<String, TimeCommand.WallTime> wallTimeByReplica = new LinkedHashMap<>();
     private long lastZoneCheckNanos;
 
     public Leader(Books books, Pacer pacer, Outbox outbox, long nowNanos) {
         this.state = books.state();
         this.backlog = new Backlog(state);
+        this.clockReports = new ClockBacklog(state.timeline().wallClock());
         this.pacer = pacer;
         this.outbox = outbox;
         this.clock = new LedgerClock(nowNanos);
@@ -100,22 +99,29 @@ public final class Leader {
         }
     }
 
-    /** Logs a replica's wall time with the next entry. */
+    /** Logs a replica's wall time, as a rule with the next entry. See {@link ClockBacklog}. */
     public void report(TimeCommand.WallTime time) {
         if (CommandCheck.whyRefused(time, state).isEmpty()) {
-            wallTimeByReplica.put(time.replica(), time);
+            clockReports.add(time);
         }
     }
 
     /** Must come before each {@link #poll}, with this machine's clocks. See {@link DateWait}. */
     public void checkDate(ClockReading now) {
-        dateWait.check(now);
+        if (dateWait.check(now)) {
+            clockReports.afterOutage();
+        }
     }
 
     /** Whether admins' commands must wait, but for those that {@link DateWait#lets} go. A cut's hold does not wait for the log. */
     public boolean holdsEditsAt(ClockReading now) {
         checkDate(now);
         return dateWait.holdsEdits();
+    }
+
+    /** Whether, at the last {@link #checkDate}, the commands that {@link DateWait#needsTime need the time} had to wait. */
+    public boolean doubtsTime() {
+        return dateWait.doubtsTime();
     }
 
     /** Only its holder may renew a lease. That is checked here, as a renewal displaces an older one in the backlog. */
@@ -140,15 +146,14 @@ public final class Leader {
         if (!flow.isDue(nowNanos)) {
             return List.of();
         }
-        List<Command> entry = new ArrayList<>(wallTimeByReplica.values());
-        wallTimeByReplica.clear();
+        List<Command> entry = new ArrayList<>(clockReports.take());
         entry.addAll(clock.steps(state.timeline().ledgerMillis(), backlog.isEmpty() ? IDLE_STEP_MILLIS : 1, nowNanos));
         if (nowNanos - lastZoneCheckNanos >= ZONE_CHECK_NANOS) {
             lastZoneCheckNanos = nowNanos;
             offerNewerZones(entry);
         }
         entry.addAll(pacer.review(state));
-        int items = backlog.drainTo(entry, flow, this::withGrants);
+        int items = backlog.drainTo(entry, flow, dateWait.doubtsTime(), this::withGrants);
         if (!entry.isEmpty()) {
             proposed(entry, items, nowNanos);
         }

@@ -89,15 +89,20 @@ final class NoticeBacklog {
         return !hasWins() && losses.isEmpty();
     }
 
-    /** Moves batches to an entry until it has {@code room} notices, or for losses {@code lossRoom}, and returns how many. */
-    int drainTo(List<Command> entry, int room, int lossRoom) {
+    /**
+     * Moves batches to an entry until it has {@code room} notices, or for losses {@code lossRoom}, and returns how many.
+     *
+     * @param holdsEvents stops at the first batch with an event or an addition, which the books would date
+     */
+    int drainTo(List<Command> entry, int room, int lossRoom, boolean holdsEvents) {
         long bytes = 0;
         int taken = 0;
         while (taken < (hasWins() ? room : lossRoom) && !isEmpty()) {
             boolean spoolsTurn = !forwarded.isEmpty() && (wins.isEmpty() || winsFirst == 0);
             NoticeQueue<NoticeCommand.Settle> queue = spoolsTurn ? forwarded : wins.isEmpty() ? losses : wins;
             bytes += MessageLimits.bytesOf(queue.element().notices());
-            if (bytes > MessageLimits.BROKERS_NOTICES_BYTES) {
+            if (bytes > MessageLimits.BROKERS_NOTICES_BYTES
+                    || (holdsEvents && !hasWins() && hasEvents(queue.element()))) {
                 break;
             }
             NoticeCommand.Settle batch = withoutRepeats(queue.remove());
@@ -107,6 +112,10 @@ final class NoticeBacklog {
             taken += size;
         }
         return taken;
+    }
+
+    private static boolean hasEvents(NoticeCommand.Settle batch) {
+        return !batch.notices().notices().only(notice -> !notice.isLoss()).isEmpty();
     }
 
     /** Follows each entry. What is left waiting beside a log that has no queue, as after an election, is about to go. */

@@ -1,6 +1,7 @@
 package org.tamberlane.books.state;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -48,7 +49,7 @@ final class RecentEdits {
                         && edited.outcomes().stream().noneMatch(WriteOutcome::stored));
         long keptAs = refused ? attempt : key;
         if (keptAs != Command.NO_KEY) {
-            byte[] encoded = ResultCodec.encodeKept(withoutCampaigns(result));
+            byte[] encoded = ResultCodec.encodeKept(withoutDefinitions(result));
             appliedByKey.put(keptAs, new Applied(keptAs, timeline.ledgerMillis(), encoded));
         }
         return result;
@@ -68,18 +69,29 @@ final class RecentEdits {
     }
 
     void read(WireReader in) {
-        in.records(item -> new Applied(item.number(), item.amount(), item.bytes()))
+        in.records(item -> new Applied(item.number(), item.amount(), withoutGroup(item.bytes())))
                 .forEach(applied -> appliedByKey.put(applied.key, applied));
     }
 
-    private static Result withoutCampaigns(Result result) {
-        return result instanceof Result.Edited edited
-                ? new Result.Edited(
+    /** A repeat shows the campaign or the group as it stands by then. A copy for each attempt would fill the heap. */
+    private static Result withoutDefinitions(Result result) {
+        return switch (result) {
+            case Result.Edited edited ->
+                new Result.Edited(
                         edited.outcomes().stream()
                                 .map(outcome -> outcome.with(null))
                                 .toList(),
-                        null)
-                : result;
+                        null);
+            case Result.GroupWritten written -> new Result.GroupWritten(written.kind(), null, List.of(), null);
+            default -> result;
+        };
+    }
+
+    /** Earlier releases kept it. Replicas must hold the same bytes, whichever snapshot they started from. */
+    private static byte[] withoutGroup(byte[] encoded) {
+        return ResultCodec.decode(encoded).getFirst() instanceof Result.GroupWritten written
+                ? ResultCodec.encodeKept(withoutDefinitions(written))
+                : encoded;
     }
 
     private void forgetOld() {

@@ -141,6 +141,16 @@ public final class WallClock {
         return isSet && countOf(State.LOST) >= majority();
     }
 
+    /** Whether this replica's last report still counts. */
+    public boolean hears(String replica) {
+        ReplicaClock clock = byReplica.get(replica);
+        return clock != null && clock.isHeard();
+    }
+
+    public boolean hearsAny() {
+        return heard().findAny().isPresent();
+    }
+
     /** The time on which a majority's wall clocks agree, or their median if every member is heard. */
     public OptionalLong clocksMillis() {
         return clocksMillis(AGREEING_MILLIS);

@@ -17,6 +17,15 @@ public final class FeesJson {
 
     private FeesJson() {}
 
+    /** As the amount that is written in the same way. */
+    public static Money percent(Fees fees) {
+        return new Money(fees.basisPoints() * BASIS_POINT);
+    }
+
+    public static Money cpm(Fees fees) {
+        return new Money(fees.cpmSteps() * CPM_STEP);
+    }
+
     static Fees read(Fields fields) {
         return new Fees(
                 fields.optional(PERCENT, 0, FeesJson::basisPoints), fields.optional(CPM, 0, FeesJson::cpmSteps));
@@ -24,10 +33,10 @@ public final class FeesJson {
 
     static void write(Fees fees, ObjectNode json) {
         if (fees.basisPoints() > 0) {
-            json.put(PERCENT, Money.format(fees.basisPoints() * BASIS_POINT));
+            json.put(PERCENT, percent(fees).toString());
         }
         if (fees.cpmSteps() > 0) {
-            json.put(CPM, Money.format(fees.cpmSteps() * CPM_STEP));
+            json.put(CPM, cpm(fees).toString());
         }
     }
 

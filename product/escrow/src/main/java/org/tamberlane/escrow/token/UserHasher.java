@@ -137,6 +137,14 @@ public final class UserHasher {
         return scoped == NO_USER ? 1 : scoped;
     }
 
+    /** Undoes {@link #within}. Given any other hash, it returns that of no user. */
+    public static long outside(long scope, long scoped) {
+        // The steps of murmurHash3 backwards, with the inverses of its multipliers.
+        long hash = (scoped ^ (scoped >>> 33)) * 0x9CB4B2F8129337DBL;
+        hash = (hash ^ (hash >>> 33)) * 0x4F74430C22A54005L;
+        return hash ^ (hash >>> 33) ^ scope;
+    }
+
     private Kind read(String text) {
         byte[] bytes = text.getBytes(UTF_8);
         return id.read(bytes, 0, bytes.length);

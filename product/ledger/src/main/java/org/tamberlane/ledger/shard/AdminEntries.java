@@ -52,6 +52,7 @@ final class AdminEntries {
     private final AtomicBoolean isFirstSinceTaken = new AtomicBoolean(true);
     private long takenNanos = System.nanoTime() - QUIET_NANOS;
     private boolean holdsEdits;
+    private boolean doubtsTime;
 
     AdminEntries(ShardBooks books, Runnable wake) {
         this.books = books;
@@ -75,9 +76,10 @@ final class AdminEntries {
         return waiting.result;
     }
 
-    /** While they are held, commands that the books may date are neither due nor taken. */
-    void holdEdits(boolean hold) {
-        holdsEdits = hold;
+    /** While they are held, commands that need the date, or the time, are neither due nor taken. See {@link DateWait}. */
+    void hold(boolean edits, boolean timed) {
+        holdsEdits = edits;
+        doubtsTime = timed;
     }
 
     /** When waiting edits are due an entry of their own, if that is before {@code latestNanos}. */
@@ -149,11 +151,11 @@ final class AdminEntries {
     }
 
     private @Nullable Waiting firstReady(Queue<Waiting> queue) {
-        if (!holdsEdits) {
+        if (!holdsEdits && !doubtsTime) {
             return queue.peek();
         }
         return queue.stream()
-                .filter(each -> DateWait.lets(each.command))
+                .filter(each -> holdsEdits ? DateWait.lets(each.command) : !DateWait.needsTime(each.command))
                 .findFirst()
                 .orElse(null);
     }

@@ -152,7 +152,8 @@ public final class ShardLeader {
             return;
         }
 
-        adminEntries.holdEdits(books.withBooks(_ -> held.leader().holdsEditsAt(clock.read())));
+        boolean holdsEdits = books.withBooks(_ -> held.leader().holdsEditsAt(clock.read()));
+        adminEntries.hold(holdsEdits, books.withBooks(_ -> held.leader().doubtsTime()));
         append(held, adminEntries.takeLarge(), List.of());
         List<Command> own = books.withBooks(_ -> nextEntry(held));
         append(held, adminEntries.takeSmall(!own.isEmpty(), System.nanoTime()), own);

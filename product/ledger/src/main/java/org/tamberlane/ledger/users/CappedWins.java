@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.books.state.CapGrowths.Growth;
+import org.tamberlane.books.users.Erasures;
 import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.campaign.Counters;
 import org.tamberlane.campaign.Profile;
@@ -48,8 +49,18 @@ final class CappedWins {
     /** Joining an order that has no cap makes no new revision. */
     private record Known(long revision, @Nullable String order, Counters counters) {}
 
-    /** @param users all those that its bid names */
-    record Win(List<Long> users, long bidMillis, boolean isBeforeTurn, Batch.Impression impression) {
+    /**
+     * @param users all those that its bid names
+     * @param scope that of its exchange's own ids
+     */
+    record Win(List<Long> users, long scope, long bidMillis, boolean isBeforeTurn, Batch.Impression impression) {
+        /** No row says whether its id was the exchange's own, so each is tried as both. */
+        boolean isErasedBy(Erasures erasures) {
+            return users.stream()
+                    .anyMatch(user -> erasures.coversWin(user, bidMillis, isBeforeTurn)
+                            || erasures.coversWin(UserHasher.outside(scope, user), bidMillis, isBeforeTurn));
+        }
+
         /** Its list stands in its head, and its date in place of a bid's time. */
         boolean isAddition() {
             return Profile.keptHours(impression.head()) == 0;
@@ -150,6 +161,7 @@ final class CappedWins {
         long turnMillis = shard.read(books -> books.state().users().turnLedgerMillis());
         var scan = new Shard.WinVisitor() {
             final Map<Integer, Counters> counters = new HashMap<>();
+            final Map<String, Long> scopes = new HashMap<>();
             final List<Win> wins = new ArrayList<>();
             long nextRow = fromRow;
             int rows;
@@ -173,13 +185,14 @@ final class CappedWins {
                         && win.timing() != WinRow.Timing.UNVERIFIED) {
                     List<Long> users = Stream.concat(Stream.of(bid.user()), bid.otherUsers().stream())
                             .toList();
+                    long scope = scopes.computeIfAbsent(bid.exchange(), UserHasher::scopeOf);
                     file(
                             win,
                             users,
                             counters.computeIfAbsent(bid.campaign(), CappedWins.this::countersOf),
                             bid.epoch() == epoch ? 0 : bid.timeMillis(),
                             entry -> wins.add(
-                                    new Win(users, bid.timeMillis(), win.ledgerMillis() <= turnMillis, entry)));
+                                    new Win(users, scope, bid.timeMillis(), win.ledgerMillis() <= turnMillis, entry)));
                 }
             }
         };
@@ -194,7 +207,7 @@ final class CappedWins {
     private static Win filed(Addition addition, boolean isBeforeTurn) {
         long millis = addition.timeMillis();
         var entry = new Batch.Impression(addition.user(), addition.audience(), Profile.tail(millis, 0), 1, 0);
-        return new Win(List.of(addition.user()), millis, isBeforeTurn, entry);
+        return new Win(List.of(addition.user()), 0, millis, isBeforeTurn, entry);
     }
 
     private static void file(

@@ -321,8 +321,7 @@ public final class UserFeed {
             Batch.Impression entry = win.impression();
             if (win.isAddition()) {
                 memberOf(win, users).ifPresent(impressions::add);
-            } else if (win.users().stream()
-                    .noneMatch(user -> users.erasures().coversWin(user, win.bidMillis(), win.isBeforeTurn()))) {
+            } else if (!win.isErasedBy(users.erasures())) {
                 impressions.add(entry);
             } else if (win.users().size() > 1) { // A store that is fed again may have it under the other ids.
                 erased.add(new Batch.ErasedEntry(entry.user(), entry.tail()));

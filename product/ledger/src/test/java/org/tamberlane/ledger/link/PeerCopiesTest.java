@@ -1,6 +1,7 @@
 package org.tamberlane.ledger.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -84,6 +85,17 @@ class PeerCopiesTest {
         assertThat(copies.fetch(0)).isPresent();
         assertThat(waits).hasSize(18).containsOnly(Duration.ofSeconds(10));
         assertThat(slowAnswers).allMatch(CompletableFuture::isCancelled);
+    }
+
+    /** Expected to fail: a peer that hangs looks like a slow link, whose calls get up to ten minutes. */
+    @Test
+    void theOnlyPeerIsAskedAgainWithinAMinuteThoughItHasHungForLong() throws InterruptedException {
+        fetchInVain(2 + 4 + 8 + 16 + 32 + 1);
+        int calls = slowAnswers.size();
+
+        fetchInVain(6);
+
+        expectToFail(() -> assertThat(slowAnswers).hasSizeGreaterThan(calls));
     }
 
     @Test

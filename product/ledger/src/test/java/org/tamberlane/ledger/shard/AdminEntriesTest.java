@@ -10,16 +10,20 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.Conditions;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.GroupCommand;
+import org.tamberlane.books.command.Members;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.codec.PackedCampaign;
@@ -84,7 +88,7 @@ class AdminEntriesTest {
                 new GroupCommand.Copy(List.of(), List.of()),
                 new EditCommand.Delete("dana", "a", 1, Command.NO_KEY, Command.NO_KEY),
                 new EpochCommand.StateBudgets("dana", List.of(), false));
-        entries.holdEdits(true);
+        entries.hold(true, true);
         var results =
                 dated.stream().map(command -> entries.submit(command, 200)).toList();
         var stop = entries.submit(new EditCommand.CopyTurns(List.of()), 200);
@@ -93,7 +97,26 @@ class AdminEntriesTest {
         assertThat(results).noneMatch(CompletableFuture::isDone);
         assertThat(stop).isDone();
 
-        entries.holdEdits(false);
+        entries.hold(false, false);
+        commitOthers();
+        assertThat(results).allMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void whileOnlyTheTimeOfDayIsInDoubtOnlyLiveAudiencesWait() {
+        entries.hold(false, true);
+        var results = Stream.of(
+                        new UserCommand.SetLiveAudience("live", 1, "acme", 30_000, 1, Conditions.NONE),
+                        new UserCommand.AddToAudience("live", new Members(1, 1, 0, new long[] {7}), Conditions.NONE))
+                .map(command -> entries.submit(command, 200))
+                .toList();
+        var deletion = entries.submit(new EditCommand.Delete("dana", "a", 1, Command.NO_KEY, Command.NO_KEY), 200);
+
+        commitOthers();
+        assertThat(results).noneMatch(CompletableFuture::isDone);
+        assertThat(deletion).isDone();
+
+        entries.hold(false, false);
         commitOthers();
         assertThat(results).allMatch(CompletableFuture::isDone);
     }

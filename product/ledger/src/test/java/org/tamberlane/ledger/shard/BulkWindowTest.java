@@ -1,6 +1,7 @@
 package org.tamberlane.ledger.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import java.util.ArrayDeque;
 import java.util.List;
@@ -59,6 +60,23 @@ class BulkWindowTest {
         secondsFor(Stream.generate(Shard::new).limit(4).toList(), 5e6, 2e5, 0.15);
 
         assertThat(longestQueueSeconds).isLessThan(2.5);
+    }
+
+    /** Expected to fail: each shard's window has a least size. */
+    @Test
+    void norDoManyShards() {
+        secondsFor(Stream.generate(Shard::new).limit(16).toList(), 5e6, 2e5, 0.15);
+
+        expectToFail(() -> assertThat(longestQueueSeconds).isLessThan(2.5));
+    }
+
+    /** Expected to fail: a whole window is on its way before any commit shows the change. */
+    @Test
+    void aLinkThatCollapsesGetsAShortQueue() {
+        secondsFor(List.of(only), 40e6, 1e8, 0.15);
+        secondsFor(List.of(only), 10e6, 2e5, 0.15);
+
+        expectToFail(() -> assertThat(longestQueueSeconds).isLessThan(2.5));
     }
 
     private double secondsFor(List<Shard> shards, double bytesEach, double bytesPerSecond, double roundTripSeconds) {

@@ -15,11 +15,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.Conditions;
 import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.Erasure;
 import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.NoticeCommand;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.books.state.CampaignBook;
 import org.tamberlane.campaign.FrequencyCap;
 import org.tamberlane.campaign.GroupId;
@@ -31,7 +34,11 @@ import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.ForeignBid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage;
+import org.tamberlane.escrow.token.UserHasher;
 import org.tamberlane.ledger.BooksShard;
+import org.tamberlane.profiles.feed.Ask;
+import org.tamberlane.profiles.feed.Batch;
+import org.tamberlane.profiles.feed.Progress;
 import org.tamberlane.profiles.feed.SecondFeed;
 
 /** Real books, whose win log is fed a few rows at a time. Each win names a user of its own. */
@@ -108,6 +115,23 @@ class SecondFeedTest {
         assertWholeButForPartialKeys();
     }
 
+    @Test
+    void anErasureEndsTheWinsUnderAnyExchangesOwnId() throws IOException {
+        put("sale", "24h", false);
+        long scope = UserHasher.scopeOf("one");
+        win("sale", UserHasher.within(scope, 17));
+        win("sale", UserHasher.within(scope, 18));
+        shard.submit(new UserCommand.Erase(List.of(new Erasure(17, NOW + 1)), Conditions.NONE));
+
+        var from = new Progress(1, List.of(0L), 0, 0, 0);
+        var ask = new Ask(1, Ask.Kind.LATEST, "east", from, 0, List.of());
+        List<CappedWins.Read> reads = List.of(feed(1_000));
+        assertThat(shard.read(books -> UserFeed.batch(ask, from, reads, books, 1, false))
+                        .impressions())
+                .extracting(Batch.Impression::user)
+                .containsOnly(UserHasher.within(scope, 18));
+    }
+
     private void assertWholeButForPartialKeys() {
         campaignByUser.forEach((user, id) -> {
             for (FrequencyCap cap : book(id).caps()) {
@@ -152,8 +176,12 @@ class SecondFeedTest {
     }
 
     private void win(String id) {
-        long user = campaignByUser.size() + 1L;
+        win(id, campaignByUser.size() + 1L);
+    }
+
+    private void win(String id, long user) {
         campaignByUser.put(user, id);
+        long number = campaignByUser.size();
         long epoch = shard.read(books -> books.state().epochs().getFirst().tag());
         var bid = new Bid(
                 0,
@@ -162,7 +190,7 @@ class SecondFeedTest {
                 book(id).today().epochDay(),
                 1,
                 0,
-                user,
+                number,
                 1,
                 1_000,
                 1_000_000,
@@ -177,7 +205,7 @@ class SecondFeedTest {
                 ForeignBid.NONE,
                 List.of());
         var notice = new Notice(Notice.Kind.WIN, bid, 1_000, NOW);
-        shard.submit(new NoticeCommand.Settle("broker", new NoticeMessage.Notices(0, user, List.of(notice))));
+        shard.submit(new NoticeCommand.Settle("broker", new NoticeMessage.Notices(0, number, List.of(notice))));
     }
 
     private CampaignBook book(String id) {

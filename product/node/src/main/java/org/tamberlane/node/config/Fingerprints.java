@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
@@ -20,20 +19,17 @@ import org.tamberlane.command.UserError;
  *
  * @param byId the fingerprint that each signing key's id is pinned to
  * @param signer the id that signed when the file was written. Files of 0.3.0-beta.3 and before have none.
- * @param signerWait the longest that a notice could take, under any fleet file that was seen while that id signed
- * @param neededUntilById for keys that have stopped signing, when the last notice of their bids is due
+ * @param neededUntilById for keys that have stopped signing, when the last conversion of their bids is due
  * @param userKey the fingerprint that the user key is pinned to
  */
 public record Fingerprints(
         Path file,
         SortedMap<Integer, String> byId,
         @Nullable Integer signer,
-        Duration signerWait,
         SortedMap<Integer, Instant> neededUntilById,
         @Nullable String userKey,
         List<String> revokedUserKeys) {
     private static final String SIGNER = "signer";
-    private static final String SIGNER_WAIT = "signer_wait";
     private static final String NEEDED_UNTIL = ".needed_until";
     private static final String USER_KEY = "user_key";
     private static final String REVOKED_USER_KEYS = "revoked_user_keys";
@@ -65,7 +61,6 @@ public record Fingerprints(
                 file,
                 byId,
                 lines.containsKey(SIGNER) ? Integer.valueOf(lines.getProperty(SIGNER)) : null,
-                Duration.parse(lines.getProperty(SIGNER_WAIT, "PT0S")),
                 neededUntilById,
                 lines.getProperty(USER_KEY),
                 lines.containsKey(REVOKED_USER_KEYS)
@@ -81,7 +76,6 @@ public record Fingerprints(
             addLine(text, pin.getKey() + NEEDED_UNTIL, neededUntilById.get(pin.getKey()));
         }
         addLine(text, SIGNER, signer);
-        addLine(text, SIGNER_WAIT, signerWait);
         addLine(text, USER_KEY, userKey);
         addLine(text, REVOKED_USER_KEYS, revokedUserKeys.isEmpty() ? null : String.join(" ", revokedUserKeys));
         return text.toString();

@@ -65,7 +65,7 @@ public record Signing(int signWith, List<SigningKey> keys, Fingerprints fingerpr
             String wait = wasSigner(id)
                     ? "Put it back and run `config keygen`, which says when it may go"
                     : "Put it back until " + fingerprints.neededUntilById().get(id);
-            throw new UserError("signing.keys: key " + id + " is missing, so the wins of the bids that it signed would"
+            throw new UserError("signing.keys: key " + id + " is missing, so the wins and conversions of its bids would"
                     + " be refused. " + wait + ". If it is lost or has leaked, run `config keygen --revoke " + id
                     + "`");
         }

@@ -3,14 +3,17 @@ package org.tamberlane.node.setup;
 import static java.util.stream.Collectors.joining;
 
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.command.Subcommand;
 import org.tamberlane.command.UserError;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.Role;
+import org.tamberlane.node.config.SigningKey;
 import org.tamberlane.node.config.TlsFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -84,12 +87,17 @@ public final class ConfigCommand implements Subcommand {
                             names = "--revoke",
                             paramLabel = "KEY",
                             description =
-                                    "Gives up a key that is lost or has leaked. For a signing key's id, the wins of its open bids are refused."
+                                    "Gives up a key that is lost or has leaked. For a signing key's id, the wins and conversions of its bids are refused."
                                             + " For user-key, every frequency cap starts from zero, and each list must be uploaded again.")
                     @Nullable
                     Set<String> revoked) {
-        List<String> done = Credentials.createMissing(FleetConfig.read(file), revoked == null ? Set.of() : revoked);
+        FleetConfig fleet = FleetConfig.read(file);
+        List<String> done = Credentials.createMissing(fleet, revoked == null ? Set.of() : revoked);
         (done.isEmpty() ? List.of("Nothing was missing.") : done)
                 .forEach(spec.commandLine().getOut()::println);
+        if (Stream.concat(fleet.signing().keys().stream().map(SigningKey::secret), Stream.ofNullable(fleet.userKey()))
+                .anyMatch(key -> !Files.exists(key.file()))) {
+            throw new UserError("a key that the fleet uses is still missing");
+        }
     }
 }

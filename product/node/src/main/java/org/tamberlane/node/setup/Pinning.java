@@ -8,15 +8,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.command.UserError;
+import org.tamberlane.escrow.message.ShownBid;
 import org.tamberlane.node.config.Fingerprints;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.Role;
@@ -30,6 +29,9 @@ import org.tamberlane.node.config.SigningKey;
  */
 final class Pinning {
     private static final String USER_KEY = "user-key";
+
+    /** A bid's conversions may come for this long, which is longer than any billing window and horizon. */
+    private static final Duration KEY_WAIT = Duration.ofMillis(ShownBid.CONVERSION_WINDOW_MILLIS);
 
     private final FleetConfig fleet;
     private final Signing signing;
@@ -73,7 +75,6 @@ final class Pinning {
     void write() throws IOException {
         SortedMap<Integer, String> byId = new TreeMap<>();
         SortedMap<Integer, Instant> neededUntilById = new TreeMap<>(before.neededUntilById());
-        Duration wait = Collections.max(List.of(before.signerWait(), longestWaitForANotice()));
         for (SigningKey key : signing.keys()) {
             byId.put(
                     key.id(),
@@ -81,20 +82,18 @@ final class Pinning {
                             ? before.byId().get(key.id())
                             : key.secret().reread().fingerprint());
             if (key.id() != signing.signWith() && signing.isPinned(key) && signing.wasSigner(key.id())) {
-                Instant due = Instant.now().plus(wait).truncatedTo(ChronoUnit.SECONDS);
+                Instant due = Instant.now().plus(KEY_WAIT).truncatedTo(ChronoUnit.SECONDS);
                 neededUntilById.merge(key.id(), due, (earlier, _) -> earlier.isAfter(due) ? earlier : due);
-                say.accept(
-                        "Key %d stops signing. If the nodes get these files now, it may be removed after %s. Keep it for 30 days if ads count conversions."
-                                .formatted(key.id(), neededUntilById.get(key.id())));
+                say.accept("Key %d stops signing. If the nodes get these files now, it may be removed after %s."
+                        .formatted(key.id(), neededUntilById.get(key.id())));
             }
         }
         neededUntilById.keySet().retainAll(byId.keySet());
         Secret userKey = fleet.userKey();
         String userPin =
                 pinnedUserKey() == null && userKey != null ? userKey.reread().fingerprint() : pinnedUserKey();
-        Duration nextWait = Objects.equals(before.signer(), signing.signWith()) ? wait : longestWaitForANotice();
-        var next = new Fingerprints(
-                before.file(), byId, signing.signWith(), nextWait, neededUntilById, userPin, revokedUserKeys());
+        var next =
+                new Fingerprints(before.file(), byId, signing.signWith(), neededUntilById, userPin, revokedUserKeys());
         if (!next.equals(before)) {
             Path draft =
                     Files.writeString(before.file().resolveSibling(before.file().getFileName() + ".new"), next.text());
@@ -105,6 +104,7 @@ final class Pinning {
 
     private void requireRevocable(String name) {
         if (name.equals(USER_KEY)) {
+            requireKnown(name, fleet.userKey() != null || before.userKey() != null);
             return;
         }
         if (!name.matches("0|[1-9]\\d{0,2}")) {
@@ -112,6 +112,14 @@ final class Pinning {
         }
         if (signing.lists(Integer.parseInt(name))) {
             throw new UserError("--revoke: take key " + name + " out of signing.keys first");
+        }
+        requireKnown(name, before.byId().containsKey(Integer.parseInt(name)));
+    }
+
+    private void requireKnown(String name, boolean isKnown) {
+        if (!isKnown) {
+            throw new UserError(
+                    "--revoke " + name + ": " + before.file() + " knows no such key, so nothing was changed");
         }
     }
 
@@ -140,7 +148,6 @@ final class Pinning {
                             before.file(),
                             before.byId(),
                             null,
-                            before.signerWait(),
                             before.neededUntilById(),
                             pinnedUserKey(),
                             revokedUserKeys())
@@ -167,12 +174,5 @@ final class Pinning {
             keys.add(before.userKey());
         }
         return keys;
-    }
-
-    private Duration longestWaitForANotice() {
-        long windowSeconds = fleet.exchanges().stream()
-                .mapToLong(exchange -> exchange.billing().mostSeconds())
-                .reduce(fleet.winWindow().toSeconds(), Math::max);
-        return fleet.horizon().plusSeconds(windowSeconds);
     }
 }

@@ -46,6 +46,9 @@ class ConfigCommandTest {
 
     private Path file;
 
+    /** Of the last command. */
+    private int status;
+
     @BeforeEach
     void copyExample() throws IOException {
         file = TestFleet.create(dir);
@@ -161,7 +164,7 @@ class ConfigCommandTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aSigningKeyMayGoOnlyOnceItsLastNoticeIsDue(boolean hasOlderFingerprints) throws IOException {
+    void aSigningKeyMayGoOnlyOnceItsLastConversionIsDue(boolean hasOlderFingerprints) throws IOException {
         Path pins = dir.resolve("signing.fingerprints");
         if (hasOlderFingerprints) {
             TestFleet.edit(pins, "signer=1", "");
@@ -174,7 +177,8 @@ class ConfigCommandTest {
                 .fingerprints()
                 .neededUntilById()
                 .get(1);
-        assertThat(Duration.between(Instant.now(), due)).isBetween(Duration.ofMinutes(410), Duration.ofHours(7));
+        assertThat(Duration.between(Instant.now(), due))
+                .isBetween(Duration.ofDays(30).minusMinutes(10), Duration.ofDays(30));
 
         TestFleet.edit(file, "    - {id: 1, file: secrets/signing-1}", "");
         assertThat(run("keygen")).contains("Put it back until " + due);
@@ -184,22 +188,23 @@ class ConfigCommandTest {
         assertThat(FleetConfig.read(file).signing().fingerprints().byId()).containsOnlyKeys(2);
     }
 
-    @Test
-    void aKeyWaitsForTheLongestWindowUnderWhichItSigned() throws IOException {
-        Files.writeString(file, Files.readString(file) + "\nmax_billing_window: 1h\n");
-        TestFleet.edit(
-                file,
-                "    - {id: 1,",
-                "    - {id: 3, file: secrets/signing-3}\n    - {id: 2, file: secrets/signing-2}\n    - {id: 1,");
-        run("keygen");
-        TestFleet.edit(file, "sign_with: 1", "sign_with: 2");
-        run("keygen");
-        TestFleet.edit(file, "sign_with: 2", "sign_with: 3");
-        run("keygen");
+    @ParameterizedTest
+    @ValueSource(strings = {"9", "user-key"})
+    void keygenFailsToRevokeAKeyThatTheFleetNeverHad(String name) {
+        assertThat(run("keygen", "--revoke=" + name)).contains("knows no such key");
+        assertThat(status).isNotZero();
+    }
 
-        var due = FleetConfig.read(file).signing().fingerprints().neededUntilById();
-        assertThat(Duration.between(Instant.now(), due.get(1))).isBetween(Duration.ofMinutes(410), Duration.ofHours(7));
-        assertThat(Duration.between(Instant.now(), due.get(2))).isBetween(Duration.ofMinutes(110), Duration.ofHours(2));
+    @ParameterizedTest
+    @ValueSource(strings = {"signing-1", "user-key"})
+    void keygenDoesTheRestButFailsIfAPinnedKeyIsMissing(String name) throws IOException {
+        addProfiles();
+        assertThat(status).isZero();
+        Files.delete(secret(name));
+        Files.delete(secret("ledger.pem"));
+
+        assertThat(run("keygen")).contains(name + " is missing", "Made " + secret("ledger.pem"));
+        assertThat(status).isNotZero();
     }
 
     @Test
@@ -408,7 +413,7 @@ class ConfigCommandTest {
         StringWriter text = new StringWriter();
         String[] withFile = Arrays.copyOf(arguments, arguments.length + 1);
         withFile[arguments.length] = file.toString();
-        new CommandLine(new ConfigCommand())
+        status = new CommandLine(new ConfigCommand())
                 .setOut(new PrintWriter(text))
                 .setErr(new PrintWriter(text))
                 .execute(withFile);

@@ -2,6 +2,7 @@ package org.tamberlane.profiles.store;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -20,6 +21,12 @@ public final class OwnStore implements Store, LinkListener {
 
     private static final byte[] NOTHING = {};
 
+    /** An array's header, and a place in a table that has just grown. */
+    private static final int BYTES_A_PROFILE = 64;
+
+    /** For the rest of the node, and a batch. */
+    private static final long FIXED_BYTES = 32 << 20;
+
     /** Each is its own lock. */
     private final List<Long2ObjectOpenHashMap<byte[]>> tables = Stream.generate(
                     () -> new Long2ObjectOpenHashMap<byte[]>(0))
@@ -27,7 +34,14 @@ public final class OwnStore implements Store, LinkListener {
             .toList();
 
     private volatile State state = new State(Progress.NONE, Catalog.EMPTY, new Seal(0, 0, 0, false), System.nanoTime());
+    private final long mostBytes;
+    private long bytes;
     private int nextListed;
+
+    /** @param heapBytes a quarter of which is left to the collector */
+    public OwnStore(long heapBytes) {
+        mostBytes = Math.max(heapBytes / 4 * 3 - FIXED_BYTES, heapBytes / 4);
+    }
 
     @Override
     public Progress progress() {
@@ -45,7 +59,19 @@ public final class OwnStore implements Store, LinkListener {
     }
 
     @Override
-    public void write(long[] users, byte[][] profiles, State next) {
+    public void write(long[] users, byte[][] profiles, State next) throws FullException {
+        long growth = 0;
+        for (int i = 0; i < users.length; i++) {
+            growth += bytesOf(profiles[i]) - bytesOf(profileOf(users[i]));
+        }
+        if (growth > 0 && bytes + growth > mostBytes) {
+            throw new FullException("this node's heap");
+        }
+        tidy(users, profiles, next);
+    }
+
+    @Override
+    public void tidy(long[] users, byte[][] profiles, State next) {
         put(users, profiles);
         state = next;
     }
@@ -59,13 +85,14 @@ public final class OwnStore implements Store, LinkListener {
         for (int i = 0; i < users.length; i++) {
             Long2ObjectOpenHashMap<byte[]> table = tableOf(users[i]);
             synchronized (table) {
-                if (profiles[i].length == 0) {
-                    table.remove(users[i]);
-                } else {
-                    table.put(users[i], profiles[i]);
-                }
+                byte[] replaced = profiles[i].length == 0 ? table.remove(users[i]) : table.put(users[i], profiles[i]);
+                bytes += bytesOf(profiles[i]) - (replaced == null ? 0 : bytesOf(replaced));
             }
         }
+    }
+
+    private static long bytesOf(byte[] profile) {
+        return profile.length == 0 ? 0 : BYTES_A_PROFILE + profile.length;
     }
 
     @Override
@@ -78,6 +105,19 @@ public final class OwnStore implements Store, LinkListener {
             }
         }
         return users.toLongArray();
+    }
+
+    @Override
+    public void visitUsers(UserVisitor visitor) throws IOException {
+        for (Long2ObjectOpenHashMap<byte[]> table : tables) {
+            long[] users;
+            synchronized (table) {
+                users = table.keySet().toLongArray();
+            }
+            if (users.length > 0) {
+                visitor.visit(users);
+            }
+        }
     }
 
     /** A question is a number and some users, or no users for the catalog. The answer starts with the same number. */

@@ -11,8 +11,9 @@ public interface Store extends AutoCloseable {
 
     /** It has no memory for more. It stays open, and has some of the profiles and none of the state. */
     final class FullException extends IOException {
-        public FullException() {
-            super("the store is full; raise its maxmemory, or delete an audience");
+        /** @param setting the one that limits its memory */
+        public FullException(String setting) {
+            super("the store is full; raise " + setting + ", or delete an audience");
         }
     }
 
@@ -23,6 +24,10 @@ public interface Store extends AutoCloseable {
                     "the store is fed by another fleet, that of " + feeder
                             + "; name a store of this fleet's own, or flush this one if that fleet is gone and restart this node");
         }
+    }
+
+    interface UserVisitor {
+        void visit(long[] users) throws IOException;
     }
 
     /** What all of it has reached. */
@@ -45,6 +50,9 @@ public interface Store extends AutoCloseable {
 
     /** The next thousand or so, going round for ever. Throws if the store has lost profiles, or has keys that could hide that. */
     long[] someUsers() throws IOException, InterruptedException;
+
+    /** Goes once through all who have a profile, some at a time. The visitor may write their profiles. */
+    void visitUsers(UserVisitor visitor) throws IOException;
 
     @Override
     default void close() {}

@@ -259,7 +259,7 @@ public final class ValkeyStore implements Store {
                                 .mapToObj(place -> profiles[place])
                                 .toList())));
         if (lackedRoom) {
-            throw new FullException();
+            throw new FullException("its maxmemory");
         }
     }
 
@@ -284,6 +284,15 @@ public final class ValkeyStore implements Store {
             throw new IOException(LOST_KEYS);
         }
         return usersIn(page);
+    }
+
+    @Override
+    public void visitUsers(UserVisitor visitor) throws IOException {
+        for (ScanCursor next = ScanCursor.INITIAL; !next.isFinished(); ) {
+            KeyScanCursor<byte[]> page = scan(next, 10_000);
+            visitor.visit(usersIn(page));
+            next = page;
+        }
     }
 
     @Override
@@ -366,12 +375,7 @@ public final class ValkeyStore implements Store {
      */
     private void empty() throws IOException {
         unseal();
-        for (ScanCursor next = ScanCursor.INITIAL; !next.isFinished(); ) {
-            KeyScanCursor<byte[]> page = scan(next, 10_000);
-            long[] users = usersIn(page);
-            writeProfiles(WRITE_ANYWAY, users, new byte[users.length][0]);
-            next = page;
-        }
+        visitUsers(users -> writeProfiles(WRITE_ANYWAY, users, new byte[users.length][0]));
         onEachBucket(bucket -> bucket.set("0".getBytes(US_ASCII), Valkey.COUNT));
     }
 

@@ -1,0 +1,31 @@
+"""A profiles node that is its own store must outlive a live audience that is too large for its heap.
+
+The node has 96 MB, and a million members are added. Capped bids must come back once the audience is deleted.
+With --control it has 512 MB.
+"""
+
+from lib.check import eventually, require, run
+from lib.fleet import SMALL_JVM
+from lib.users import CONTROL, TEXT, capped, filler, new_id, shop
+
+
+def check() -> str:
+    with shop() as s:
+        s.found()
+        fleet = s.fleet
+        fleet.stop(s.profiles)
+        s.profiles.env = {"TAMBERLANE_JAVA_OPTS": f"{SMALL_JVM} -Xmx{512 if CONTROL else 96}m"}
+        fleet.start(s.profiles)
+        fleet.create(capped("once"))
+        fleet.api("PUT", "/v1/audiences/flood", {"advertiser": "acme", "member_ttl": "1d"})
+        for file in range(10):
+            fleet.api("POST", "/v1/audiences/flood/members", "\n".join(filler(100_000, f"f{file}")).encode(), TEXT)
+        eventually(lambda: not s.profiles.is_running(), 15)
+        require(s.profiles.is_running(), f"the profiles node exited: {fleet.log(s.profiles)[-200:]}")
+        said = fleet.client.call("GET", s.profiles.url + "/readyz").text.strip()
+        fleet.api("DELETE", "/v1/audiences/flood")
+        require(eventually(lambda: s.count("once", new_id(), 20) > 10, 60), "no capped bid came after the deletion")
+        return f"the node said '{said}', and capped bids came back after the deletion"
+
+
+run(check)
