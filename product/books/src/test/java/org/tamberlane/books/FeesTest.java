@@ -116,7 +116,7 @@ class FeesTest {
         Story.Holder holder = start(10);
         var plain = new Notice(Notice.Kind.WIN, holder.bid(), CENT, 0);
         var both = new Notices(0, 1, List.of(new Notice(Notice.Kind.WIN, bid(holder), CENT, 0), plain));
-        assertThat(Wire.encode(new Notices(0, 1, List.of(plain)), Format.NEWEST)[0])
+        assertThat(Wire.encode(new Notices(0, 1, List.of(plain)), Format.REVISED)[0])
                 .isEqualTo((byte) 9);
         assertThat(Wire.encode(both)[0]).isEqualTo((byte) 92);
         assertThat(Wire.decode(Wire.encode(both))).isEqualTo(both);

@@ -104,13 +104,13 @@ class SettingsTest {
     @Test
     void termsAtALaterRevisionStartWithANumberThatAnEarlierBuildRefuses() {
         story.apply(new TimeCommand.Step(story.books.state().timeline().ledgerMillis(), 1, false, true, 1));
-        assertThat(bytesOf(terms())[0]).isEqualTo((byte) 9);
+        assertThat(bytesOf(terms())[0]).isEqualTo((byte) 10);
 
         story.apply(new TimeCommand.Step(story.books.state().timeline().ledgerMillis(), 1, false, true, 2));
         byte[] bytes = bytesOf(terms());
-        assertThat(bytes[0]).isEqualTo((byte) 92);
+        assertThat(bytes[0]).isEqualTo((byte) 102);
         LedgerTerms read = LedgerTerms.read(new WireReader(bytes));
-        assertThat(List.of(read.format(), read.revision())).containsExactly(9, 2);
+        assertThat(List.of(read.format(), read.revision())).containsExactly(10, 2);
 
         bytes[0] = (byte) Format.header(Format.NEWEST, Format.REVISION + 1);
         assertThatThrownBy(() -> LedgerTerms.read(new WireReader(bytes)).requireFit(1))

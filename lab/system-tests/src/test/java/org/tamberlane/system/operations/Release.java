@@ -10,19 +10,12 @@ import java.util.Map;
 
 /** A built checkout of an earlier release. */
 record Release(Path home) {
-    /** The last release, from which a fleet must roll to this build. */
-    static final String COMMIT = "76440c80";
-
-    static final String VERSION = "0.3.0-beta.3";
-    static final int FORMAT = 8;
-
     /** The checkout that {@code -Dtamberlane.release=PATH} names, or else one from git's history. */
-    static Release last() throws IOException, InterruptedException {
-        String named = System.getProperty("tamberlane.release");
-        return named == null ? of(COMMIT) : new Release(Path.of(named).toAbsolutePath());
-    }
-
     static Release of(String commit) throws IOException, InterruptedException {
+        String named = System.getProperty("tamberlane.release");
+        if (named != null) {
+            return new Release(Path.of(named).toAbsolutePath());
+        }
         Path home = Path.of("target/release-" + commit).toAbsolutePath();
         if (!Files.exists(home.resolve("cli/target/lib/.built"))) {
             assumeTrue(shell("git cat-file -e " + commit, Path.of(".")), "git's history lacks " + commit);

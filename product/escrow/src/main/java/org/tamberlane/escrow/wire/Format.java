@@ -329,6 +329,38 @@ public final class Format {
     /** A bidder's status names the limit of its heap. */
     public static final int REPORTED_HEAPS = 9;
 
+    // Format 10: wins
+
+    /** A win's age is judged by when its bidder took it, whether or not it came from a spool. */
+    public static final int TAKEN_IN_TIME = 10;
+
+    /** A notice may state a multiplier of zero, which is treated as a price of zero is. */
+    public static final int ZERO_MULTIPLIERS = 10;
+
+    /** All money that was open when its holder fell silent is kept for as long as the promise of its return allows. */
+    public static final int SILENT_MONEY = 10;
+
+    /** Money that one taker claimed pays for no other's wins. */
+    public static final int OWN_CLAIMS = 10;
+
+    // Format 10: clicks, conversions and additions
+
+    /** Events and additions may be forwarded from a disk, with when they were taken, and a bidder may report lost ones. */
+    public static final int FORWARDED_EVENTS = 10;
+
+    // Format 10: writes
+
+    /** The books check all that a write's plan relied on. */
+    public static final int PLANNED_VERSIONS = 10;
+
+    /** One command starts a region and ends its drain. */
+    public static final int JOINT_TURNS = 10;
+
+    // Format 10: users
+
+    /** Running stores and rebuilt ones judge erasures and additions by one rule. */
+    public static final int ONE_ERASURE_RULE = 10;
+
     // The range of formats, and their revisions
 
     /**
@@ -342,7 +374,7 @@ public final class Format {
             "if 0.3.0-beta.3 leads it, run that release's `ledger upgrade`, and if an older one does, stop the whole fleet to upgrade it";
 
     /** The newest that this build knows. */
-    public static final int NEWEST = 9;
+    public static final int NEWEST = 10;
 
     /** A step of ledger time names a revision, which switches on rules that the format's earlier logs did not have. */
     public static final int REVISIONS = 8;
@@ -408,7 +440,7 @@ public final class Format {
 
     /** The format in a header. It throws a {@link NewerFormatException} if only a later version can read what follows. */
     public static int knownFormatIn(String what, int header) {
-        if (namesRevision(header) && header > header(NEWEST, REVISION)) {
+        if (namesRevision(header) && (header > header(NEWEST, REVISION) || revisionIn(header) > REVISION)) {
             throw new NewerFormatException(what + " format", header, header(NEWEST, REVISION));
         }
         requireKnown(what, formatIn(header));
