@@ -313,6 +313,92 @@ class QuorumTest {
         assertThat(edit.next(nowNanos)).isEqualTo(Step.NO_MAJORITY);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatHasLongLackedAMajorityRefusesEveryEditOnArrival(boolean hearsOne) {
+        carries = hearsOne ? within("a", "b") : within("a");
+        idle(1_400);
+
+        for (EditScope scope :
+                List.of(EditScope.campaign(CAMPAIGN), EditScope.NOTHING, EditScope.BULK, EditScope.BULK_CREATION)) {
+            PendingEdit edit = arrive(scope);
+            edit.propose(100, false, nowNanos);
+            assertThat(edit.next(nowNanos)).isEqualTo(Step.NO_MAJORITY);
+        }
+    }
+
+    @Test
+    void itTakesEditsAgainAsSoonAsItHearsALeader() {
+        carries = within("a");
+        idle(5_000);
+        carries = (_, _) -> true;
+        leader = "b";
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        edit.propose(100, true, nowNanos);
+
+        assertThat(stepsIn(edit, 1_000)).contains(Step.SEND).doesNotContain(Step.NO_MAJORITY);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 350", "100, 250", "200, 210", "800, 210"})
+    void aYoungerOutageCountsFromBeforeTheEdit(long outageMillis, long refusalMillis) {
+        leader = "b";
+        idle(1_000);
+        carries = within("a", "e");
+        idle(outageMillis);
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        edit.propose(100, true, nowNanos);
+
+        assertThat(stepsIn(edit, refusalMillis)).endsWith(Step.NO_MAJORITY);
+    }
+
+    @Test
+    void aStallDoesNotStartThatCountAgain() {
+        carries = within("a", "b");
+        idle(300);
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        edit.allowLateEmbargo(true);
+        edit.propose(100, false, nowNanos);
+        nowNanos += 250 * MILLI;
+        replicas.get("a").tick(nowNanos);
+
+        assertThat(stepsIn(edit, 210)).endsWith(Step.NO_MAJORITY);
+    }
+
+    /** The survivors are a bare majority, and the one that stands still answers all that it was asked when it wakes. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 200, 300, 600, 1_000})
+    void noHiccupInAnElectionRefusesACutThatArrivesShortlyBeforeItsEnd(long hiccupMillis) {
+        carries = within("a", "b", "c");
+        idle(3_000);
+        for (long leftMillis = 0; leftMillis <= 100; leftMillis += 10) {
+            carries = within("a", "b");
+            idle(hiccupMillis - leftMillis);
+            carries = within("a", "b", "c");
+            noteDelayMillis = leftMillis + 75;
+            PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+            edit.propose(100, true, nowNanos);
+
+            assertThat(stepsIn(edit, 1_000)).contains(Step.SEND).doesNotContain(Step.NO_MAJORITY);
+            edit.committed(applied);
+            edit.close(nowNanos);
+            noteDelayMillis = 0;
+            idle(1_000);
+        }
+    }
+
+    @Test
+    void aNodesOwnLongPauseIsNoOutage() {
+        idle(1_000);
+        nowNanos += 60_000 * MILLI;
+        replicas.get("a").tick(nowNanos);
+        noteDelayMillis = 180;
+        PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
+        edit.propose(100, true, nowNanos);
+
+        assertThat(stepsIn(edit, 1_000)).contains(Step.SEND).doesNotContain(Step.NO_MAJORITY);
+    }
+
     @Test
     void anEditIsRefusedWithinHalfASecondOfLosingItsMajority() {
         PendingEdit edit = arrive(EditScope.campaign(CAMPAIGN));
@@ -693,6 +779,18 @@ class QuorumTest {
         }
         earlier.close(nowNanos);
         return arrive(EditScope.campaign(CAMPAIGN));
+    }
+
+    /** Lets time pass with no edit, while replica a ticks as its node would. */
+    private void idle(long millis) {
+        ticksWithQueries = false;
+        for (long passed = 10; passed <= millis; passed += 10) {
+            run(10);
+            if (passed % 100 == 0) {
+                replicas.get("a").tick(nowNanos);
+            }
+        }
+        ticksWithQueries = true;
     }
 
     /** Ticks the edit's replica as its node would, and stops at a refusal. */

@@ -25,6 +25,7 @@ import org.tamberlane.consensus.storage.OriginFile;
 import org.tamberlane.consensus.transport.ReplicaSettings;
 import org.tamberlane.escrow.message.KeyPins;
 import org.tamberlane.escrow.message.Message;
+import org.tamberlane.escrow.quorum.Attendance;
 import org.tamberlane.ledger.blocks.BlockLog;
 import org.tamberlane.ledger.blocks.Segments;
 import org.tamberlane.ledger.folder.DataDir;
@@ -122,12 +123,14 @@ public final class Ledger implements Service {
         Supplier<List<String>> peersInReach = () -> replica.reachablePeers().stream()
                 .filter(peers.connected()::contains)
                 .toList();
+        var attendance = new Attendance(startNanos);
         LedgerMetrics metrics = new LedgerMetrics(node.metrics());
         for (ShardBooks state : states) {
             var log = replica.log(state.shard());
             var leader = new ShardLeader(state, log, new LeaderOutbox(inbound), metrics.commitSeconds(state.shard()));
             leader.start(onFailure);
-            var endpoint = new ShardEndpoint(node, state.shard(), replica, leader, peers, inbound, startNanos);
+            var endpoint =
+                    new ShardEndpoint(node, state.shard(), replica, leader, peers, inbound, attendance, startNanos);
             endpoints.add(endpoint);
             var shard = new HostedShard(self.name(), state, log, leader, peers, endpoint);
             shards.add(shard);
@@ -144,6 +147,7 @@ public final class Ledger implements Service {
             node.readiness().add("shard-" + state.shard(), shard::whyNotReady);
         }
         peers.onMessage(this::deliver);
+        endpoints.forEach(ShardEndpoint::start);
         Runnable setTurn = () -> node.links().takeTurns(leadsAny() ? LEADERS_TURN : Duration.ZERO);
         shards.forEach(shard -> shard.log().onNewLeader(setTurn));
         metrics.watch(shards, replica);

@@ -74,7 +74,7 @@ final class BidChecks {
                     stories.stream().anyMatch(story -> story.bid().cost() == edit.cost()),
                     () -> "no bid at the new price: " + edit);
         }
-        return verdict.note("the last bid at an old price came after " + worst / 1000 + " ms");
+        return verdict.closest(worst, Evidence.CUT_TIME);
     }
 
     static Verdict billingWindows(Evidence evidence) {
@@ -124,6 +124,6 @@ final class BidChecks {
                 }
             }
         }
-        return verdict.note("the last bid came " + longest / 1000 + " ms after the partition command returned");
+        return verdict.closest(longest, 2 * History.SECOND);
     }
 }

@@ -146,7 +146,8 @@ final class BudgetChecks {
                 worstMillis.merge(cut.bulk() ? "bulk" : cut.during(), latest[0] / 1000, Math::max);
             }
         }
-        return verdict.note("the last bid beyond a cut, in ms: " + worstMillis);
+        return verdict.note("the last bid beyond a cut, in ms: " + worstMillis)
+                .closest(1000 * worstMillis.values().stream().reduce(0L, Math::max), Evidence.CUT_TIME);
     }
 
     static Verdict refusals(Evidence evidence) {
@@ -168,7 +169,7 @@ final class BudgetChecks {
                 }
             }
         }
-        return verdict.note("the slowest took " + worst / 1000 + " ms");
+        return verdict.closest(worst, Evidence.REFUSAL_TIME);
     }
 
     private static void atEachBid(Evidence evidence, String campaign, ObjLongConsumer<Story> exposureAt) {

@@ -17,7 +17,7 @@ final class CommandChecks {
         for (Command command : evidence.history.commands()) {
             long waited = command.askedOnlyFirst() - command.askedFirst();
             verdict.expect(command.status() == 0 && waited <= SECOND, command::toString);
-            verdict.note(command.words() + " asked another after " + waited / 1000 + " ms");
+            verdict.note(command.words() + " asked another").closest(waited, SECOND);
         }
         return verdict;
     }
@@ -27,23 +27,25 @@ final class CommandChecks {
         for (Command command : evidence.history.commands()) {
             long silent = command.lastSilent() - command.askedFirst();
             verdict.expect(silent <= 3 * SECOND, command::toString);
-            verdict.note("after " + silent / 1000 + " ms: "
-                    + command.output().lines().findFirst().orElse(""));
+            verdict.note(command.output().lines().findFirst().orElse("")).closest(silent, 3 * SECOND);
         }
         return verdict;
     }
 
     static Verdict stopSwitch(Evidence evidence) {
         var verdict = new Verdict("5 The stop switch takes hold in 2 s");
+        long lastBid = 0;
         for (Episode stopped : evidence.episodes(Condition.STOPPED).toList()) {
             for (Request request : evidence.history.requests()) {
-                if (request.exchange().equals(stopped.subject())
-                        && request.lastSilent() > stopped.from() + Evidence.CUT_TIME
-                        && request.answeredBy() < stopped.until()) {
-                    verdict.expect(request.bid() == null, () -> stopped + " " + request);
+                if (request.exchange().equals(stopped.subject()) && request.answeredBy() < stopped.until()) {
+                    long after = request.lastSilent() - stopped.from();
+                    lastBid = Math.max(lastBid, request.bid() == null ? 0 : after);
+                    if (after > Evidence.CUT_TIME) {
+                        verdict.expect(request.bid() == null, () -> stopped + " " + request);
+                    }
                 }
             }
         }
-        return verdict;
+        return verdict.closest(lastBid, Evidence.CUT_TIME);
     }
 }

@@ -108,7 +108,8 @@ final class ReturnChecks {
             }
         }
         return verdict.note("last seen held after %.1f s of the %d allowed, or %.1f s with ledger outages"
-                .formatted(worst / 1e6, DUE / SECOND, worstOnTheClock / 1e6));
+                        .formatted(worst / 1e6, DUE / SECOND, worstOnTheClock / 1e6))
+                .closest(worst, DUE);
     }
 
     static Verdict spentElsewhere(Evidence evidence) {

@@ -28,6 +28,13 @@ public final class Verdict {
         return this;
     }
 
+    /** Notes how close the slowest case came to its limit. Both are in microseconds. */
+    Verdict closest(long took, long limit) {
+        long spare = 100 * (limit - took) / limit;
+        return note("the slowest took %d ms of %d, with %d%% to spare%s"
+                .formatted(took / 1000, limit / 1000, spare, spare < 20 ? ": UNDER A FIFTH" : ""));
+    }
+
     String name() {
         return name;
     }

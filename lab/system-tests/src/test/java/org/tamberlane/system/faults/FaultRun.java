@@ -243,6 +243,8 @@ final class FaultRun implements AutoCloseable {
                             new AdminApi(new AdminClient(List.of(URI.create(replica.adminUrl())), file.adminToken())));
             Files.writeString(nodes.dir().resolve("audit.txt"), report.toString());
             String description = "the audit of " + nodes.dir() + " against " + replica + ":\n" + report;
+            // It sets each worst time beside its limit, which shows a near miss before it becomes a failure.
+            System.out.println(description);
             assertThat(report.violated()).as("%s", description).isFalse();
             assertThat(rules)
                     .as("%s", description)

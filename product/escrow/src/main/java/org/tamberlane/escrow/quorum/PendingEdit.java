@@ -182,7 +182,7 @@ public final class PendingEdit {
     /** New campaigns stop no bid and are in no hurry, so they go on for as long as a leader is in reach. */
     private boolean failsRollCall(long nowNanos) {
         return rollCall != null
-                && rollCall.lacksMajority(nowNanos)
+                && endpoint.lacksMajority(rollCall, nowNanos)
                 && (!scope.equals(EditScope.BULK_CREATION) || endpoint.view().leader() == null);
     }
 

@@ -29,10 +29,14 @@ public final class PendingEmbargo {
     /** For a node that wakes to read what came meanwhile. */
     private static final long READING_NANOS = 50 * Terms.NANOS_PER_MILLI;
 
+    /** For the embargo's own notes, which would end a silence that began before it. */
+    private static final long ANSWER_NANOS = Terms.ROUND_TRIP_MILLIS * Terms.NANOS_PER_MILLI + READING_NANOS;
+
     /** Each replica answers once a tick. */
     private static final long ALONE_NANOS = 2 * ReplicaEndpoint.TICK_NANOS;
 
     private final int shard;
+    private final String self;
     private final long id;
     private final EditScope scope;
     private final long startNanos;
@@ -63,13 +67,15 @@ public final class PendingEmbargo {
     private @Nullable FeedPosition settledAt;
     private long settledNanos;
 
-    PendingEmbargo(int shard, long id, EditScope scope, boolean urgent, Attendance attendance, long nowNanos) {
+    PendingEmbargo(
+            int shard, String self, long id, EditScope scope, boolean urgent, Attendance attendance, long nowNanos) {
         this.startNanos = nowNanos;
         this.tickedNanos = nowNanos;
         this.wokeNanos = nowNanos;
         this.attendance = attendance;
         this.mayBeLate = scope.equals(EditScope.NOTHING);
         this.shard = shard;
+        this.self = self;
         this.id = id;
         this.scope = scope;
         this.urgent = urgent;
@@ -91,10 +97,20 @@ public final class PendingEmbargo {
      */
     public boolean lacksMajority(long nowNanos) {
         if (!noted && awaitsFirstNotes(nowNanos)) {
-            return false;
+            return nowNanos - wokeNanos > ANSWER_NANOS
+                    && !isWaking(nowNanos)
+                    && isMajoritySilentFor(Attendance.SILENCE_NANOS, nowNanos);
         }
         boolean isKept = mayBeLate || isPrompt(nowNanos);
         return !isKept || !Majorities.agree(memberLists, replica -> mayCommit(replica, nowNanos));
+    }
+
+    /** Whether so many replicas have been silent for this long that the rest are no majority. */
+    boolean isMajoritySilentFor(long nanos, long nowNanos) {
+        return !memberLists.isEmpty()
+                && !Majorities.agree(
+                        memberLists,
+                        replica -> replica.equals(self) || !attendance.isSilentFor(replica, nanos, nowNanos));
     }
 
     boolean isPrompt(long nowNanos) {
@@ -105,7 +121,7 @@ public final class PendingEmbargo {
      * At the last moment at which a cut can be refused in time, a short silence is enough if it is everyone's. This node is
      * then likely the one that is cut off, and the caller should try another.
      */
-    boolean isAloneAtDeadline(String self, long nowNanos) {
+    boolean isAloneAtDeadline(long nowNanos) {
         boolean hasPaused = wokeNanos != startNanos || isWaking(nowNanos);
         return !mayBeLate
                 && isLastLook(nowNanos)
@@ -115,10 +131,10 @@ public final class PendingEmbargo {
     }
 
     /**
-     * A pause is no reason for a cut to wait past its time if no word has come from anyone. A prompt replica's note has
+     * A pause is no reason for a cut to wait past its time if no word is coming from a majority. A prompt replica's note has
      * arrived by now, and needs only to be read. While there is time it gets a round trip, in case it stood still too.
      */
-    boolean isUnheard(String self, long nowNanos) {
+    boolean isUnheard(long nowNanos) {
         long graceNanos = isLastLook(nowNanos) ? READING_NANOS : Terms.ROUND_TRIP_MILLIS * Terms.NANOS_PER_MILLI;
         return !mayBeLate
                 && !noted
@@ -126,7 +142,8 @@ public final class PendingEmbargo {
                 && nowNanos - wokeNanos > graceNanos
                 && !isWaking(nowNanos)
                 && nowNanos - startNanos <= REFUSAL_NANOS
-                && attendance.isAlone(self, Attendance.SILENCE_NANOS, nowNanos);
+                && !Majorities.agree(memberLists, notedNanosByReplica::containsKey)
+                && isMajoritySilentFor(READING_NANOS, nowNanos);
     }
 
     /** For an edit that is committed, and so needs only its notes. */

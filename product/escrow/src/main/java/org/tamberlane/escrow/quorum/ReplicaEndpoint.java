@@ -16,6 +16,7 @@ import org.tamberlane.escrow.message.QuorumMessage.Forward;
 import org.tamberlane.escrow.message.QuorumMessage.PermitQuery;
 import org.tamberlane.escrow.message.QuorumMessage.PermitVote.Route;
 import org.tamberlane.escrow.message.QuorumMessage.Return;
+import org.tamberlane.escrow.message.Stops;
 
 /**
  * What every replica of a shard does, whoever leads: it votes on brokers' permits, spreads the embargoes for the edits that
@@ -32,15 +33,12 @@ public final class ReplicaEndpoint {
     private final Outbox ownLeader;
     private final EmbargoBoard board;
     private final Map<Long, PendingEmbargo> pendingById = new LinkedHashMap<>();
-    private final Attendance attendance = new Attendance();
+    private final Attendance attendance;
     private final NewestMembers members = new NewestMembers();
+    private final long rollCallId;
     private long nextEmbargoId;
 
-    /**
-     * @param links reaches a replica by its name, and any sender by the name that its message came with
-     * @param ownLeader takes a sender's message while this replica leads
-     * @param startNanos any time since this replica's last process ended
-     */
+    /** For a replica that shares its {@link Attendance} with no other. */
     public ReplicaEndpoint(
             int shard,
             String self,
@@ -49,13 +47,33 @@ public final class ReplicaEndpoint {
             Outbox ownLeader,
             RandomGenerator random,
             long startNanos) {
+        this(shard, self, view, links, ownLeader, new Attendance(startNanos), random, startNanos);
+    }
+
+    /**
+     * @param links reaches a replica by its name, and any sender by the name that its message came with
+     * @param ownLeader takes a sender's message while this replica leads
+     * @param attendance one of the endpoints that share it must tick always, and the others while they have embargoes
+     * @param startNanos any time since this replica's last process ended
+     */
+    public ReplicaEndpoint(
+            int shard,
+            String self,
+            Supplier<ReplicaView> view,
+            Outbox links,
+            Outbox ownLeader,
+            Attendance attendance,
+            RandomGenerator random,
+            long startNanos) {
+        this.attendance = attendance;
         this.shard = shard;
         this.self = self;
         this.view = view;
         this.links = links;
         this.ownLeader = ownLeader;
         this.board = new EmbargoBoard(startNanos);
-        this.nextEmbargoId = random.nextLong();
+        this.rollCallId = random.nextLong();
+        this.nextEmbargoId = rollCallId + 1;
     }
 
     /** A replica that answers one of this one's messages must come under its own name. */
@@ -83,13 +101,13 @@ public final class ReplicaEndpoint {
         }
     }
 
-    /** If not, ticks do nothing. */
     public boolean hasPendingEmbargoes() {
         return !pendingById.isEmpty();
     }
 
     public void tick(long nowNanos) {
         attendance.tick(nowNanos);
+        callRoll(nowNanos);
         for (PendingEmbargo pending : List.copyOf(pendingById.values())) {
             pending.tick(nowNanos);
             spread(pending, nowNanos);
@@ -109,10 +127,7 @@ public final class ReplicaEndpoint {
 
     /** An embargo that no replica has been told of yet. */
     PendingEmbargo prepare(EditScope scope, boolean urgent, long nowNanos) {
-        if (!hasPendingEmbargoes()) {
-            attendance.forget(nowNanos);
-        }
-        var pending = new PendingEmbargo(shard, nextEmbargoId++, scope, urgent, attendance, nowNanos);
+        var pending = new PendingEmbargo(shard, self, nextEmbargoId++, scope, urgent, attendance, nowNanos);
         pendingById.put(pending.id(), pending);
         return pending;
     }
@@ -126,9 +141,16 @@ public final class ReplicaEndpoint {
 
     boolean mustRefuse(PendingEmbargo pending, long nowNanos) {
         // In an election the survivors are few and busy, and an edit must outlast it.
+        return lacksMajority(pending, nowNanos)
+                || pending.isUnheard(nowNanos)
+                || (pending.isAloneAtDeadline(nowNanos) && view.get().leader() != null);
+    }
+
+    /** In an outage that Raft has noticed too, it does so from the start. */
+    boolean lacksMajority(PendingEmbargo pending, long nowNanos) {
         return pending.lacksMajority(nowNanos)
-                || pending.isUnheard(self, nowNanos)
-                || (pending.isAloneAtDeadline(self, nowNanos) && view.get().leader() != null);
+                || (pending.isMajoritySilentFor(Attendance.OUTAGE_NANOS, nowNanos)
+                        && view.get().leader() == null);
     }
 
     /** Whether it takes itself for the only member, though a broker knows of a later list. Its disk is then an old one. */
@@ -161,6 +183,19 @@ public final class ReplicaEndpoint {
             pendingById.remove(pending.id());
         } else {
             settle(pending, FeedPosition.START, nowNanos);
+        }
+    }
+
+    /** Asks with an embargo that concerns no broker, which every release answers. */
+    private void callRoll(long nowNanos) {
+        var call = new Embargo(
+                shard, rollCallId, nowNanos, Embargo.NO_CAMPAIGN, true, FeedPosition.START, false, Stops.EVERYTHING);
+        attendance.hear(self, nowNanos);
+        for (String replica : board.everyMember(view.get(), nowNanos)) {
+            if (!replica.equals(self)) {
+                attendance.ask(replica, nowNanos);
+                links.send(replica, call);
+            }
         }
     }
 

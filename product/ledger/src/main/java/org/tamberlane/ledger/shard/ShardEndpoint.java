@@ -16,6 +16,7 @@ import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.escrow.message.LoggedMembers;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.QuorumMessage;
+import org.tamberlane.escrow.quorum.Attendance;
 import org.tamberlane.escrow.quorum.EditScope;
 import org.tamberlane.escrow.quorum.PendingEdit;
 import org.tamberlane.escrow.quorum.ReplicaEndpoint;
@@ -52,6 +53,9 @@ public final class ShardEndpoint {
     /** Not a monitor, from which the JDK frees a virtual thread by way of a third thread. */
     private final Lock lock = new ReentrantLock();
 
+    /** The first shard's ticks keep the node's attendance while there are no edits. */
+    private final boolean callsRoll;
+
     private boolean isTicking;
 
     /** @param startNanos when this process took the data folder */
@@ -62,6 +66,7 @@ public final class ShardEndpoint {
             ShardLeader leader,
             Peers peers,
             Inbound inbound,
+            Attendance attendance,
             long startNanos) {
         this.self = node.self().name();
         this.replica = replica;
@@ -84,9 +89,16 @@ public final class ShardEndpoint {
                     }
                 },
                 leader::receive,
+                attendance,
                 new SecureRandom(),
                 startNanos);
         this.thread = node.links().thread();
+        this.callsRoll = shard == 0;
+    }
+
+    /** Begins to tick, once answers can be delivered. */
+    public void start() {
+        run(_ -> {});
     }
 
     public void receive(String peer, Message message) {
@@ -149,7 +161,7 @@ public final class ShardEndpoint {
     }
 
     private void tickIfNeeded() {
-        if (!isTicking && endpoint.hasPendingEmbargoes()) {
+        if (!isTicking && (callsRoll || endpoint.hasPendingEmbargoes())) {
             long waitNanos = ReplicaEndpoint.TICK_NANOS - Math.floorMod(System.nanoTime(), ReplicaEndpoint.TICK_NANOS);
             isTicking = Batcher.schedule(thread, this::tick, waitNanos);
         }

@@ -1,0 +1,33 @@
+# A node that was cut off refused too slowly
+
+**Found by** CI, in `promise-clients`, where three refusals took 515 to 518 ms of the 500 that are promised. An independent tester, which was a model, then showed that a node which had been cut off for 5 s still took 0.37 s, and 0.9 s if it stood still for 0.22 s meanwhile.
+
+**Cause.** A node asked its peers only while it had an edit, and forgot their silence in between. So each edit waited its own 0.34 s, and a missed tick started that again.
+
+**Fix.** Each node now asks its peers at every tick, with an embargo that concerns no broker. Earlier releases answer that as they answer any, so mixed fleets need nothing new. The shards share one `Attendance`, so the cost does not grow with their number.
+
+| A majority has been silent for | An edit is refused |
+|---|---|
+| 1.25 s, and Raft has no leader in reach | On arrival |
+| 0.35 s, counted from before the edit | Once it has waited 0.2 s for its own notes |
+
+The node's own pauses count as one tick, so they neither start the count again nor make an outage.
+
+**Wrong guesses.**
+
+- The report took CI's case for an old outage. It is the youngest that there can be: `FULL_DISK` sends its cuts as the partition command returns. Refusing on arrival alone would have passed the tester's script and left CI's failure as it was.
+- We blamed cold classes, since the three late answers were their node's first refusals. But first refusals took 362 to 372 ms, and second ones as long. That leaves a stall of about 0.15 s across the moment of refusal.
+- With 1 s for an outage, a hiccup of 0.9 s refused a cut on arrival. The silence is up to a tick and a round trip longer than the hiccup, which gives 1.25 s.
+
+**Not built.** Refusing after 0.25 s in which nobody at all is heard would gain 0.1 s more, and would refuse cuts in hiccups that they outlast today.
+
+| Refusal of a cut | Before | Now |
+|---|---|---|
+| Sent as the partition begins, 24 cuts | 344 to 375 ms | 257 to 351 ms |
+| 5 s later, with a stall of 0.22 s | 890 to 930 ms | 4 to 5 ms |
+
+**Tests.** `QuorumTest` has `aNodeThatHasLongLackedAMajorityRefusesEveryEditOnArrival`, `aYoungerOutageCountsFromBeforeTheEdit` and `aStallDoesNotStartThatCountAgain`, and three more that guard against false refusals. The script is `stress_cut_off_node_refuses_slowly`.
+The promise check now prints how much each timed check had to spare, and the fault runs print their audit.
+
+**Cost.** Twenty small messages a second between each pair of ledger nodes, each way. An edit that arrives when a majority has already been silent for 0.15 s gets 0.2 s for that to end, where it had 0.34 s.
+A stall of over 0.13 s that covers the refusal and ends after 0.42 s still makes it late, in the first second of an outage.
