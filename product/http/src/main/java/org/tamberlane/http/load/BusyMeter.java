@@ -1,6 +1,5 @@
 package org.tamberlane.http.load;
 
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.http.linux.Processors;
@@ -29,7 +28,10 @@ public final class BusyMeter {
     private long workSinceLookNanos;
     private long ranNanos;
     /** As of the last look, if the thread had to wait then too. */
-    private Map<Integer, Long> idleNanos = Map.of();
+    private long[] idleNanos = new long[Processors.MOST];
+
+    private long[] formerIdleNanos = new long[Processors.MOST];
+    private boolean waitedBefore;
 
     public BusyMeter(Balance balance, int thread) {
         this.balance = balance;
@@ -62,7 +64,7 @@ public final class BusyMeter {
         if (workSinceLookNanos > Balance.SPLIT_ABOVE * sinceNanos && waitedNanos > MOST_WAITING * sinceNanos) {
             moveToIdleProcessor(sinceNanos);
         } else {
-            idleNanos = Map.of();
+            waitedBefore = false;
         }
         lookedNanos = nowNanos;
         workSinceLookNanos = 0;
@@ -70,13 +72,17 @@ public final class BusyMeter {
 
     /** A move to any other processor is a loss on a crowded machine. */
     private void moveToIdleProcessor(long sinceNanos) {
-        Map<Integer, Long> before = idleNanos;
-        idleNanos = processors.idleNanos();
-        idleNanos.entrySet().stream()
-                .filter(now ->
-                        now.getValue() - before.getOrDefault(now.getKey(), now.getValue()) >= LEAST_IDLE * sinceNanos)
-                .findAny()
-                .ifPresent(idle -> processors.moveTo(idle.getKey()));
+        long[] before = idleNanos;
+        idleNanos = formerIdleNanos;
+        formerIdleNanos = before;
+        processors.readIdleNanos(idleNanos);
+        for (int each = 0; waitedBefore && each < before.length; each++) {
+            if (before[each] != Processors.UNKNOWN && idleNanos[each] - before[each] >= LEAST_IDLE * sinceNanos) {
+                processors.moveTo(each);
+                break;
+            }
+        }
+        waitedBefore = true;
     }
 
     /** The thread has no connections, and sleeps until it gets one. */
