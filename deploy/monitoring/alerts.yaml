@@ -115,6 +115,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has no time for over 2% of its requests."
+      - alert: HandshakesUnfinished
+        expr: rate(tamberlane_bidder_unfinished_handshakes_total[5m]) > 5
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Over five TLS handshakes a second end unfinished at {{ $labels.instance }}, and may have had wins."
       - alert: LedgerBehindWithWins
         expr: avg(tamberlane_bidder_bid_share) < 0.9
         for: 2m

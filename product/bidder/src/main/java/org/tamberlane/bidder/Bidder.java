@@ -169,6 +169,10 @@ final class Bidder implements Service {
     private void addGauges(Meters meters) {
         meters.watchSigningKeys(settings);
         meters.gauge("connections", "Open connections to the bid address.", listener::connections);
+        meters.count(
+                "unfinished_handshakes",
+                "TLS handshakes that were cut, or given up by their clients.",
+                listener::unfinishedHandshakes);
         meters.gauge(
                 "campaigns", "Campaigns in the index.", () -> campaigns.index().size());
         meters.gauge("shards_with_permit", "Shards that this bidder may bid for now.", uplink::shardsWithPermit);

@@ -1,7 +1,7 @@
 package org.tamberlane.http;
 
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Queue;
@@ -9,6 +9,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.tamberlane.http.linux.Processors;
 import org.tamberlane.http.socket.ClientSocket;
@@ -21,12 +22,19 @@ import org.tamberlane.http.socket.SocketThread;
  * crowd the oldest clients give up before their handshakes can end. But those that have waited long get every other turn, as
  * senders of wins do wait.
  *
+ * <p>It gives way to the workers, where there is no processor to spare, but only while no hello waits long. A browser sends its
+ * win once, on a new connection. For the same reason, the time for which a hello waits for us never counts against its client.
+ *
  * <p>Handshakes hold native memory, so only so many are under way, and other hellos wait in the kernel. Most have had our reply
  * to a usual hello, and hold little. One that has sent part of a message, or much more, is bulky and can hold 48 KiB.
  */
 final class HandshakeLoop {
     private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long PATIENT_CLIENT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long PRESSING_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long PRESSED_FOR_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final int PRESSED_TICK_MILLIS = 100;
 
     // In all loops, unless there are more than MOST_SHARES.
     private static final int MOST_REPLIED = 4_096;
@@ -42,7 +50,9 @@ final class HandshakeLoop {
 
     private static final class Handshake {
         final ClientSocket socket;
-        final long startNanos = System.nanoTime();
+        /** Of its present wait: for its hello, for our answer, or for its end. */
+        long startNanos = System.nanoTime();
+
         boolean answered;
         long repliedNanos;
 
@@ -55,8 +65,11 @@ final class HandshakeLoop {
 
     private final SocketThread sockets = new SocketThread();
     private final AtomicInteger connectionCount = new AtomicInteger();
+    private final AtomicLong unfinished = new AtomicLong();
     private final Queue<ClientSocket> adopted = new ConcurrentLinkedQueue<>();
-    private final Map<Integer, Handshake> oldestFirst = new LinkedHashMap<>();
+    private final Map<Integer, Handshake> byFd = new HashMap<>();
+    /** All but the greeted, oldest first. */
+    private final SequencedSet<Handshake> awaitingClient = new LinkedHashSet<>();
     /** Their hellos wait unread. */
     private final SequencedSet<Handshake> greeted = new LinkedHashSet<>();
 
@@ -76,6 +89,8 @@ final class HandshakeLoop {
     private final BiConsumer<ClientSocket, byte[]> next;
     private final Thread thread;
     private boolean tookOldest;
+    private boolean isPressed;
+    private long pressedNanos;
     private volatile boolean closing;
 
     /** {@code next} takes each socket whose handshake is over, with any plaintext that came in the same read. */
@@ -83,7 +98,7 @@ final class HandshakeLoop {
         mostBulky = MOST_BULKY / Math.min(loops, MOST_SHARES);
         mostReplied = MOST_REPLIED / Math.min(loops, MOST_SHARES);
         this.next = next;
-        thread = threads.start(this::run);
+        thread = threads.start(() -> run(threads));
     }
 
     void adopt(ClientSocket socket) {
@@ -92,33 +107,65 @@ final class HandshakeLoop {
         sockets.poller.wake();
     }
 
-    private void run() {
-        Processors.giveWay(); // To the workers, where there is no processor to spare.
-        while (!closing || connectionCount.get() > 0) {
-            for (ClientSocket socket; (socket = adopted.poll()) != null; ) {
-                socket.moveTo(sockets);
-                socket.watch(true);
-                oldestFirst.put(socket.fd, new Handshake(socket));
+    /** A thread can't take its priority back, so another gives way in this one's place. Only one of them turns at a time. */
+    private void run(Thread.Builder threads) {
+        while (isOpen()) {
+            HttpListener.join(threads.start(() -> {
+                Processors.giveWay();
+                turnWhile(false);
+            }));
+            if (isOpen() && !isPressed) {
+                return; // It has died, and the listener with it.
             }
-            long nowNanos = System.nanoTime();
-            cutOverdue(nowNanos);
-            boolean mayAnswer = !greeted.isEmpty() && makeRoom(nowNanos);
-            pulse.rest();
-            // The tick keeps the clock fresh, for as long as there is a connection to date.
-            int ready = sockets.poller.poll(mayAnswer ? 0 : oldestFirst.isEmpty() ? -1 : 1);
-            pulse.beat();
-            sockets.clock.polled(nowNanos, ready);
-            for (int i = 0; i < ready; i++) {
-                Handshake handshake = oldestFirst.get(sockets.poller.file(i));
-                if (handshake != null) {
-                    hear(handshake);
-                }
-            }
-            if (!greeted.isEmpty() && (mayAnswer || hasRoom())) {
-                answer(nextGreeted(nowNanos));
-            }
+            turnWhile(true);
         }
         sockets.close();
+    }
+
+    private boolean isOpen() {
+        return !closing || connectionCount.get() > 0;
+    }
+
+    private void turnWhile(boolean pressed) {
+        while (isOpen() && isPressed == pressed) {
+            turn();
+        }
+    }
+
+    private void turn() {
+        for (ClientSocket socket; (socket = adopted.poll()) != null; ) {
+            socket.moveTo(sockets);
+            socket.watch(true);
+            var handshake = new Handshake(socket);
+            byFd.put(socket.fd, handshake);
+            awaitingClient.add(handshake);
+        }
+        long nowNanos = System.nanoTime();
+        cutOverdue(nowNanos);
+        boolean mayAnswer = !greeted.isEmpty() && makeRoom(nowNanos);
+        pulse.rest();
+        // The tick keeps the clock fresh, for as long as there is a connection to date.
+        int ready = sockets.poller.poll(mayAnswer ? 0 : !byFd.isEmpty() ? 1 : isPressed ? PRESSED_TICK_MILLIS : -1);
+        pulse.beat();
+        sockets.clock.polled(nowNanos, ready);
+        for (int i = 0; i < ready; i++) {
+            Handshake handshake = byFd.get(sockets.poller.file(i));
+            if (handshake != null) {
+                hear(handshake);
+            }
+        }
+        judgePressure(nowNanos);
+        if (!greeted.isEmpty() && (mayAnswer || hasRoom())) {
+            answer(nextGreeted(nowNanos));
+        }
+    }
+
+    private void judgePressure(long nowNanos) {
+        if (!greeted.isEmpty() && nowNanos - greeted.getFirst().startNanos > PRESSING_WAIT_NANOS) {
+            isPressed = true;
+            pressedNanos = nowNanos;
+        }
+        isPressed &= nowNanos - pressedNanos < PRESSED_FOR_NANOS;
     }
 
     private Handshake nextGreeted(long nowNanos) {
@@ -127,7 +174,7 @@ final class HandshakeLoop {
     }
 
     private void cutOverdue(long nowNanos) {
-        for (Handshake handshake : oldestFirst.values()) {
+        for (Handshake handshake : closing ? byFd.values() : awaitingClient) {
             if (!closing && nowNanos - handshake.startNanos < LIMIT_NANOS) {
                 return;
             }
@@ -165,17 +212,21 @@ final class HandshakeLoop {
         if (handshake.answered) {
             step(handshake);
         } else if (greeted.add(handshake)) {
+            awaitingClient.remove(handshake);
+            handshake.startNanos = System.nanoTime();
             handshake.socket.watchHangUp();
         } else {
             greeted.remove(handshake);
-            handshake.socket.close();
+            abandon(handshake);
             forget(handshake);
         }
     }
 
     private void answer(Handshake handshake) {
         handshake.answered = true;
-        handshake.socket.dateFrom(System.nanoTime());
+        handshake.startNanos = System.nanoTime();
+        handshake.socket.dateFrom(handshake.startNanos);
+        awaitingClient.add(handshake);
         step(handshake);
     }
 
@@ -191,7 +242,7 @@ final class HandshakeLoop {
             return;
         }
         if (socket.isInHandshake()) {
-            socket.close();
+            abandon(handshake);
         } else {
             patienceNanos = Math.min(MOST_PATIENCE_NANOS, patienceNanos + PATIENCE_STEP_NANOS);
             socket.unwatch();
@@ -200,11 +251,24 @@ final class HandshakeLoop {
         forget(handshake);
     }
 
+    /** A port check, which connects and leaves at once, has lost nothing. */
+    private void abandon(Handshake handshake) {
+        if (handshake.socket.hasReplied() || System.nanoTime() - handshake.startNanos > PRESSING_WAIT_NANOS) {
+            unfinished.incrementAndGet();
+        }
+        handshake.socket.close();
+    }
+
     private void forget(Handshake handshake) {
-        oldestFirst.remove(handshake.socket.fd);
+        byFd.remove(handshake.socket.fd);
+        awaitingClient.remove(handshake);
         bulky.remove(handshake);
         replied.remove(handshake);
         connectionCount.decrementAndGet();
+    }
+
+    long unfinished() {
+        return unfinished.get();
     }
 
     int connectionCount() {

@@ -59,7 +59,7 @@ public final class HttpListener implements AutoCloseable {
             workers.add(new Worker(
                     settings, handlers, workers, new BusyMeter(balance, i), retirement, heldBytes, threads("http")));
         }
-        int loops = settings.tls() == null ? 0 : Math.ceilDiv(settings.threads(), 2);
+        int loops = settings.tls() == null ? 0 : settings.threads();
         handshakeLoops = Stream.generate(() -> new HandshakeLoop(loops, this::serve, threads("http-handshake")))
                 .limit(loops)
                 .toList();
@@ -98,6 +98,11 @@ public final class HttpListener implements AutoCloseable {
 
     public int connections() {
         return acceptor.openSockets();
+    }
+
+    /** How many TLS handshakes were cut, or given up by their clients. */
+    public long unfinishedHandshakes() {
+        return handshakeLoops.stream().mapToLong(HandshakeLoop::unfinished).sum();
     }
 
     /** How the kernel keeps late responses from being sent. Empty if some worker has no way, and so sends none that has a deadline. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.netty.pkitesting.CertificateBuilder;
+import java.io.File;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,30 @@ class HandshakeCrowdTest extends ListenerRig {
         assertThat(unanswered).isPositive();
         assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
         await(() -> listener.connections() == 2);
+    }
+
+    /** A thread that gives way gets a tenth of a full processor, and a browser whose win waits for it never retries. */
+    @Test
+    void hellosThatHaveWaitedAreAnsweredAtTheWorkersPriority() throws Exception {
+        listener.close();
+        keys = CertificateBuilder.Algorithm.rsa4096;
+        listener = start(Duration.ofMinutes(1));
+        byte[] hello = hello();
+        List<Socket> crowd = new ArrayList<>();
+        for (int i = 0; i < CROWD; i++) {
+            crowd.add(connectTcp());
+            clients.add(new RawClient(crowd.getLast()));
+            crowd.getLast().getOutputStream().write(hello);
+        }
+        int usual = Task.of(Path.of("/proc/thread-self")).nice;
+
+        await(() -> handshakeThreads().anyMatch(each -> each.nice == usual && each.ticks >= 10));
+        for (Socket socket : crowd) {
+            socket.close();
+        }
+        await(() -> handshakeThreads().anyMatch(each -> each.nice > usual));
+        assertThat(listener.unfinishedHandshakes()).isBetween(1L, (long) CROWD);
+        assertThat(connect().send(echo("a")).read().body()).isEqualTo("a");
     }
 
     @Test
@@ -115,6 +141,24 @@ class HandshakeCrowdTest extends ListenerRig {
     void theTableOfFilesNeedNotGrowWhenACrowdConnects() throws IOException {
         String size = Files.readString(Path.of("/proc/self/status")).replaceAll("(?s).*FDSize:\\s*(\\d+).*", "$1");
         assertThat(Long.parseLong(size)).isGreaterThanOrEqualTo(Math.min(maxConnections, Libc.fileLimit()));
+    }
+
+    private record Task(String name, long ticks, int nice) {
+        static Task of(Path folder) {
+            try {
+                String[] parts = Files.readString(folder.resolve("stat")).split("[()]", -1);
+                String[] fields = parts[parts.length - 1].split(" ", -1);
+                return new Task(parts[1], Long.parseLong(fields[12]), Integer.parseInt(fields[17]));
+            } catch (IOException ended) {
+                return new Task("", 0, 0);
+            }
+        }
+    }
+
+    private static Stream<Task> handshakeThreads() {
+        return Stream.of(new File("/proc/self/task").listFiles())
+                .map(folder -> Task.of(folder.toPath()))
+                .filter(task -> task.name.equals("http-handshake"));
     }
 
     private static boolean hasAnswer(Socket socket) throws IOException {
