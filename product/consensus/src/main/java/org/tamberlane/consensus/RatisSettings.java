@@ -16,8 +16,8 @@ final class RatisSettings {
             Map.entry("raft.server.log.log-metadata.enabled", "false"),
             // That path tells appends in flight apart by index alone, whatever their term.
             Map.entry("raft.server.log.append-entries.compose.enabled", "false"),
-            // A torn or damaged tail is cut off. That leaves an older log, which the gate handles.
-            Map.entry("raft.server.log.corruption.policy", "WARN_AND_RETURN"),
+            // ShardRepair has dealt with damage. The other policy cuts a file off wherever a read of it fails.
+            Map.entry("raft.server.log.corruption.policy", "EXCEPTION"),
             // By default a process that was frozen for a minute shuts Raft down.
             Map.entry("raft.server.close.threshold", "3650d"),
             // By default a deposed leader sits out for 10 s.
@@ -30,7 +30,6 @@ final class RatisSettings {
             Map.entry("raft.server.log.appender.snapshot.chunk.size.max", "1MB"),
             Map.entry("raft.server.log.appender.buffer.byte-limit", (ReplicatedLog.MAX_ENTRY_BYTES + 4096) + "B"),
             Map.entry("raft.server.log.write.buffer.size", (ReplicatedLog.MAX_ENTRY_BYTES + 8192) + "B"),
-            Map.entry("raft.server.log.segment.size.max", "16MB"),
             Map.entry("raft.server.log.segment.cache.num.max", "2"),
             // A new member is admitted only when it is close behind. It answers heartbeats even while it takes a
             // snapshot.
@@ -41,11 +40,17 @@ final class RatisSettings {
             Map.entry("raft.grpc.server.worker-group.size", "0"),
             Map.entry("raft.grpc.client.worker-group.size", "0"));
 
+    private static final int SEGMENT_BYTES = 16 << 20;
+
+    /** For one segment of each shard. The heap holds up to three of each. */
+    private static final int ALL_SEGMENTS_BYTES = 8 * SEGMENT_BYTES;
+
     private RatisSettings() {}
 
-    static RaftProperties of(ReplicaSettings settings) {
+    static RaftProperties of(ReplicaSettings settings, int shards) {
         RaftProperties properties = new RaftProperties();
         VALUES.forEach(properties::set);
+        properties.set("raft.server.log.segment.size.max", Math.min(SEGMENT_BYTES, ALL_SEGMENTS_BYTES / shards) + "B");
         GrpcConfigKeys.Server.setHost(properties, settings.listen().getHostString());
         GrpcConfigKeys.Server.setPort(properties, settings.listen().getPort());
         return properties;

@@ -14,11 +14,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.GroupManagementRequest;
 import org.apache.ratis.protocol.RaftGroup;
@@ -29,16 +28,16 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.SegmentLimit;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.apache.ratis.util.ExitUtils;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.consensus.gate.Lineage;
 import org.tamberlane.consensus.gate.Origin;
-import org.tamberlane.consensus.storage.Durable;
 import org.tamberlane.consensus.storage.OriginFile;
 import org.tamberlane.consensus.storage.ReplicatedState;
 import org.tamberlane.consensus.storage.ShardFolder;
+import org.tamberlane.consensus.storage.ShardRepair;
 import org.tamberlane.consensus.storage.SnapshotFiles;
 import org.tamberlane.consensus.transport.GuardedTransport;
 import org.tamberlane.consensus.transport.OriginHeaders;
@@ -49,8 +48,6 @@ import org.tamberlane.consensus.transport.Voters;
 
 /** One process's replicas of every shard: a Ratis server with a Raft group for each. */
 public final class Replica<R> implements Closeable {
-    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-
     /** Past the start of a log, so that a leader sends the seed to a replica that comes with an empty disk. */
     private static final long SEED_INDEX = 1_000;
 
@@ -73,6 +70,8 @@ public final class Replica<R> implements Closeable {
     private final Map<RaftGroupId, ShardMachine<R>> machinesByGroup = new ConcurrentHashMap<>();
     private final List<ReplicatedLog<R>> logs = new ArrayList<>();
     private final List<ShardGuard> guards = new ArrayList<>();
+    private final List<SegmentLimit> segmentLimits = new ArrayList<>();
+    private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
     private final Roster roster;
     private final Thread watch;
     private volatile Set<String> listed;
@@ -80,7 +79,8 @@ public final class Replica<R> implements Closeable {
     private volatile boolean running;
 
     /**
-     * Starts on whatever the directory holds. A shard with no log there, or a damaged one, is rebuilt from its peers.
+     * Starts on whatever the directory holds. What is missing there, or proves to be damaged, is fetched from peers. Any
+     * other failure is thrown, and gives up nothing.
      *
      * @param onFailure told when the replica can't go on, as with a full disk or a broken invariant
      */
@@ -89,7 +89,7 @@ public final class Replica<R> implements Closeable {
         this.settings = settings;
         this.onFailure = onFailure;
         listed = Set.copyOf(settings.members().keySet());
-        RaftProperties properties = RatisSettings.of(settings);
+        RaftProperties properties = RatisSettings.of(settings, shards.size());
         lineage = openLineage(shards.size());
         transport = new GuardedTransport(settings, shards.size(), new OriginHeaders(lineage, this::fail));
         roster = new Roster(settings.name(), transport);
@@ -101,9 +101,10 @@ public final class Replica<R> implements Closeable {
                 .setProperties(properties)
                 .setStateMachineRegistry(machinesByGroup::get)
                 .build();
+        // Given one folder, Ratis would format a shard whenever it fails to list that. The second never exists.
+        Path parent = Files.createDirectories(settings.directory());
         RaftServerConfigKeys.setStorageDir(
-                properties,
-                List.of(Files.createDirectories(settings.directory()).toFile()));
+                properties, List.of(parent.toFile(), parent.resolve("none").toFile()));
         try {
             server.start();
         } catch (ExitUtils.ExitException e) {
@@ -114,7 +115,7 @@ public final class Replica<R> implements Closeable {
         }
         for (int shard = 0; shard < shards.size(); shard++) {
             ShardFolder folder = new ShardFolder(settings.directory(), shard);
-            ShardMachine<R> machine = loadOrSetAside(folder, shards.get(shard));
+            ShardMachine<R> machine = loadOrExplain(folder, shards.get(shard));
             RaftServer.Division division = server.getDivision(folder.groupId());
             ShardGuard guard = new ShardGuard(
                     division,
@@ -129,9 +130,15 @@ public final class Replica<R> implements Closeable {
                     this::fail);
             logs.add(new ReplicatedLog<>(division, machine, guard, lineage, settings.name(), roster));
             guards.add(guard);
+            segmentLimits.add(new SegmentLimit(division.getRaftLog()));
         }
         replayToEpoch(shards.getFirst());
         running = true;
+        Throwable early = firstFailure.get();
+        if (early != null) {
+            running = false;
+            throw cannotLoad(early);
+        }
         guards.forEach(transport::admit);
         follow(settings.members());
         watch = Thread.ofPlatform().name("raft-watch").daemon().start(this::watchRaft);
@@ -242,11 +249,13 @@ public final class Replica<R> implements Closeable {
     private Lineage openLineage(int shards) throws IOException {
         var file = new OriginFile(settings.directory());
         Origin origin = file.read();
-        if (origin.stage() == Origin.Stage.PREPARED
-                && !IntStream.range(0, shards)
-                        .allMatch(shard -> new ShardFolder(settings.directory(), shard).isWitness())) {
-            throw new IOException("The init or restore of " + settings.directory()
-                    + " did not finish. Empty the data folder, and run it again");
+        for (int shard = 0; shard < shards; shard++) {
+            var folder = new ShardFolder(settings.directory(), shard);
+            new ShardRepair(folder).takeBack(!origin.equals(Origin.BLANK));
+            if (origin.stage() == Origin.Stage.PREPARED && !folder.isWitness()) {
+                throw new IOException("The init or restore of " + settings.directory()
+                        + " did not finish. Empty the data folder, and run it again");
+            }
         }
         file.write(origin);
         return new Lineage(origin, settings.members().size(), new Lineage.Disk() {
@@ -277,20 +286,22 @@ public final class Replica<R> implements Closeable {
         lineage.learnEpoch(firstShard.epoch().orElse(0));
     }
 
-    private ShardMachine<R> loadOrSetAside(ShardFolder folder, ReplicatedState<R> state) throws IOException {
+    private ShardMachine<R> loadOrExplain(ShardFolder folder, ReplicatedState<R> state) throws IOException {
         try {
             return load(folder, state);
         } catch (IOException | RuntimeException e) {
-            boolean isFromAnotherVersion = Throwables.getCausalChain(e).stream()
-                    .anyMatch(ShardMachine.UnreadableSnapshotException.class::isInstance);
-            if (isFromAnotherVersion
-                    || !folder.diskWorks()
-                    || settings.members().size() == 1) {
-                throw new IOException("Can't load the log in " + settings.directory() + ": " + e.getMessage(), e);
-            }
-            LOG.error("A shard's files are damaged. They are now in {}; rebuilding from peers", folder.setAside(), e);
-            return load(folder, state);
+            throw cannotLoad(e);
         }
+    }
+
+    private IOException cannotLoad(Throwable failure) {
+        String root = Throwables.getRootCause(failure).toString();
+        String message = Objects.requireNonNullElse(failure.getMessage(), root);
+        return new IOException(
+                "Can't load the log in %s: %s"
+                        .formatted(
+                                settings.directory(), message.contains(root) ? message : message + " (" + root + ")"),
+                failure);
     }
 
     private ShardMachine<R> load(ShardFolder folder, ReplicatedState<R> state) throws IOException {
@@ -312,28 +323,24 @@ public final class Replica<R> implements Closeable {
         machinesByGroup.put(folder.groupId(), machine);
         RaftGroup group = RaftGroup.valueOf(folder.groupId(), peers(settings));
         ClientId client = ClientId.randomId();
-        // Before Ratis loads the log, cuts off its damaged end, and applies what is left.
+        // Before Ratis applies any entry, which moves the mark.
         Optional<TermIndex> committed = folder.commitMark().read();
-        folder.membersFile().mend();
+        var repair = new ShardRepair(folder);
+        long last = repair.mend(settings.members().size() > 1).index();
+        if (committed.isPresent() && committed.get().getIndex() > last) {
+            folder.markLost(committed.get());
+        }
+        repair.aboutToLoad();
         server.groupManagement(GroupManagementRequest.newAdd(client, server.getId(), 0, group, false));
-        RaftLog log = server.getDivision(folder.groupId()).getRaftLog();
-        TermIndex lastLogged = log.getLastEntryTermIndex();
-        long saved = machine.getLastAppliedTermIndex().getIndex();
-        // Ratis loads a log that does not meet its snapshot, and then can neither apply nor append.
-        if (lastLogged != null && (log.getStartIndex() > saved + 1 || lastLogged.getIndex() < saved)) {
-            CacheEviction.stop(log);
-            server.groupManagement(
-                    GroupManagementRequest.newRemove(client, server.getId(), 1, folder.groupId(), false, false));
-            throw new CorruptedFileException(folder.snapshots().toFile(), "the log does not go on from entry " + saved);
+        RaftServer.Division division = server.getDivision(folder.groupId());
+        RaftLog log = division.getRaftLog();
+        // Ratis takes some files that it can't read for missing ones.
+        if (log.getNextIndex() - 1 != last
+                || division.getRaftConf().getLogEntryIndex()
+                        < folder.membersFile().index()) {
+            throw new IOException("Raft could not read all of the shard's files");
         }
-        long reached = Math.max(
-                Math.max(saved, log.getNextIndex() - 1),
-                folder.lostMark().read().map(TermIndex::getIndex).orElse(-1L));
-        if (committed.isPresent() && committed.get().getIndex() > reached) {
-            folder.lostMark().write(committed.get());
-            Durable.sync(folder.lostMark().file());
-            folder.syncNames();
-        }
+        repair.loaded();
         committed
                 .filter(mark -> mark.equals(log.getTermIndex(mark.getIndex())))
                 .ifPresent(mark -> log.updateCommitIndex(mark.getIndex(), mark.getTerm(), false));
@@ -368,6 +375,9 @@ public final class Replica<R> implements Closeable {
                     throw new IOException("This node has been replaced, and is no longer a member");
                 }
                 followRemovals();
+                for (SegmentLimit limit : segmentLimits) {
+                    limit.check();
+                }
                 Thread.sleep(WATCH_INTERVAL);
             }
             fail(new IOException(ShardMachine.RAFT_STOPPED));
@@ -379,6 +389,7 @@ public final class Replica<R> implements Closeable {
     }
 
     private void fail(Throwable cause) {
+        firstFailure.compareAndSet(null, cause);
         if (running) {
             onFailure.accept(cause);
         }

@@ -214,6 +214,11 @@ public final class ReplicatedLog<R> {
                 .toList();
     }
 
+    /** False until this replica is shown to have all that the shard had committed at its start. This never waits. */
+    public boolean isWhole() {
+        return guard.isWholeWitness();
+    }
+
     /** Whether the stage is the first. This never waits for the disk. */
     public boolean isPolling() {
         return guard.isPolling();

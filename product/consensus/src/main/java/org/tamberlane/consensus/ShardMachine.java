@@ -46,6 +46,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tamberlane.consensus.storage.DiskWaits;
 import org.tamberlane.consensus.storage.Durable;
+import org.tamberlane.consensus.storage.Lookups;
 import org.tamberlane.consensus.storage.Replacements;
 import org.tamberlane.consensus.storage.ReplicatedState;
 import org.tamberlane.consensus.storage.ShardFolder;
@@ -171,11 +172,6 @@ final class ShardMachine<R> extends BaseStateMachine {
         Durable.syncTree(storage.getStorageDir().getCurrentDir().toPath());
         Durable.syncTree(folder.snapshots());
         folder.syncNames();
-        try {
-            folder.markDamagedEnd();
-        } catch (IOException e) {
-            LOG.warn("Could not check the end of the log", e);
-        }
         load();
     }
 
@@ -224,7 +220,7 @@ final class ShardMachine<R> extends BaseStateMachine {
             installing = true;
         }
         try {
-            if (Files.exists(folder.incoming())) {
+            if (Lookups.exists(folder.incoming())) {
                 Durable.syncTree(folder.incoming());
             }
         } catch (IOException e) {
@@ -307,13 +303,19 @@ final class ShardMachine<R> extends BaseStateMachine {
     }
 
     private void load() throws IOException {
-        SingleFileSnapshotInfo latest = installing ? snapshots.loadLatestSnapshot() : snapshots.getLatestSnapshot();
+        SingleFileSnapshotInfo latest = snapshots.findLatest().orElse(null);
         schedule.restart();
+        if (latest == null && installing) {
+            throw new IOException("The leader's snapshot is not in " + folder.snapshots());
+        }
         if (latest == null) {
             state.reset();
             return;
         }
-        snapshots.verify(latest);
+        // A start has just checked it.
+        if (installing) {
+            snapshots.verify(latest);
+        }
         schedule.sized(Files.size(latest.getFile().getPath()));
         try (InputStream in = snapshots.open(latest)) {
             state.restore(in);
@@ -414,7 +416,7 @@ final class ShardMachine<R> extends BaseStateMachine {
     }
 
     /** The file is as it was written, so it is not damaged, but the state can't make sense of it. */
-    static final class UnreadableSnapshotException extends IOException {
+    private static final class UnreadableSnapshotException extends IOException {
         UnreadableSnapshotException(Path file, Exception cause) {
             super("Can't read " + file + ": " + cause.getMessage(), cause);
         }

@@ -19,6 +19,8 @@ final class SnapshotSchedule {
     /** After this long it goes ahead beside another shard's, so that none can keep a log from being trimmed. */
     private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
 
+    private static final long LONGEST_REST_NANOS = Duration.ofMinutes(1).toNanos();
+
     private final long everyBytes;
     private boolean isWaiting;
     private long waitingSinceNanos;
@@ -65,8 +67,8 @@ final class SnapshotSchedule {
         stateBytes = bytes;
     }
 
-    /** However large the state, writing it takes at most a quarter of the time. */
+    /** However large the state, writing it takes at most a quarter of the time, unless a stall made that very long. */
     void written(long startNanos, long endNanos) {
-        restedNanos = startNanos + 4 * (endNanos - startNanos);
+        restedNanos = endNanos + Math.min(3 * (endNanos - startNanos), LONGEST_REST_NANOS);
     }
 }

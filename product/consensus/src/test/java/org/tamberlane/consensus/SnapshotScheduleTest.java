@@ -38,6 +38,14 @@ class SnapshotScheduleTest {
     }
 
     @Test
+    void aStallDuringOneSnapshotPutsOffTheNextByAMinuteAtMost() {
+        schedule.written(0, 600 * SECOND);
+
+        assertThat(schedule.isDue(true, 659 * SECOND)).isFalse();
+        assertThat(schedule.isDue(true, 660 * SECOND)).isTrue();
+    }
+
+    @Test
     void anEarlySnapshotWaitsLongerThanOneThatIsNeeded() {
         schedule.written(0, SECOND);
         schedule.applied(100 * MEGABYTE);

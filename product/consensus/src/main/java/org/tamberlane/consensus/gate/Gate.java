@@ -26,7 +26,7 @@ public final class Gate {
 
     /** What a gate keeps beside the log. Each change is durable when its call returns. */
     public interface Disk {
-        boolean isWitness();
+        boolean isWitness() throws IOException;
 
         void markWitness() throws IOException;
 
@@ -38,7 +38,7 @@ public final class Gate {
     private final Disk disk;
     private volatile @Nullable Floor floor;
     private long fenceTerm;
-    private boolean witness;
+    private volatile boolean witness;
     private volatile boolean open;
 
     public Gate(Disk disk) throws IOException {
@@ -80,8 +80,8 @@ public final class Gate {
         witness = false;
     }
 
-    /** Whether the log is this member's own, and not the emptiness of a replaced disk. */
-    public synchronized boolean isWitness() {
+    /** Whether the log is this member's own, and not the emptiness of a replaced disk. It never waits for the disk. */
+    public boolean isWitness() {
         return witness;
     }
 

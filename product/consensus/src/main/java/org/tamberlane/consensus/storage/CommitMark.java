@@ -23,7 +23,7 @@ public record CommitMark(Path file) {
     }
 
     public Optional<TermIndex> read() throws IOException {
-        if (!Files.exists(file) || Files.size(file) != POSITION_BYTES + Integer.BYTES) {
+        if (Lookups.size(file) != POSITION_BYTES + Integer.BYTES) {
             return Optional.empty();
         }
         ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));

@@ -1,9 +1,12 @@
 package org.tamberlane.consensus.storage;
 
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.stream.Stream;
 
@@ -22,6 +25,18 @@ public final class Durable {
             for (Path path : paths.toList().reversed()) {
                 sync(path);
             }
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
         }
+    }
+
+    /** The file changes only once all its new bytes are on disk. The caller syncs its folder. */
+    static void replace(Path file, Path draft, byte[] bytes) throws IOException {
+        // Unlike a channel, a stream is not closed when the end of an election's round interrupts its thread.
+        try (var out = new FileOutputStream(draft.toFile())) {
+            out.write(bytes);
+            out.getFD().sync();
+        }
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

@@ -4,12 +4,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 
 /**
  * Ratis's file with the last list of members that a replica has applied. It has no checksum, and once the log is trimmed
@@ -36,27 +36,42 @@ public final class MembersFile {
                         .toList();
     }
 
+    /** Whether Ratis's file makes no sense, and has no sound copy. */
+    boolean isDamaged() throws IOException {
+        return readCopy().isEmpty()
+                && Lookups.exists(original)
+                && readOriginal().isEmpty();
+    }
+
     /** Call it before Ratis loads the shard. If a crash kept a later list from the copy, that is still in the log. */
-    public synchronized void mend() throws IOException {
+    synchronized void mend() throws IOException {
         Optional<byte[]> sound = readCopy().map(LogEntryProto::toByteArray);
-        if (sound.isEmpty() || !Files.isDirectory(original.resolveSibling("."))) {
+        if (sound.isEmpty()) {
             Files.deleteIfExists(copy);
-        } else if (!Files.exists(original) || !Arrays.equals(sound.get(), Files.readAllBytes(original))) {
+            if (isDamaged()) {
+                Files.delete(original);
+            }
+        } else if (!Arrays.equals(sound.get(), Lookups.read(original).orElse(null))) {
             replace(original, sound.get());
         }
+    }
+
+    /** The index of the entry that Ratis's file has, or -1. */
+    public long index() throws IOException {
+        return readOriginal().map(LogEntryProto::getIndex).orElse(-1L);
     }
 
     /** Keeps a copy from now on. */
     public synchronized void protect() throws IOException {
         isProtected = true;
-        if (!Files.exists(copy)) {
+        if (!Lookups.exists(copy)) {
             copyIfChanged();
         }
     }
 
     /** Call it whenever Ratis has written its file. */
     public synchronized void refresh() throws IOException {
-        if (isProtected || Files.exists(copy)) {
+        if (isProtected || Lookups.exists(copy)) {
             copyIfChanged();
         }
     }
@@ -78,13 +93,16 @@ public final class MembersFile {
     }
 
     private Optional<LogEntryProto> readOriginal() throws IOException {
-        return Files.exists(original)
-                ? Optional.of(LogEntryProto.parseFrom(Files.readAllBytes(original)))
-                : Optional.empty();
+        byte[] bytes = Lookups.read(original).orElse(new byte[0]);
+        try {
+            return Optional.of(LogEntryProto.parseFrom(bytes)).filter(LogEntryProto::hasConfigurationEntry);
+        } catch (InvalidProtocolBufferException _) {
+            return Optional.empty();
+        }
     }
 
     private Optional<LogEntryProto> readCopy() throws IOException {
-        byte[] file = Files.exists(copy) ? Files.readAllBytes(copy) : new byte[0];
+        byte[] file = Lookups.read(copy).orElse(new byte[0]);
         byte[] bytes = Arrays.copyOf(file, Math.max(0, file.length - Integer.BYTES));
         return bytes.length > 0 && ByteBuffer.wrap(file).getInt(bytes.length) == checksum(bytes)
                 ? Optional.of(LogEntryProto.parseFrom(bytes))
@@ -92,9 +110,7 @@ public final class MembersFile {
     }
 
     private void replace(Path file, byte[] bytes) throws IOException {
-        Path unfinished = copy.resolveSibling("members.unfinished");
-        Durable.sync(Files.write(unfinished, bytes));
-        Files.move(unfinished, file, StandardCopyOption.ATOMIC_MOVE);
+        Durable.replace(file, copy.resolveSibling("members.unfinished"), bytes);
         Durable.sync(file.resolveSibling("."));
     }
 

@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -20,9 +20,14 @@ import org.tamberlane.consensus.gate.Origin;
 public record OriginFile(Path logs) {
     /** The origin is written before any log, so logs without one are those of a build that had no origins. */
     public Origin read() throws IOException {
-        List<Path> present = files().stream().filter(Files::exists).toList();
+        List<Path> present = new ArrayList<>();
+        for (Path file : files()) {
+            if (Lookups.exists(file)) {
+                present.add(file);
+            }
+        }
         if (present.isEmpty()) {
-            return new ShardFolder(logs, 0).exists() ? Origin.UNNAMED : Origin.BLANK;
+            return Lookups.exists(new ShardFolder(logs, 0).root()) ? Origin.UNNAMED : Origin.BLANK;
         }
         IOException unreadable = null;
         for (Path file : present) {
@@ -47,8 +52,7 @@ public record OriginFile(Path logs) {
     public void write(Origin origin) throws IOException {
         Path draft = Files.createDirectories(logs).resolveSibling("origin.unfinished");
         for (Path file : files()) {
-            Durable.sync(Files.write(draft, withChecksum(origin.encode())));
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            Durable.replace(file, draft, withChecksum(origin.encode()));
             Durable.sync(logs.resolve(".."));
         }
     }

@@ -25,9 +25,9 @@ public final class PromiseFiles implements Gate.Disk, RaftStorageMetadataFile {
     private static final Duration SLOW_SYNC = Duration.ofMillis(500);
 
     private final ShardFolder folder;
-    private final RaftStorageMetadataFile votes;
     private final DiskWaits waits;
     private final Consumer<Throwable> onFailure;
+    private volatile RaftStorageMetadata saved;
     private volatile @Nullable IOException failure;
     private volatile Duration lastVote = Duration.ZERO;
 
@@ -35,10 +35,9 @@ public final class PromiseFiles implements Gate.Disk, RaftStorageMetadataFile {
         void run() throws IOException;
     }
 
-    public PromiseFiles(
-            ShardFolder folder, RaftStorageMetadataFile votes, DiskWaits waits, Consumer<Throwable> onFailure) {
+    public PromiseFiles(ShardFolder folder, RaftStorageMetadata saved, DiskWaits waits, Consumer<Throwable> onFailure) {
         this.folder = folder;
-        this.votes = votes;
+        this.saved = saved;
         this.waits = waits;
         this.onFailure = onFailure;
     }
@@ -62,21 +61,21 @@ public final class PromiseFiles implements Gate.Disk, RaftStorageMetadataFile {
     }
 
     @Override
-    public RaftStorageMetadata getMetadata() throws IOException {
-        return votes.getMetadata();
+    public RaftStorageMetadata getMetadata() {
+        return saved;
     }
 
     /** Ratis's candidate saves outside the lock that a voter takes, so it may bring what a vote has since overtaken. */
     @Override
     public synchronized void persist(RaftStorageMetadata next) throws IOException {
-        RaftStorageMetadata saved = votes.getMetadata();
         boolean hasVote = !next.getVotedFor().toByteString().isEmpty();
         boolean isNewVote = next.getTerm() == saved.getTerm() && hasVote && !next.equals(saved);
         if (next.getTerm() > saved.getTerm() || isNewVote) {
             long startNanos = System.nanoTime();
             waits.begin(startNanos);
             try {
-                write(() -> votes.persist(next));
+                write(() -> folder.voteFile().write(next));
+                saved = next;
                 lastVote = Duration.ofNanos(System.nanoTime() - startNanos);
             } finally {
                 waits.end(System.nanoTime());
@@ -117,7 +116,7 @@ public final class PromiseFiles implements Gate.Disk, RaftStorageMetadataFile {
     }
 
     @Override
-    public boolean isWitness() {
+    public boolean isWitness() throws IOException {
         return folder.isWitness();
     }
 

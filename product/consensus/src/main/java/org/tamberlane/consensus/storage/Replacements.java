@@ -46,12 +46,9 @@ public record Replacements(Path folder) {
 
     /** Listed, since the names that are asked for may be any text. */
     private List<String> names() throws IOException {
-        if (!Files.isDirectory(folder)) {
-            return List.of();
-        }
-        try (var files = Files.list(folder)) {
-            return files.map(file -> file.getFileName().toString()).toList();
-        }
+        return Lookups.list(folder, ".*").stream()
+                .map(file -> file.getFileName().toString())
+                .toList();
     }
 
     private static String name(String leaving, String joining) {

@@ -1,19 +1,14 @@
 package org.tamberlane.consensus.storage;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.server.storage.RaftStorageMetadata;
-import org.apache.ratis.util.SizeInBytes;
 import org.tamberlane.consensus.gate.Gate;
 
 /**
@@ -22,7 +17,6 @@ import org.tamberlane.consensus.gate.Gate;
  */
 public final class ShardFolder implements Gate.Disk {
     private static final String FENCE = "fence-";
-    private static final String OPEN_SEGMENT = "log_inprogress_";
     private static final long GROUP_ID_PREFIX = 0x74616d6265726c61L;
     private static final int TRIAL_BYTES = 16 << 20;
 
@@ -33,30 +27,40 @@ public final class ShardFolder implements Gate.Disk {
     private final MembersFile members;
 
     public ShardFolder(Path parent, int shard) {
+        this(parent, RaftGroupId.valueOf(new UUID(GROUP_ID_PREFIX, shard)));
+    }
+
+    private ShardFolder(Path parent, RaftGroupId groupId) {
         this.parent = parent;
-        this.groupId = RaftGroupId.valueOf(new UUID(GROUP_ID_PREFIX, shard));
+        this.groupId = groupId;
         this.root = parent.resolve(groupId.getUuid().toString());
-        this.log = new FolderSync(root.resolve("current"));
-        this.members = new MembersFile(root.resolve("current").resolve("raft-meta.conf"), root.resolve("members"));
+        this.log = new FolderSync(log());
+        this.members = new MembersFile(log().resolve("raft-meta.conf"), root.resolve("members"));
     }
 
     public RaftGroupId groupId() {
         return groupId;
     }
 
-    boolean exists() {
-        return Files.exists(root);
+    /** The same shard under another parent. */
+    ShardFolder in(Path otherParent) {
+        return new ShardFolder(otherParent, groupId);
+    }
+
+    Path root() {
+        return root;
+    }
+
+    Path log() {
+        return root.resolve("current");
+    }
+
+    VoteFile voteFile() {
+        return new VoteFile(log().resolve("raft-meta"));
     }
 
     public Path snapshots() {
         return root.resolve("sm");
-    }
-
-    /** Whether the log begins with entry 0, and so needs no snapshot. */
-    boolean logIsUntrimmed() {
-        String[] first =
-                root.resolve("current").toFile().list((_, name) -> name.matches(OPEN_SEGMENT + "0|log_0-\\d+"));
-        return first != null && first.length > 0;
     }
 
     /** Where Ratis gathers a snapshot that it receives. */
@@ -64,9 +68,15 @@ public final class ShardFolder implements Gate.Disk {
         return root.resolve("tmp");
     }
 
-    /** Where damaged files are kept for the operator. */
-    Path damaged() {
-        return parent.resolveSibling("damaged");
+    /** Ratis installs a snapshot by two renames of folders. Between them, the new one and the old are in these. */
+    List<Path> unfinishedInstalls() throws IOException {
+        return Stream.of(Lookups.list(incoming(), "snapshot-.*"), Lookups.list(root, "sm\\.tmp.*"))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    DamagedFiles damaged() {
+        return new DamagedFiles(parent.resolveSibling("damaged"));
     }
 
     public CommitMark commitMark() {
@@ -78,19 +88,28 @@ public final class ShardFolder implements Gate.Disk {
         return new CommitMark(root.resolve("lost"));
     }
 
-    /** Sets the {@link #lostMark} if damage has hit the newest entries, which no commit mark may cover. Ratis will cut them off. */
-    public void markDamagedEnd() throws IOException {
-        File[] open = root.resolve("current").toFile().listFiles((_, name) -> name.matches(OPEN_SEGMENT + "\\d{1,18}"));
-        for (File file : open == null ? new File[0] : open) {
-            OptionalInt sound = new OpenSegment(Files.readAllBytes(file.toPath())).entriesBeforeDamage();
-            long damaged = Long.parseLong(file.getName().substring(OPEN_SEGMENT.length())) + sound.orElse(0);
-            if (sound.isPresent()
-                    && damaged > lostMark().read().map(TermIndex::getIndex).orElse(-1L)) {
-                lostMark().write(TermIndex.valueOf(0, damaged));
-                Durable.sync(lostMark().file());
-                syncNames();
-            }
+    /** Raises the {@link #lostMark} to this entry. */
+    public void markLost(TermIndex entry) throws IOException {
+        if (entry.getIndex() > lostMark().read().map(TermIndex::getIndex).orElse(-1L)) {
+            lostMark().write(entry);
+            Durable.sync(lostMark().file());
+            syncNames();
         }
+    }
+
+    /** Whether the replica may have cast a vote that its files no longer show. */
+    public boolean hasLostVote() throws IOException {
+        return Lookups.exists(voteLostMark());
+    }
+
+    void markVoteLost() throws IOException {
+        Durable.sync(Files.write(voteLostMark(), new byte[0]));
+        syncNames();
+    }
+
+    /** A fence covers that vote. If a crash undoes this, it is only fenced again. */
+    public void unmarkVoteLost() throws IOException {
+        Files.deleteIfExists(voteLostMark());
     }
 
     /** The voters that Ratis last noted here, by name. None before the first leader. It takes no lock, so the node may be running. */
@@ -110,25 +129,17 @@ public final class ShardFolder implements Gate.Disk {
         return root.resolve("snapshot.unfinished");
     }
 
-    /**
-     * Lays out an empty log whose elections start after {@code term}. Ratis would otherwise lay one out at the first
-     * start, from term 0, and delete any snapshot.
-     */
+    /** Lays out an empty log whose elections start after {@code term}. */
     public void format(long term) throws IOException {
-        try (RaftStorage storage = RaftStorage.newBuilder()
-                .setDirectory(root.toFile())
-                .setOption(RaftStorage.StartupOption.FORMAT)
-                .setStorageFreeSpaceMin(SizeInBytes.ZERO)
-                .build()) {
-            storage.initialize();
-            storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(term, null));
-        }
+        Files.createDirectories(log());
+        Files.createDirectories(snapshots());
+        voteFile().writeWithoutVote(term);
         Durable.syncTree(root);
     }
 
     @Override
-    public boolean isWitness() {
-        return Files.exists(witnessMark());
+    public boolean isWitness() throws IOException {
+        return Lookups.exists(witnessMark());
     }
 
     @Override
@@ -180,7 +191,7 @@ public final class ShardFolder implements Gate.Disk {
         Durable.sync(parent);
     }
 
-    /** Tells a shard that won't load because it is damaged from one on a disk that is full or read-only. */
+    /** False if the disk is full or read-only. */
     public boolean diskWorks() throws IOException {
         Path trial = root.resolve("trial");
         try {
@@ -193,22 +204,15 @@ public final class ShardFolder implements Gate.Disk {
         }
     }
 
-    /** Keeps damaged files for the operator, and leaves the shard as on an empty disk. */
-    public Path setAside() throws IOException {
-        Path aside = Files.createTempDirectory(Files.createDirectories(damaged()), "log-");
-        Files.move(root, aside.resolve(root.getFileName()));
-        Durable.sync(parent);
-        return aside;
-    }
-
     private List<Path> fences() throws IOException {
-        try (Stream<Path> files = Files.list(root)) {
-            return files.filter(file -> file.getFileName().toString().matches(FENCE + "\\d{1,18}"))
-                    .toList();
-        }
+        return Lookups.list(root, FENCE + "\\d{1,18}");
     }
 
-    private Path witnessMark() {
+    private Path voteLostMark() {
+        return root.resolve("vote-lost");
+    }
+
+    Path witnessMark() {
         return root.resolve("witness");
     }
 }

@@ -2,7 +2,6 @@ package org.tamberlane.consensus.storage;
 
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -12,12 +11,11 @@ import java.nio.file.StandardCopyOption;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
-import java.util.List;
+import java.util.Optional;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
-import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
@@ -48,14 +46,12 @@ public final class SnapshotFiles extends SimpleStateMachineStorage {
         this.folder = folder;
     }
 
-    @Override
-    public void init(RaftStorage storage) throws IOException {
-        if (folder.logIsUntrimmed()) {
-            // A copy of the disk may have left out the empty folder.
-            Files.createDirectories(folder.snapshots());
-        }
-        setAsideUnchecked();
-        super.init(storage);
+    /** Takes up the newest snapshot on the disk. Ratis's own method takes a folder that it can't read for an empty one. */
+    public Optional<SingleFileSnapshotInfo> findLatest() throws IOException {
+        return SnapshotFile.list(folder.snapshots()).stream()
+                .findFirst()
+                .map(newest -> updateLatestSnapshot(new SingleFileSnapshotInfo(
+                        new FileInfo(newest.file(), newest.checksum().orElse(null)), newest.through())));
     }
 
     /** Until there is a snapshot, each reader lists the folder. Ratis fails at one who found nothing just before the first. */
@@ -111,30 +107,17 @@ public final class SnapshotFiles extends SimpleStateMachineStorage {
 
     /** Ratis fails at any checksum file that it can't parse. Without that snapshot, the log or the peers make up for it. */
     private void setAsideUnchecked() throws IOException {
-        File[] all = folder.snapshots()
-                .toFile()
-                .listFiles((_, name) -> SNAPSHOT_REGEX.matcher(name).matches());
-        for (File snapshot : all == null ? new File[0] : all) {
-            try {
-                var _ = MD5FileUtil.readStoredMd5ForFile(snapshot);
-            } catch (IOException | RuntimeException e) {
-                LOG.error("The checksum of {} is damaged, so both go to {}", snapshot, folder.damaged(), e);
-                Path aside = Files.createTempDirectory(Files.createDirectories(folder.damaged()), "snapshot-");
-                for (File file : List.of(snapshot, MD5FileUtil.getDigestFileForFile(snapshot))) {
-                    Files.move(file.toPath(), aside.resolve(file.getName()));
-                }
+        for (SnapshotFile snapshot : SnapshotFile.list(folder.snapshots())) {
+            if (snapshot.checksum().isEmpty()) {
+                Path aside = folder.damaged().take(snapshot.files());
+                LOG.error("The checksum of {} is damaged, so both are now in {}", snapshot.file(), aside);
             }
         }
     }
 
     public void verify(SingleFileSnapshotInfo snapshot) throws IOException {
         Path file = snapshot.getFile().getPath();
-        // Ratis's own function overflows at 2 GiB.
-        MessageDigest digest = MD5FileUtil.newMD5();
-        try (InputStream in = open(snapshot)) {
-            in.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
-        }
-        if (!MD5Hash.newInstance(digest.digest()).equals(snapshot.getFile().getFileDigest())) {
+        if (!SnapshotFile.checksumOf(file).equals(snapshot.getFile().getFileDigest())) {
             throw new CorruptedFileException(file.toFile(), "it does not match its checksum");
         }
     }

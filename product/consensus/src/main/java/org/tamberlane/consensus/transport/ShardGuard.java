@@ -3,9 +3,12 @@ package org.tamberlane.consensus.transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -31,12 +34,14 @@ import org.apache.ratis.server.impl.Elections;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.Message;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.consensus.gate.Bystanders;
 import org.tamberlane.consensus.gate.Candidacy;
 import org.tamberlane.consensus.gate.Departure;
 import org.tamberlane.consensus.gate.Floor;
 import org.tamberlane.consensus.gate.Gate;
+import org.tamberlane.consensus.gate.LostVote;
 import org.tamberlane.consensus.gate.Poll;
 import org.tamberlane.consensus.gate.Position;
 import org.tamberlane.consensus.gate.Testimony;
@@ -84,6 +89,9 @@ public final class ShardGuard {
     /** By the node that leaves. The leader's fleet file may no longer list it, so it is also told when it next asks. */
     private final Map<String, Replacement> untold = new ConcurrentHashMap<>();
 
+    /** Null unless the replica has lost its vote, and no fence covers that yet. */
+    private volatile @Nullable LostVote lostVote;
+
     private volatile boolean heardLeader;
     private volatile boolean isBeingReplaced;
     private volatile Shunned shunned = new Shunned(-1, 0);
@@ -110,7 +118,8 @@ public final class ShardGuard {
         this.stateIsWhole = stateIsWhole;
         this.stateIsUsable = stateIsUsable;
         this.poll = new Poll(division.getId().toString(), peersWithADisk, System.nanoTime());
-        this.files = new PromiseFiles(folder, division.getRaftStorage().getMetadataFile(), disk, onFailure);
+        this.files = new PromiseFiles(
+                folder, division.getRaftStorage().getMetadataFile().getMetadata(), disk, onFailure);
         files.installIn(division);
         new StretchedTimeouts(
                         division.properties(), division.getInfo(), strain, isCutOff, folder::lastSync, files::slowSync)
@@ -122,6 +131,7 @@ public final class ShardGuard {
         this.departure = new Departure(division.getId().toString());
         this.peersWithADisk = peersWithADisk;
         this.gate = new Gate(files);
+        this.lostVote = folder.hasLostVote() ? new LostVote() : null;
         this.writes = new LogWrites(division);
         this.snapshots = new SnapshotIntake(division, writes, appending.writeLock(), folder.incoming());
         this.voteRequests = new VoteRequests(division);
@@ -258,6 +268,10 @@ public final class ShardGuard {
         noteReplacementIn(answer);
         Testimony testimony = Messages.testimony(answer);
         bystanders.hear(peer, testimony);
+        LostVote lost = lostVote;
+        if (lost != null) {
+            lost.hear(peer, testimony);
+        }
         if (answer.getServerReply().getSuccess()) {
             poll.hear(peer, question, testimony);
         } else {
@@ -273,6 +287,7 @@ public final class ShardGuard {
 
     /** Moves the gate on, as far as what is known by now allows. */
     public void advance() throws IOException {
+        fenceLostVote();
         if (gate.isWitness() && gate.stage() == Gate.Stage.OPEN) {
             return;
         }
@@ -282,6 +297,26 @@ public final class ShardGuard {
             gate.learn(floor.get());
         }
         gate.advance(lastPosition(), stateIsWhole.getAsBoolean());
+    }
+
+    /** A floor brings its own fence. */
+    private void fenceLostVote() throws IOException {
+        LostVote lost = lostVote;
+        if (lost == null) {
+            return;
+        }
+        if (gate.isPolling()) {
+            Set<String> peers = new HashSet<>(peersWithADisk.get());
+            voters.lists().forEach(peers::addAll);
+            peers.remove(division.getId().toString());
+            OptionalLong term = lost.latestTerm(peers);
+            if (term.isEmpty()) {
+                return;
+            }
+            gate.fence(term.getAsLong());
+        }
+        folder.unmarkVoteLost();
+        lostVote = null;
     }
 
     RequestVoteReplyProto onVoteRequest(RequestVoteRequestProto request, RaftServer server) throws IOException {
@@ -386,6 +421,10 @@ public final class ShardGuard {
         try {
             reply = snapshots.take(request, server);
         } catch (IOException e) {
+            if (division.getStateMachine().getLifeCycleState() == LifeCycle.State.PAUSED) {
+                // Ratis has begun to swap the snapshots' folders, and only a start sorts those out.
+                onFailure.accept(e);
+            }
             files.checkDisk();
             throw e;
         }
@@ -423,6 +462,11 @@ public final class ShardGuard {
     /** Whether it counts as a copy of all that the shard has committed. */
     public boolean isWhole() {
         return gate.isOpen() && stateIsWhole.getAsBoolean();
+    }
+
+    /** Whether, besides, its disk says so, and would at the next start. This never waits. */
+    public boolean isWholeWitness() {
+        return isWhole() && gate.isWitness();
     }
 
     private boolean isSoleWitness() {
@@ -492,7 +536,8 @@ public final class ShardGuard {
         Position last = lastPosition();
         long term = division.getInfo().getCurrentTerm();
         boolean leads = division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == term;
-        Optional<Testimony> sworn = gate.testify(Math.max(term, last.term()), last, leads);
+        Optional<Testimony> sworn =
+                lostVote == null ? gate.testify(Math.max(term, last.term()), last, leads) : Optional.empty();
         Testimony log = sworn.orElse(new Testimony(0, last, false)).withMembers(voters.lists());
         RequestVoteReplyProto answer = Messages.answer(probe, log, sworn.isPresent(), isWhole() && !diskHangs());
         Replacement begun =

@@ -10,7 +10,7 @@ import java.util.Random;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
-class OpenSegmentTest {
+class SegmentBytesTest {
     private static final int HEADER = 8;
     private static final int BODY = 300;
     private static final int ENTRY = 2 + BODY + 4;
@@ -51,7 +51,8 @@ class OpenSegmentTest {
     }
 
     private static OptionalInt damage(byte[] bytes) {
-        return new OpenSegment(bytes).entriesBeforeDamage();
+        var segment = new SegmentBytes(bytes);
+        return segment.isDamaged() ? OptionalInt.of(segment.soundEntries()) : OptionalInt.empty();
     }
 
     private static byte[] segment() {
