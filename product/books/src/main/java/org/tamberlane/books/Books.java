@@ -8,8 +8,11 @@ import java.util.List;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.CommandCodec;
 import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.EpochCommand;
+import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.Result;
+import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.books.history.History;
 import org.tamberlane.books.history.HistoryLog;
 import org.tamberlane.books.history.MemoryHistoryLog;
@@ -36,6 +39,7 @@ public final class Books {
     private final ShardState state;
     private final Reports reports;
     private final WinEstimator estimator;
+    private long editsApplied;
 
     /** Empty books whose history stays in memory. */
     public Books() {
@@ -108,6 +112,12 @@ public final class Books {
         state.raiseFormat(entry.format());
         List<Result> results = new ArrayList<>(entry.commands().size());
         for (Command command : entry.commands()) {
+            if (command instanceof EditCommand
+                    || command instanceof GroupCommand
+                    || command instanceof UserCommand
+                    || command instanceof EpochCommand) {
+                editsApplied++;
+            }
             try {
                 results.add(apply(command, winLog));
             } catch (UncheckedIOException e) {
@@ -130,6 +140,11 @@ public final class Books {
     /** The books as they are now, for any thread to write while this one goes on applying entries. */
     public Snapshot capture() {
         return SnapshotLayout.capture(state);
+    }
+
+    /** How many of the commands given to {@link #applyLogged} were not of time, leases, pacing or notices. It is no part of the books. */
+    public long editsApplied() {
+        return editsApplied;
     }
 
     public Reports reports() {

@@ -118,9 +118,8 @@ final class LedgerMetrics {
         gauge(
                 shards,
                 "lacking_bytes",
-                "How much of the win log and the history this node has yet to fetch.",
-                shard -> (double) (shard.books().winLog().lackingBytes()
-                        + shard.books().history().blocks().lackingBytes()));
+                "How much this node has yet to fetch. It is at least 1 until the node is shown to be whole.",
+                shard -> (double) shard.lackingBytes());
         gauge(
                 shards,
                 "win_window_seconds",

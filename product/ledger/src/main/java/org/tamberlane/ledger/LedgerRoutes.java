@@ -26,6 +26,7 @@ import org.tamberlane.consensus.LogStatus;
 import org.tamberlane.consensus.gate.Gate;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.ledger.backup.Backup;
+import org.tamberlane.ledger.backup.Moment;
 import org.tamberlane.ledger.shard.HostedShard;
 import org.tamberlane.node.config.AdminToken.Role;
 import org.tamberlane.node.config.LedgerConfig;
@@ -283,15 +284,8 @@ record LedgerRoutes(
     }
 
     private void backup(Call call) throws IOException {
-        shards.forEach(HostedShard::catchUp);
-        // This node's clock may be ahead of the median, which is what the books go by.
-        Instant takenAt = Instant.ofEpochMilli(shards.stream()
-                .mapToLong(shard -> shard.read(books -> books.reports().wallMillis()))
-                .reduce(System.currentTimeMillis(), Math::min));
-        shards.forEach(HostedShard::catchUp);
-        shards.forEach(HostedShard::requireEveryWin);
-        try {
-            Backup.write(shards, takenAt, call.reply().stream("application/zip"));
+        try (Moment moment = Moment.capture(shards)) {
+            Backup.write(moment, call.reply().stream("application/zip"));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new UnavailableException("this node is stopping", e);

@@ -5,15 +5,15 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -27,11 +27,8 @@ import org.tamberlane.command.UserError;
 import org.tamberlane.consensus.Replica;
 import org.tamberlane.escrow.wire.MalformedException;
 import org.tamberlane.ledger.blocks.Block;
-import org.tamberlane.ledger.blocks.BlockLog;
-import org.tamberlane.ledger.blocks.Holds;
 import org.tamberlane.ledger.blocks.Segments;
 import org.tamberlane.ledger.folder.DataDir;
-import org.tamberlane.ledger.shard.HostedShard;
 import org.tamberlane.ledger.shard.MachineClock;
 import org.tamberlane.ledger.shard.ShardBooks;
 
@@ -51,39 +48,42 @@ public final class Backup {
 
     private Backup() {}
 
-    /** Writes shards that have just caught up, and leaves the stream open. */
-    public static void write(List<HostedShard> shards, Instant takenAt, OutputStream out)
-            throws IOException, InterruptedException {
+    /** Leaves the stream open. */
+    public static void write(Moment moment, OutputStream out) throws IOException, InterruptedException {
         ZipOutputStream zip = new ZipOutputStream(new BufferedOutputStream(out, BUFFER_BYTES));
         zip.setLevel(Deflater.BEST_SPEED);
-        List<Manifest.Shard> written = new ArrayList<>();
-        for (HostedShard shard : shards) {
-            written.add(write(shard, written.size() + "/", zip));
+        try (ExecutorService saver = Executors.newSingleThreadExecutor()) {
+            List<Future<ShardCopy>> saved = moment.shards().stream()
+                    .map(shard -> saver.submit(shard::saveBooks))
+                    .toList();
+            try {
+                for (int shard = 0; shard < saved.size(); shard++) {
+                    write(saved.get(shard).get(), shard + "/", zip);
+                }
+            } catch (ExecutionException e) {
+                throw new IOException("Can't copy the books: " + e.getCause(), e);
+            } finally {
+                saver.shutdownNow();
+            }
         }
         zip.putNextEntry(new ZipEntry(MANIFEST));
-        zip.write(new Manifest(takenAt, written).encode());
+        zip.write(new Manifest(
+                        moment.time(),
+                        moment.shards().stream().map(ShardCopy::summary).toList())
+                .encode());
         zip.finish();
         zip.flush();
     }
 
-    private static Manifest.Shard write(HostedShard shard, String folder, ZipOutputStream zip)
+    private static void write(ShardCopy shard, String folder, ZipOutputStream zip)
             throws IOException, InterruptedException {
-        BlockLog wins = shard.books().winLog();
-        BlockLog history = shard.books().history().blocks();
-        try (Holds.Hold ofWins = wins.hold();
-                Holds.Hold ofHistory = history.hold()) {
+        try (shard) {
             zip.putNextEntry(new ZipEntry(folder + BOOKS));
-            ShardBooks.Capture capture = shard.books().capture();
-            // Each page that changes before it is written is copied in the heap, so that must not wait for the client.
-            try (FileChannel books = wins.segments().scratchFile()) {
-                capture.books().writeTo(Channels.newOutputStream(books));
-                Channels.newInputStream(books.position(0)).transferTo(zip);
-            }
+            shard.writeBooks(zip);
             zip.putNextEntry(new ZipEntry(folder + WINS));
-            wins.scan(ofWins, 0, capture.winLogEnd(), block -> block.writeTo(zip));
+            shard.writeWins(zip);
             zip.putNextEntry(new ZipEntry(folder + HISTORY));
-            history.scan(ofHistory, capture.historyStart(), capture.historyEnd(), block -> block.writeTo(zip));
-            return new Manifest.Shard(shard.log().status().term(), capture.winLogEnd());
+            shard.writeHistory(zip);
         }
     }
 

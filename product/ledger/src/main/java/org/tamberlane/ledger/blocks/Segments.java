@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.report.LogOwners;
 import org.tamberlane.consensus.storage.Durable;
+import org.tamberlane.consensus.storage.Lookups;
 
 /**
  * The files of a {@link BlockLog}, each named by the offset of its first {@link Block}. A block has one place, so writing it
@@ -75,7 +76,7 @@ public final class Segments implements Closeable {
 
     /** Earlier releases named files in their locale's digits. Of two copies of one file, the longer has all. */
     private static void adopt(Path found, Path proper) throws IOException {
-        if (!Files.exists(proper) || Files.size(found) > Files.size(proper)) {
+        if (!Lookups.exists(proper) || Files.size(found) > Files.size(proper)) {
             Files.move(found, proper, StandardCopyOption.ATOMIC_MOVE);
         } else if (!found.equals(proper)) {
             Files.delete(found);
@@ -212,7 +213,7 @@ public final class Segments implements Closeable {
             written.retainAll(starts);
             for (long start : written) {
                 // A missing one is damage, which a read repairs.
-                if (Files.exists(path(start))) {
+                if (Lookups.exists(path(start))) {
                     Durable.sync(path(start));
                 }
             }
@@ -245,7 +246,7 @@ public final class Segments implements Closeable {
             Files.deleteIfExists(folder.resolve(KEPT_FROM + firstOffset));
             firstOffset = offset;
             for (long start : starts.headSet(offset)) {
-                if (start + path(start).toFile().length() <= offset) {
+                if (start + Lookups.size(path(start)) <= offset) {
                     starts.remove(start);
                     Files.deleteIfExists(path(start));
                 }

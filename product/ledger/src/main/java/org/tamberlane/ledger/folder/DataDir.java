@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.command.UserError;
 import org.tamberlane.consensus.storage.Durable;
+import org.tamberlane.consensus.storage.Lookups;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.node.Node;
@@ -40,7 +41,7 @@ public record DataDir(Path root) {
     /** Null unless one of those commands prepared this folder. */
     @Nullable
     public ClockReading initClocks() throws IOException {
-        return Files.exists(initClocksFile())
+        return Lookups.exists(initClocksFile())
                 ? ClockReading.read(new WireReader(Files.readAllBytes(initClocksFile())))
                 : null;
     }
@@ -82,7 +83,7 @@ public record DataDir(Path root) {
     }
 
     private boolean hasLayout() throws IOException {
-        return Files.exists(layoutFile()) && Files.size(layoutFile()) > 0;
+        return Lookups.size(layoutFile()) > 0;
     }
 
     private Path initClocksFile() {

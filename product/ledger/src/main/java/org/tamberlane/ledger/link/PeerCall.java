@@ -39,7 +39,9 @@ public record PeerCall(long id, Kind kind, int shard, byte[] body, Origin origin
         /** To a follower, from one that has lost the leader: submit this command for me. */
         PASS_ON,
         /** To any replica: name the newest format of each node that it hears, and its own. */
-        FORMATS
+        FORMATS,
+        /** To a leader that knows format 10: let edits wait for a backup, or go on. */
+        PAUSE_EDITS
     }
 
     static boolean isOne(byte[] frame) {

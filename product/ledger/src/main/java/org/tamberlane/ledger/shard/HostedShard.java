@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -16,6 +17,8 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.admin.shard.WinSpan;
@@ -32,6 +35,7 @@ import org.tamberlane.consensus.LogStatus;
 import org.tamberlane.consensus.ReplicatedLog;
 import org.tamberlane.consensus.gate.Gate.Stage;
 import org.tamberlane.escrow.quorum.EditScope;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.ledger.blocks.NotFetchedException;
@@ -41,6 +45,8 @@ import org.tamberlane.ledger.link.Peers;
 
 /** One shard as this node serves it: reads from its own replica, and writes by way of the leader. Methods block. */
 public final class HostedShard implements Shard {
+    private static final Logger LOG = LoggerFactory.getLogger(HostedShard.class);
+
     /** A new member first fetches the whole win log. */
     private static final Duration MEMBER_CHANGE_TIMEOUT = Duration.ofHours(1);
 
@@ -53,6 +59,9 @@ public final class HostedShard implements Shard {
 
     /** A bid is dated by its bidder's clock, and the win log by the ledger's, which may be behind that. */
     private static final long CLOCK_SLACK_MILLIS = 60_000;
+
+    /** A node that knows no such format would close the link at a call to pause its edits. */
+    private static final int KNOWS_PAUSES = Format.PLANNED_VERSIONS;
 
     private static final String NO_MEMBER = "this node is not a member of the ledger";
 
@@ -272,6 +281,41 @@ public final class HostedShard implements Shard {
         peers.call(leaderName(), PeerCall.Kind.HAND_OVER, books.shard(), body, Submitter.COMMIT_TIMEOUT);
     }
 
+    /** Asks the leader to let edits wait for a moment, or to go on. It may not hear, and one of an older release is not asked. */
+    public void pauseEdits(boolean pauses) {
+        try {
+            String leaderName = leaderName();
+            if (leaderName.equals(self)) {
+                leader.pauseEdits(pauses);
+            } else if (newestFormatOf(leaderName) >= KNOWS_PAUSES) {
+                byte[] body = new WireWriter().flag(pauses).toBytes();
+                peers.call(leaderName, PeerCall.Kind.PAUSE_EDITS, books.shard(), body, ShardLeader.LONGEST_EDIT_PAUSE);
+            }
+        } catch (IOException e) {
+            LOG.info("Shard {}'s leader did not hear of a pause for a backup: {}", books.shard(), e.getMessage());
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** At least. */
+    private int newestFormatOf(String member) throws IOException, InterruptedException {
+        int format = books.format();
+        if (format >= KNOWS_PAUSES) {
+            return format;
+        }
+        byte[] answer = peers.call(member, PeerCall.Kind.FORMATS, 0, new byte[0], ShardLeader.LONGEST_EDIT_PAUSE);
+        return new WireReader(answer)
+                .record(in -> Map.entry(in.text(), in.index()))
+                .getValue();
+    }
+
+    /** Zero once this replica is whole. Before that it is at least 1, since only a snapshot tells how much there is. */
+    public long lackingBytes() {
+        long known = books.winLog().lackingBytes() + books.history().blocks().lackingBytes();
+        return Math.max(known, log.isWhole() ? 0 : 1);
+    }
+
     /** Carries out another ledger node's call. */
     public byte[] answer(PeerCall call) throws IOException, InterruptedException {
         return switch (call.kind()) {
@@ -287,6 +331,10 @@ public final class HostedShard implements Shard {
             }
             case HAND_OVER -> {
                 log.handOver(new WireReader(call.body()).text());
+                yield new byte[0];
+            }
+            case PAUSE_EDITS -> {
+                leader.pauseEdits(new WireReader(call.body()).flag());
                 yield new byte[0];
             }
             case DONE, FAILED, SUSPICION, FORMATS -> throw new IOException(call.kind() + " is not a call to a shard");

@@ -70,6 +70,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
 
     private final DiskWaits writes = new DiskWaits();
     private final AtomicLong commandsNotApplied = new AtomicLong();
+    private final AtomicLong editsApplied = new AtomicLong();
     private final WireWriter rows = new WireWriter();
     private Books books;
 
@@ -91,7 +92,13 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     private volatile long appliedNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
 
     /** The books at one entry, the end of the win log that sums to them, and the extent of their history. */
-    public record Capture(Snapshot books, long winLogEnd, long historyStart, long historyEnd, long reachedWallMillis) {}
+    public record Capture(
+            Snapshot books,
+            long winLogEnd,
+            long historyStart,
+            long historyEnd,
+            long reachedWallMillis,
+            long editsApplied) {}
 
     public ShardBooks(int shard, int shards, BlockLog winLog, HistoryFiles history) {
         this.shard = shard;
@@ -192,7 +199,8 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
                     winLog.endOffset(),
                     now.state().history().firstStored(),
                     now.state().history().end(),
-                    now.state().timeline().reachedWallMillis()));
+                    now.state().timeline().reachedWallMillis(),
+                    editsApplied()));
         } finally {
             writing.unlock();
         }
@@ -222,7 +230,9 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     private List<Result> applyToBooks(byte[] entry, WinRows wins) {
         lock.lock();
         try {
+            long editsBefore = books.editsApplied();
             List<Result> results = books.applyLogged(entry, wins);
+            editsApplied.addAndGet(books.editsApplied() - editsBefore);
             results.forEach(this::reportIfNotApplied);
             if (awaitsRestore && !results.isEmpty() && results.getFirst() instanceof Result.Restored restored) {
                 awaitsRestore = false;
@@ -402,6 +412,11 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         winScans.scan(fromRow, isWanted, visitor);
     }
 
+    /** Rises with each edit that this replica applies, and with each snapshot that it loads. */
+    public long editsApplied() {
+        return editsApplied.get();
+    }
+
     /** How many commands this process has found in the log and could not apply. */
     public long commandsNotApplied() {
         return commandsNotApplied.get();
@@ -453,6 +468,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         lock.lock();
         try {
             books = replacement;
+            editsApplied.incrementAndGet();
             loadingSinceNanos = OptionalLong.empty();
             editPosition = books.state().editPosition();
             campaignNumbers = books.state().campaignNumbers();

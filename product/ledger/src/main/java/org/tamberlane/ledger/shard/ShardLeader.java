@@ -34,6 +34,9 @@ import org.tamberlane.ledger.link.LeaderOutbox;
 public final class ShardLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ShardLeader.class);
 
+    /** Short enough for a cut that meets it to be answered in time. */
+    public static final Duration LONGEST_EDIT_PAUSE = Duration.ofSeconds(1);
+
     private static final long FOLLOWER_POLL_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** The thread sleeps until an entry is due. After one this large it looks sooner, as much may be waiting again. */
@@ -57,6 +60,7 @@ public final class ShardLeader {
     private volatile boolean closed;
     private volatile @Nullable Thread thread;
     private volatile long tickUnderWay;
+    private volatile long editsWaitUntilNanos = System.nanoTime();
 
     private long nextTickNanos;
     private volatile boolean elected;
@@ -126,6 +130,18 @@ public final class ShardLeader {
         return adminEntries.submit(command, bytes);
     }
 
+    /** Lets admins' commands wait, so that a backup finds every shard at one moment, or ends that. No call lengthens a pause. */
+    void pauseEdits(boolean pauses) {
+        if (!pauses || !arePaused()) {
+            editsWaitUntilNanos = System.nanoTime() + (pauses ? LONGEST_EDIT_PAUSE.toNanos() : 0);
+            alarms.release();
+        }
+    }
+
+    private boolean arePaused() {
+        return editsWaitUntilNanos - System.nanoTime() > 0;
+    }
+
     int bulkCredit() {
         return adminEntries.bulkCredit();
     }
@@ -152,6 +168,10 @@ public final class ShardLeader {
             return;
         }
 
+        if (arePaused()) {
+            append(held, List.of(), books.withBooks(_ -> nextEntry(held)));
+            return;
+        }
         boolean holdsEdits = books.withBooks(_ -> held.leader().holdsEditsAt(clock.read()));
         adminEntries.hold(holdsEdits, books.withBooks(_ -> held.leader().doubtsTime()));
         append(held, adminEntries.takeLarge(), List.of());
