@@ -125,7 +125,7 @@ class AdvertiserTokensTest extends ApiTest {
     void itWritesOnlyForItsOwn() {
         call("PATCH", "/v1/campaigns/acme", PAUSE).expect(200);
         call("PATCH", "/v1/orders/acme", PAUSE).expect(200);
-        call("PUT", "/v1/advertisers/zenith", "{}").expect(201);
+        call("PATCH", "/v1/advertisers/acme", PAUSE).expect(200);
         call("PUT", "/v1/campaigns/z", campaign("z").put("advertiser", "zenith").toString())
                 .expect(201);
 
@@ -134,6 +134,42 @@ class AdvertiserTokensTest extends ApiTest {
         call("PUT", "/v1/orders/n", "{\"advertiser\": \"new\"}").expect(403);
         call("PATCH", "/v1/campaigns/" + RIVAL + "?dry_run=true", PAUSE).expect(403);
         call("DELETE", "/v1/campaigns/" + RIVAL, "").expect(403);
+    }
+
+    @Test
+    void itCreatesNoAdvertisersRecord() {
+        call("PUT", "/v1/advertisers/zenith", "{}").expect(403);
+
+        api.get("/v1/advertisers/zenith").expect(404);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"total_budget": 50}                                  | {"total_budget": 40}                                  | 200
+            {"total_budget": 50}                                  | {"total_budget": 60}                                  | 403
+            {"total_budget": 50}                                  | {"total_budget": null}                                | 403
+            {"total_budget": 50}                                  | {"daily_budget": 5, "name": "Acme"}                   | 200
+            {"daily_budget": 50}                                  | {"daily_budget": 60}                                  | 403
+            {"daily_budget": 50}                                  | {"time_zone": "Asia/Tokyo"}                           | 403
+            {"status": "paused"}                                  | {"status": "active"}                                  | 403
+            {"status": "paused"}                                  | {"status": "archived"}                                | 200
+            {"status": "archived"}                                | {"status": "paused"}                                  | 403
+            {"frequency_caps": [{"impressions": 3, "per": "2h"}]} | {"frequency_caps": [{"impressions": 2, "per": "3h"}]} | 200
+            {"frequency_caps": [{"impressions": 3, "per": "2h"}]} | {"frequency_caps": [{"impressions": 4, "per": "3h"}]} | 403
+            {"frequency_caps": [{"impressions": 3, "per": "2h"}]} | {"frequency_caps": [{"impressions": 2, "per": "1h"}]} | 403
+            {"frequency_caps": [{"impressions": 3, "per": "2h"}]} | {"frequency_caps": []}                                | 403
+            """)
+    void itOnlyTightensItsAdvertiserThoughThePlatformsWriteComesJustBeforeItsCommit(
+            String platforms, String own, int status) {
+        MemoryShard first = api.shards.getFirst();
+        first.beforeSubmit = _ -> {
+            first.beforeSubmit = _ -> {};
+            api.call("PATCH", "/v1/advertisers/acme", platforms).expect(200);
+        };
+
+        call("PATCH", "/v1/advertisers/acme", own).expect(status);
+
+        assertThat(api.get("/v1/advertisers/acme").text("version")).isEqualTo(status == 200 ? "3" : "2");
     }
 
     @Test

@@ -2,7 +2,6 @@ package org.tamberlane.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.admin.TestApi.campaign;
-import static org.tamberlane.knownissues.KnownIssues.expectToFail;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -16,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.admin.http.Admission;
 import org.tamberlane.admin.shard.Position;
+import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.escrow.wire.Format;
 
@@ -101,21 +101,90 @@ class OvertakenWritesTest extends ApiTest {
                 .noneMatch(change -> change.get("value").toString().matches("\"(900|9|60).00\"|.*(Paris|FRA|2090).*"));
     }
 
-    /** Expected to fail: to get through, a cut stops naming the settings that it would not change. */
-    @Test
-    void aCutSetsAllThatItNamesThoughTheValueWasThereJustBefore() {
-        beforeEachAttempt(api.shardOf("a"), () -> {
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/campaigns/a", "/v1/orders/a"})
+    void aCutSetsAllThatItNamesThoughTheValueWasThereJustBefore(String path) {
+        beforeEachAttempt(path.contains("orders") ? api.shards.getFirst() : api.shardOf("a"), () -> {
             if (attempts.get() <= 7) {
                 String zone = attempts.get() % 2 == 0 ? "UTC" : "Europe/Paris";
-                api.patch("a", "{\"time_zone\": \"" + zone + "\"}").expect(200);
+                api.call("PATCH", path, "{\"time_zone\": \"" + zone + "\"}").expect(200);
             }
         });
 
-        api.patch("a", "{\"daily_budget\": 5, \"time_zone\": \"UTC\"}").expect(200);
+        api.call("PATCH", path, "{\"daily_budget\": 5, \"time_zone\": \"UTC\"}").expect(200);
 
-        TestApi.Answer stored = api.get("/v1/campaigns/a");
-        assertThat(stored.text("daily_budget")).isEqualTo("5.00");
-        expectToFail(() -> assertThat(stored.text("time_zone")).isEqualTo("UTC"));
+        assertThat(api.get(path).text("daily_budget")).isEqualTo("5.00");
+        assertThat(api.get(path).text("time_zone")).isEqualTo("UTC");
+    }
+
+    @Test
+    void aPauseThatNamesOneListGetsThroughChangesOfAnother() {
+        api.patch("a", "{\"targeting\": {\"countries\": [\"FRA\"]}}").expect(200);
+        beforeEachAttempt("/v1/campaigns/a", "{\"targeting\": {\"segments\": [\"s#\"]}}");
+
+        // The second changes nothing.
+        for (int i = 0; i < 2; i++) {
+            attempts.set(0);
+            api.patch("a", "{\"status\": \"paused\", \"targeting\": {\"countries\": [\"FRA\"]}}")
+                    .expect(200);
+            assertThat(attempts).hasValueBetween(1, 5);
+        }
+
+        assertThat(api.get("/v1/campaigns/a").text("status")).isEqualTo("paused");
+    }
+
+    @Test
+    void aLimitedTokensPutThatPausesGetsThroughChangesOfTheFees() {
+        api.commit(new TimeCommand.Step(0, 1, false, true, Format.REVISION));
+        api.shards.forEach(MemoryShard::catchUp);
+        beforeEachAttempt("/v1/campaigns/a", "{\"fee_percent\": #}");
+
+        api.put(
+                        campaign("a").put("end_time", "2080-01-01T00:00:00Z").put("status", "paused"),
+                        "Authorization",
+                        "Bearer " + TestApi.token("agency"))
+                .expect(200);
+
+        assertThat(api.get("/v1/campaigns/a").text("status")).isEqualTo("paused");
+        assertThat(api.get("/v1/campaigns/a").text("fee_percent")).isEqualTo(attempts + ".00");
+    }
+
+    @Test
+    void aPreviewedEarlierEndGetsThroughChangesOfOtherParts() {
+        String fence = positionOf("/v1/campaigns/a");
+        beforeEachAttempt("/v1/campaigns/a", "{\"daily_budget\": 10#}");
+
+        importPreviewed("id,end_time\na,2060-01-01T00:00:00Z", fence).expect(200);
+
+        assertThat(attempts).hasValue(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Format.PLANNED_VERSIONS - 1, Format.PLANNED_VERSIONS})
+    void noFormatLetsAStalePlanUndoAConfirmedWrite(int format) throws IOException {
+        startAt(format);
+        String campaign = "/v1/campaigns/a";
+
+        api.patch("a", "{\"end_time\": \"2070-01-01T00:00:00Z\"}").expect(200);
+        api.patch("a", "{" + FLIGHT + "}", "If-Match", "\"1\"").expect(412);
+        api.call("PATCH", "/v1/orders/a", "{\"name\": \"Spring\"}").expect(200);
+        api.call("PATCH", "/v1/orders/a?if_total_budget=1", "{\"name\": null}").expect(412);
+
+        String fence = positionOf(campaign);
+        beforeEachAttempt(campaign, "{\"name\": \"Spring\"}");
+        importPreviewed("id,name\na,Over", fence).expect(412);
+        assertThat(api.get(campaign).text("name")).isEqualTo("Spring");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Format.PLANNED_VERSIONS - 1, Format.PLANNED_VERSIONS})
+    void aSheetsLocalTimeIsReadInTheZoneThatTheCampaignHasAtItsCommit(int format) throws IOException {
+        startAt(format);
+        beforeEachAttempt("/v1/campaigns/a", "{\"time_zone\": \"Asia/Tokyo\"}");
+
+        api.bulk("PATCH", "", "id,end_time\na,2060-01-01 09:00").expect(200);
+
+        assertThat(api.get("/v1/campaigns/a").text("end_time")).isEqualTo("2060-01-01T00:00:00Z");
     }
 
     @ParameterizedTest
@@ -199,8 +268,7 @@ class OvertakenWritesTest extends ApiTest {
     @ParameterizedTest
     @ValueSource(strings = {"/v1/campaigns/a", "/v1/orders/a"})
     void aFenceGuardsTheEndByItselfAndNoName(String path) {
-        String fence =
-                api.get(path).response().headers().firstValue(Position.HEADER).orElseThrow();
+        String fence = positionOf(path);
         api.call("PATCH", path, "{\"end_time\": \"2070-01-01T00:00:00Z\", \"name\": \"Spring\"}")
                 .expect(200);
         api.shards.forEach(MemoryShard::restart);
@@ -217,11 +285,8 @@ class OvertakenWritesTest extends ApiTest {
     @ParameterizedTest
     @ValueSource(strings = {"/v1/campaigns/a", "/v1/orders/a"})
     void beforeTheUpgradeNamesAndTheEndAreStillPartOfTheRest(String path) throws IOException {
-        api.close();
-        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.SPLIT_REST - 1);
-        create();
-        String fence =
-                api.get(path).response().headers().firstValue(Position.HEADER).orElseThrow();
+        startAt(Format.SPLIT_REST - 1);
+        String fence = positionOf(path);
 
         api.call("PATCH", path, "{\"name\": \"Spring\"}").expect(200);
         api.call("PATCH", path, "{\"end_time\": \"2070-01-01T00:00:00Z\"}").expect(200);
@@ -239,13 +304,32 @@ class OvertakenWritesTest extends ApiTest {
             """)
     void soBeforeTheUpgradeTheirRefusalNamesThemAndABarePauseGetsThrough(String stream, String write, String field)
             throws IOException {
-        api.close();
-        api = new TestApi(dir, new Admission(), TestApi.FLEET, Format.SPLIT_REST - 1);
-        create();
+        startAt(Format.SPLIT_REST - 1);
         beforeEachAttempt("/v1/campaigns/a", stream);
 
         assertThat(api.patch("a", write).expect(409).text("field")).isEqualTo(field);
         api.patch("a", "{\"status\": \"paused\"}").expect(200);
+    }
+
+    private void startAt(int format) throws IOException {
+        api.close();
+        api = new TestApi(dir, new Admission(), TestApi.FLEET, format);
+        create();
+    }
+
+    private String positionOf(String path) {
+        return api.get(path).response().headers().firstValue(Position.HEADER).orElseThrow();
+    }
+
+    private TestApi.Answer importPreviewed(String csv, String fence) {
+        return api.call(
+                "PATCH",
+                "/v1/campaigns?refuse_overtaken=true",
+                csv,
+                "Content-Type",
+                "text/csv",
+                Position.FENCE_HEADER,
+                fence);
     }
 
     private void beforeEachAttempt(String path, String stream) {

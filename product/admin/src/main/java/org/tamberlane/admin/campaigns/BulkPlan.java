@@ -201,7 +201,7 @@ record BulkPlan(
     private Change changeOf(Edit edit, @Nullable PackedCampaign before, Round round) {
         Change change = edit.against(before, shards, round.format);
         // A write that comes between this check and the commit then sends the row back to be checked again.
-        return refusesOvertaken ? change.pinning(change.named()) : change;
+        return refusesOvertaken ? change.relyingOn(change.basis().unlessOvertaken(change.named())) : change;
     }
 
     private Edit editOf(Row row) {

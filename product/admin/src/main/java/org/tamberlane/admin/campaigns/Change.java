@@ -2,7 +2,6 @@ package org.tamberlane.admin.campaigns;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
-import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
@@ -14,20 +13,24 @@ import org.tamberlane.books.report.Usage;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.Json;
+import org.tamberlane.campaign.json.NamedFields;
+import org.tamberlane.escrow.wire.Format;
 
 /**
  * A valid edit, not yet committed.
  *
  * @param named the parts that its request sets
- * @param pinned the parts that must stay as in {@code before} until it is
+ * @param restFields the settings of the rest that it names
+ * @param merged the parts that the books take from it, which are the named ones but {@link #afterStale}
  * @param format the one that it was planned for
  */
 record Change(
         @Nullable PackedCampaign before,
         PackedCampaign after,
-        CampaignWrite write,
         Set<Merge.Part> named,
-        Set<Merge.Part> pinned,
+        NamedFields restFields,
+        Set<Merge.Part> merged,
+        Basis basis,
         int format) {
     static final long OUTLINES_BYTES = 800;
 
@@ -36,6 +39,9 @@ record Change(
 
     /** The first stale outcome may only show that this replica lagged. The second shows a write that came during the call. */
     private static final int STALE_BY_A_RIVAL = 2;
+
+    /** The parts that are neither limits nor the rest. */
+    private static final NamedFields OWN_PARTS = NamedFields.of("name", "labels", "end_time");
 
     /** What a dry run shows of a new campaign. With its lists and creatives, the answer would be as large as the file. */
     private static final Set<String> TERMS = Set.of(
@@ -52,34 +58,35 @@ record Change(
             "start_time",
             "end_time");
 
-    /** One that sets these parts to the values that they have, which the books must still mark. */
-    static Change none(PackedCampaign stored, Set<Merge.Part> named, int format) {
-        // Most are never logged, so the digest of the rest waits until one is.
-        CampaignWrite write = named.contains(Merge.Part.REST)
-                ? new CampaignWrite(stored, stored.version())
-                : Merge.write(named, stored, stored, format);
-        return new Change(stored, stored, write, named, named, format);
-    }
-
-    Change pinning(Set<Merge.Part> parts) {
-        return new Change(before, after, write, named, parts, format);
+    Change relyingOn(Basis newBasis) {
+        return new Change(before, after, named, restFields, merged, newBasis, format);
     }
 
     /**
-     * What to send after so many stale outcomes. A pause or cut that leaves the rest as it is stops naming it, or a stream of
-     * changes to the rest would keep it out. That stream has marked the rest against late writes already. Any other write goes on
-     * naming it, since the stream may change the very fields that it sets.
+     * For one that changes nothing, and is allowed only for that reason. It must then change nothing at its commit either. The
+     * books check its limits and its rest in any case.
+     */
+    Change onlyIfIdle() {
+        return relyingOn(basis.keeping(OWN_PARTS.where(field -> named.contains(Merge.Part.ofField(field)))));
+    }
+
+    /**
+     * What to send after so many stale outcomes. A pause or cut that leaves the rest as it is then relies only on the settings
+     * that it names, or a stream of changes to the others would keep it out. Earlier formats can't check those, and leave them out.
      */
     Change afterStale(int times) {
-        if (times < STALE_BY_A_RIVAL || before == null || write.merge() == null || !named.contains(Merge.Part.REST)) {
+        if (times < STALE_BY_A_RIVAL || before == null || basis.isWhole() || !named.contains(Merge.Part.REST)) {
             return this;
         }
         Set<Merge.Part> others = Merge.withoutRest(named, format);
         boolean isCut = Limits.of(after).stopsBy(others)
                 || !Merge.loosened(others, after, before, format).isEmpty();
-        return !isCut || !Merge.haveSameRest(before, after, format)
-                ? this
-                : new Change(before, after, Merge.write(others, before, after, format), others, pinned, format);
+        if (!isCut || !Merge.haveSameRest(before, after, format)) {
+            return this;
+        }
+        return format < Format.PLANNED_VERSIONS
+                ? new Change(before, after, others, NamedFields.NONE, others, basis, format)
+                : new Change(before, after, named, restFields, others, basis.keeping(restFields), format);
     }
 
     /** In the order in which a bulk edit commits them. */
@@ -109,25 +116,54 @@ record Change(
 
     CampaignWrite guarded(boolean refusesSteep) {
         if (before == null) {
-            return write;
+            return new CampaignWrite(after, CampaignWrite.ABSENT);
         }
-        CampaignWrite made = kind() == Kind.NONE ? Merge.write(named, before, before, format) : write;
-        Set<Merge.Part> kept = new HashSet<>(pinned);
-        if (made.guard() != null) {
-            kept.addAll(made.guard().pinned());
-        }
-        return made.with(new Guard(Limits.of(before), named, kept, refusesSteep, false));
+        CampaignWrite write = needsVersion()
+                ? new CampaignWrite(after, before.version())
+                : Merge.write(merged, before, after, format);
+        Guard guard = guard(before, refusesSteep);
+        return new CampaignWrite(
+                named.contains(Merge.Part.REST) ? after : write.campaign(),
+                write.basedOnVersion(),
+                write.merge(),
+                write.guard() == null ? guard : guard.pinning(write.guard().pinned()),
+                null);
     }
 
-    /** Its size in the log, to within a few bytes. */
+    /** Earlier formats have no other way to check more than the limits and the rest. */
+    private boolean needsVersion() {
+        boolean guardsOwnPart = basis.refusesOvertaken()
+                && !OWN_PARTS
+                        .where(field -> named.contains(Merge.Part.ofField(field)))
+                        .isEmpty();
+        return basis.isWhole()
+                || (format < Format.PLANNED_VERSIONS && (!basis.kept().isEmpty() || guardsOwnPart));
+    }
+
+    private Guard guard(PackedCampaign seen, boolean refusesSteep) {
+        Set<Merge.Part> pinned = kind() == Kind.NONE ? named : basis.pinned();
+        return format < Format.PLANNED_VERSIONS
+                ? new Guard(Limits.of(seen), named, pinned, refusesSteep, false)
+                : new Guard(
+                        Limits.of(seen), named, pinned, refusesSteep, false, basis.kept(), basis.refusesOvertaken());
+    }
+
+    /** Its size in the log, to within a few bytes. It spares the digest of the rest, since many rows are never logged. */
     int bytes() {
         return EditCommand.Edit.bytesOf(
-                before == null ? write : write.with(new Guard(Limits.of(before), named, pinned, false, false)));
+                before != null && named.contains(Merge.Part.REST)
+                        ? new CampaignWrite(
+                                after, before.version(), new Merge(merged, Long.MAX_VALUE), guard(before, false), null)
+                        : guarded(false));
     }
 
     /** How much of its campaign it logs, beside the outline. */
     int rewrittenBytes() {
-        return write.merge() == null || named.contains(Merge.Part.REST)
+        if (before == null || named.contains(Merge.Part.REST)) {
+            return after.bytes();
+        }
+        CampaignWrite write = guarded(false);
+        return write.merge() == null
                 ? after.bytes()
                 : write.campaign().outline().naming().bytes();
     }

@@ -1,7 +1,9 @@
 package org.tamberlane.admin.campaigns;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import java.time.temporal.Temporal;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,11 +23,13 @@ import org.tamberlane.campaign.Fees;
 import org.tamberlane.campaign.UserRules;
 import org.tamberlane.campaign.codec.CampaignCodec;
 import org.tamberlane.campaign.codec.PackedCampaign;
+import org.tamberlane.campaign.file.CampaignFile;
 import org.tamberlane.campaign.json.Approvals;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.FeesJson;
 import org.tamberlane.campaign.json.InvalidFieldException;
 import org.tamberlane.campaign.json.Json;
+import org.tamberlane.campaign.json.NamedFields;
 import org.tamberlane.campaign.json.Value;
 import org.tamberlane.escrow.wire.Format;
 
@@ -35,6 +39,8 @@ import org.tamberlane.escrow.wire.Format;
 record Edit(Mode mode, ObjectNode json, VersionCondition condition, Advertisers advertisers) {
     private static final int MAX_CAMPAIGN_MIB = 8;
     private static final Set<String> NOT_SETTINGS = Set.of("id", "version", "warnings");
+    private static final NamedFields WHOLE_REST = CampaignFile.FIELDS.where(Edit::isOfRest);
+    private static final NamedFields REST_BUT_FEES = WHOLE_REST.where(field -> !FeesJson.FIELDS.contains(field));
 
     enum Mode {
         REPLACE,
@@ -62,7 +68,10 @@ record Edit(Mode mode, ObjectNode json, VersionCondition condition, Advertisers 
                             id, wanted.outline().advertiser(), shards.all().getFirst()));
         }
         if (stored != null && wanted.sameSettings(stored)) {
-            return Change.none(stored, named(format), format);
+            // This copy may be behind the version that it names, which would entitle it to drop a verdict.
+            boolean keepsVerdict = namesVersion() && !asked.sameSettings(wanted);
+            Change none = change(stored, stored, keepsVerdict ? Basis.VERSION : Basis.NOTHING, format);
+            return namesVersion() ? none.onlyIfIdle() : none;
         }
         long version = stored == null ? CampaignWrite.ABSENT : stored.version();
         // A new campaign has no edits to undo, and its version may come from the row or the fleet it was copied from.
@@ -92,7 +101,7 @@ record Edit(Mode mode, ObjectNode json, VersionCondition condition, Advertisers 
         if (wanted.offer().length > MAX_CAMPAIGN_MIB << 20) {
             throw new Problem(Status.TOO_LARGE, "the campaign is larger than " + MAX_CAMPAIGN_MIB + " MiB");
         }
-        return new Change(stored, wanted, write(stored, wanted, format), named(format), Set.of(), format);
+        return change(stored, wanted, namesVersion() ? Basis.VERSION : Basis.NOTHING, format);
     }
 
     private static UserRules rulesOf(@Nullable PackedCampaign campaign) {
@@ -162,15 +171,37 @@ record Edit(Mode mode, ObjectNode json, VersionCondition condition, Advertisers 
                         format);
     }
 
-    /** Only an edit that names a version minds all else that was written meanwhile. */
-    private CampaignWrite write(@Nullable PackedCampaign stored, PackedCampaign wanted, int format) {
-        if (stored == null || condition.mindsChanges() || json.hasNonNull("version")) {
-            return new CampaignWrite(wanted, stored == null ? CampaignWrite.ABSENT : stored.version());
+    /** Only such an edit minds all else that was written meanwhile. */
+    private boolean namesVersion() {
+        return condition.mindsChanges() || json.hasNonNull("version");
+    }
+
+    private Change change(@Nullable PackedCampaign stored, PackedCampaign wanted, Basis basis, int format) {
+        Set<Merge.Part> named = named(format);
+        // A sheet's cell may hold a time without an offset, which was read in the stored zone.
+        boolean keepsZone = mode == Mode.MERGE
+                && !json.has("time_zone")
+                && json.valueStream()
+                        .anyMatch(cell -> cell instanceof POJONode time && time.getPojo() instanceof Temporal);
+        return new Change(
+                stored,
+                wanted,
+                named,
+                restFields(),
+                named,
+                keepsZone ? basis.keeping(NamedFields.of("time_zone")) : basis,
+                format);
+    }
+
+    private NamedFields restFields() {
+        if (mode == Mode.REPLACE) {
+            return advertisers.isLimited() ? REST_BUT_FEES : WHOLE_REST;
         }
-        // The copy that it was checked against may be behind an edit of the fees, or one that took an audience away.
-        return mode == Mode.REPLACE && !advertisers.isLimited()
-                ? new CampaignWrite(wanted, CampaignWrite.ANY_VERSION)
-                : Merge.write(named(format), stored, wanted, format);
+        return NamedFields.of(json).where(Edit::isOfRest);
+    }
+
+    private static boolean isOfRest(String field) {
+        return !NOT_SETTINGS.contains(field) && Merge.Part.ofField(field) == Merge.Part.REST;
     }
 
     private PackedCampaign wanted(@Nullable PackedCampaign stored) {

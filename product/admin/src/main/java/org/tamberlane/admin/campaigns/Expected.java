@@ -20,8 +20,11 @@ record Expected(Campaign.@Nullable Status status, ExpectedAmounts amounts) {
     /** Throws if the change was planned against something else. The books check the result again. */
     Change require(Change change) {
         PackedCampaign before = change.before();
-        if (before == null || change.kind() == Change.Kind.NONE) {
+        if (before == null || (status == null && amounts.byPart().isEmpty())) {
             return change;
+        }
+        if (change.kind() == Change.Kind.NONE) {
+            return change.onlyIfIdle();
         }
         Campaign stored = before.outline();
         Set<Part> pinned = EnumSet.noneOf(Part.class);
@@ -39,6 +42,6 @@ record Expected(Campaign.@Nullable Status status, ExpectedAmounts amounts) {
                     throw Edit.withCurrent(refusal, before);
                 });
         pinned.addAll(amounts.byPart().keySet());
-        return change.pinning(pinned);
+        return change.relyingOn(change.basis().pinning(pinned));
     }
 }

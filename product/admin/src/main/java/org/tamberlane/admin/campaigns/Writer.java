@@ -1,6 +1,5 @@
 package org.tamberlane.admin.campaigns;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -110,14 +109,10 @@ record Writer(Shards shards, Call call, Map<Shard, BulkGate> gates, boolean refu
     }
 
     private static boolean isOvertaken(Books books, Change change, EditPosition position) {
-        String id = change.after().id();
         PackedCampaign before = change.before();
-        // Names and labels have no marks, so any edit may have set them.
         boolean renames = before != null
                 && !before.outline().naming().equals(change.after().outline().naming());
-        return renames
-                ? books.state().isSetSince(id, position)
-                : !Collections.disjoint(change.named(), books.state().setSince(id, position));
+        return books.state().isOvertaken(change.after().id(), change.named(), renames, position);
     }
 
     /** None if the campaign has changed since the plan, whose values would then be judged by another version's marks. */

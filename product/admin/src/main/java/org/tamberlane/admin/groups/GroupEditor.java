@@ -99,8 +99,10 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
                     ? planned
                     : new GroupCommand.Write(Group.unlimited(id, id.name()), Set.of(), CampaignWrite.ANY_VERSION, true);
             EditPosition fence = call.write().fenceAt(first);
-            var written = (Result.GroupWritten)
-                    at(first).submit(write.with(key, fence, EditKeys.fresh()).by(call.actor()));
+            boolean hasEmptyFence = edit.needsEmptyFence(write);
+            var written = (Result.GroupWritten) at(first)
+                    .submit(write.with(key, hasEmptyFence ? EditPosition.UNKNOWN : fence, EditKeys.fresh())
+                            .by(call.actor()));
             call.seen().note(first, written.position());
             if (written.kind().isStored() || (planned != null && planned.parts().isEmpty())) {
                 return Attempt.made(written);
@@ -116,7 +118,7 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
             wasRefused = true;
             staleTimes += planned != null && written.kind() == WriteOutcome.Kind.STALE ? 1 : 0;
             return new Attempt.Refused<>(
-                    written.kind() == WriteOutcome.Kind.FENCED,
+                    written.kind() == WriteOutcome.Kind.FENCED && !hasEmptyFence,
                     () -> contestedField(write, current, fence),
                     problem -> GroupEdit.withCurrent(problem, current));
         }
@@ -166,8 +168,7 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
     /** The first shard's books judge only their own members. */
     private void requireMembersInZone(@Nullable Group stored, GroupCommand.Write write, boolean wasRefused) {
         Group wanted = write.group();
-        if (wanted.dailyBudget() == null
-                || (stored != null && stored.dailyBudget() != null && stored.admitsZone(wanted.zoneName()))) {
+        if (!GroupCommand.Write.bindsZoneAnew(stored, wanted)) {
             return;
         }
         if (wasRefused || shards.all().size() > 1) {

@@ -62,7 +62,8 @@ public record CampaignWrite(
 
     /** The parts that it sets, even if to the values that they have. */
     public Set<Merge.Part> named() {
-        if (merge != null) {
+        // One that keeps settings of the rest sets them without merging them.
+        if (merge != null && (guard == null || guard.kept().isEmpty())) {
             return merge.parts();
         }
         return guard == null ? Merge.Part.ALL : guard.named();

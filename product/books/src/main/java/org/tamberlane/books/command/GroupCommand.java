@@ -5,11 +5,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.campaign.Naming;
 import org.tamberlane.campaign.codec.GroupCodec;
+import org.tamberlane.campaign.json.NamedFields;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
@@ -97,9 +100,9 @@ public sealed interface GroupCommand extends Command {
                     pins);
         }
 
-        /** These parts must still be as in the group that it was worked out from. */
-        public Write pinning(Set<Merge.Part> pinned, Group seen) {
-            List<Pin> newPins = pinned.isEmpty() ? List.of() : List.of(new Pin(pinned, seen.withNaming(Naming.NONE)));
+        /** These parts and fields must still be as in the group that it was worked out from. */
+        public Write plannedOn(Group seen, Set<Merge.Part> pinned, NamedFields kept) {
+            List<Pin> newPins = List.of(new Pin(pinned, seen.withNaming(Naming.NONE), kept));
             return new Write(
                     group,
                     parts,
@@ -134,6 +137,30 @@ public sealed interface GroupCommand extends Command {
         /** What it makes of the stored group. */
         public Group onto(Group stored) {
             return Merge.onto(stored, group, parts);
+        }
+
+        /** The parts that it sets, even if to the values that they have. Kept fields are of the rest. */
+        public Set<Merge.Part> named() {
+            return pins.stream().allMatch(pin -> pin.kept.isEmpty())
+                    ? parts
+                    : Stream.concat(parts.stream(), Stream.of(Merge.Part.REST)).collect(Collectors.toSet());
+        }
+
+        /** Whether it is the write that its sender would have made of the stored group, but for the pinned parts. */
+        public boolean hasItsBasis(Group stored) {
+            Group merged = onto(stored);
+            // Each shard judges only its own members, so its sender must have asked the others.
+            boolean needsOthers = shared && bindsZoneAnew(stored, merged);
+            return pins.stream()
+                    .allMatch(pin -> pin.kept.agreeIn(stored, pin.seen)
+                            && (!needsOthers
+                                    || (bindsZoneAnew(pin.seen, group) && group.admitsZone(merged.zoneName()))));
+        }
+
+        /** Whether a daily budget now needs the members in a time zone that none did before. */
+        public static boolean bindsZoneAnew(@Nullable Group before, Group after) {
+            return after.dailyBudget() != null
+                    && (before == null || before.dailyBudget() == null || !before.admitsZone(after.zoneName()));
         }
 
         /** Whether no other write has changed what this one relies on. */
@@ -181,15 +208,16 @@ public sealed interface GroupCommand extends Command {
         }
     }
 
-    /** Some parts of a group, other than its names, as a write's sender saw them. */
-    record Pin(Set<Merge.Part> parts, Group seen) {
+    /** Some parts and fields of a group, other than its names, as a write's sender saw them. */
+    record Pin(Set<Merge.Part> parts, Group seen, NamedFields kept) {
         static void write(WireWriter out, Pin pin) {
             Merge.Part.write(out, pin.parts);
             writeGroup(out, pin.seen);
+            out.tagged(Guard.KEPT, pin.kept);
         }
 
         static Pin read(WireReader in) {
-            return new Pin(Merge.Part.read(in), readGroup(in));
+            return new Pin(Merge.Part.read(in), readGroup(in), in.tagged(Guard.KEPT));
         }
     }
 

@@ -6,6 +6,8 @@ import java.util.HashSet;
 import java.util.Set;
 import org.tamberlane.books.command.Merge.Part;
 import org.tamberlane.campaign.codec.PackedCampaign;
+import org.tamberlane.campaign.json.NamedFields;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -14,15 +16,35 @@ import org.tamberlane.escrow.wire.WireWriter;
  *
  * @param seen what it was planned against
  * @param named the parts that its sender set, which may be fewer than it carries
- * @param pinned these must still be as seen
+ * @param pinned of these, the status and the amounts must still be as seen
  * @param refusesSteep it raises no amount steeply
  * @param yields in format 6, it loosens nothing that may have been set since it was planned
+ * @param kept in these the stored campaign must agree with the one that the write carries
+ * @param refusesOvertaken it changes nothing if what it names was set since its command's fence
  */
-public record Guard(Limits seen, Set<Part> named, Set<Part> pinned, boolean refusesSteep, boolean yields) {
+public record Guard(
+        Limits seen,
+        Set<Part> named,
+        Set<Part> pinned,
+        boolean refusesSteep,
+        boolean yields,
+        NamedFields kept,
+        boolean refusesOvertaken) {
+    static final Tag<NamedFields> KEPT = new Tag<>(
+            1,
+            NamedFields.NONE,
+            (out, fields) -> out.list(fields.paths(), WireWriter::text),
+            in -> new NamedFields(in.list(WireReader::text)));
+    private static final Tag<Boolean> REFUSES_OVERTAKEN = Tag.ofFlag(2);
+
+    public Guard(Limits seen, Set<Part> named, Set<Part> pinned, boolean refusesSteep, boolean yields) {
+        this(seen, named, pinned, refusesSteep, yields, NamedFields.NONE, false);
+    }
+
     public Guard pinning(Set<Part> more) {
         Set<Part> all = new HashSet<>(pinned);
         all.addAll(more);
-        return new Guard(seen, named, all, refusesSteep, yields);
+        return new Guard(seen, named, all, refusesSteep, yields, kept, refusesOvertaken);
     }
 
     public boolean allows(PackedCampaign stored, PackedCampaign wanted) {
@@ -35,6 +57,7 @@ public record Guard(Limits seen, Set<Part> named, Set<Part> pinned, boolean refu
         Part.write(out.record(guard.seen, Limits::write), guard.pinned);
         out.flag(false).flag(guard.refusesSteep);
         Part.write(out, guard.named);
+        out.tagged(KEPT, guard.kept).tagged(REFUSES_OVERTAKEN, guard.refusesOvertaken);
     }
 
     static Guard read(WireReader in) {
@@ -42,6 +65,7 @@ public record Guard(Limits seen, Set<Part> named, Set<Part> pinned, boolean refu
         Set<Part> pinned = Part.read(in);
         boolean yields = in.flag();
         boolean refusesSteep = in.flag();
-        return new Guard(seen, in.more() ? Part.read(in) : Part.ALL, pinned, refusesSteep, yields);
+        Set<Part> named = in.more() ? Part.read(in) : Part.ALL;
+        return new Guard(seen, named, pinned, refusesSteep, yields, in.tagged(KEPT), in.tagged(REFUSES_OVERTAKEN));
     }
 }

@@ -125,7 +125,8 @@ public record Merge(Set<Part> parts, long restDigest) {
 
     /** The write for a patch that makes {@code after} of {@code before}. It has no creatives or names unless it needs them. */
     public static CampaignWrite write(Set<Part> parts, PackedCampaign before, PackedCampaign after, int format) {
-        if (needsOtherParts(parts, before.outline(), after.outline())) {
+        boolean leavesParts = !parts.containsAll(Part.ALL);
+        if (leavesParts && needsOtherParts(parts, before.outline(), after.outline())) {
             return new CampaignWrite(after, before.version());
         }
         CampaignWrite write = parts.contains(Part.REST)
@@ -135,7 +136,7 @@ public record Merge(Set<Part> parts, long restDigest) {
                         new Merge(parts, format < Format.SPLIT_REST ? wholeRestDigestOf(before) : restDigestOf(before)))
                 : new CampaignWrite(outlineOf(after.outline(), parts), before.version(), new Merge(parts, 0));
         // It takes no flight's total budget away, as long as there is still none.
-        return namesNoTotal(parts, after.outline())
+        return leavesParts && namesNoTotal(parts, after.outline())
                 ? write.with(new Guard(Limits.of(before), parts, Set.of(Part.TOTAL_BUDGET), false, false))
                 : write;
     }
@@ -174,6 +175,15 @@ public record Merge(Set<Part> parts, long restDigest) {
             return null;
         }
         return (setsRest ? write.campaign() : stored).withOutline(merged);
+    }
+
+    /** Whether its new lowest price is above a {@code bid_cpm} that another write has set. */
+    public boolean passesTheirPrice(PackedCampaign stored, PackedCampaign merged) {
+        Offer offer = merged.outline().offer();
+        Money lowest = offer.pricing().minCpm();
+        return !parts.contains(Part.BID_CPM)
+                && lowest.compareTo(offer.bidCpm()) > 0
+                && !lowest.equals(stored.outline().offer().pricing().minCpm());
     }
 
     /** What a group becomes if these parts of it are taken from {@code ours}. */

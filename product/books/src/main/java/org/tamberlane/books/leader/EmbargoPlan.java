@@ -109,6 +109,9 @@ public final class EmbargoPlan {
     }
 
     private static CampaignWrite unlessChanged(CampaignWrite write, PackedCampaign stored) {
+        if (mergesAll(write)) {
+            return new CampaignWrite(write.campaign(), write.basedOnVersion(), null, write.guard(), write.upload());
+        }
         if (write.merge() != null) {
             Guard guard = Objects.requireNonNullElse(
                     write.guard(), new Guard(Limits.of(stored), write.named(), Set.of(), false, false));
@@ -123,9 +126,14 @@ public final class EmbargoPlan {
         return write.merge() != null && !write.named().contains(Merge.Part.REST) && !mergesAnEnd(write);
     }
 
-    /** The end that it replaces may be later than the one in these books, and no guard can pin that. */
+    private static boolean mergesAll(CampaignWrite write) {
+        return write.merge() != null && write.merge().parts().containsAll(Merge.Part.ALL);
+    }
+
+    /** The end that it replaces may be later than the one in these books, and only a version can pin that. */
     private static boolean mergesAnEnd(CampaignWrite write) {
         return write.merge() != null
+                && !mergesAll(write)
                 && write.named().contains(Merge.Part.END_TIME)
                 && write.campaign().outline().offer().endTime() != null;
     }

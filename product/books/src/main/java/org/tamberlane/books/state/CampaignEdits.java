@@ -11,6 +11,7 @@ import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.released.UnfencedEdits;
 import org.tamberlane.campaign.codec.PackedCampaign;
+import org.tamberlane.escrow.wire.Format;
 
 /** Applies an admin's edits to the campaigns, merging each patch with whatever was ordered before it. */
 record CampaignEdits(
@@ -104,6 +105,7 @@ record CampaignEdits(
         }
         Guard guard = write.guard();
         if ((guard != null && !guard.allows(before, wanted))
+                || hasLostItsBasis(edit, write, book, wanted)
                 || UnfencedEdits.mustYield(write, before, wanted)
                 || models.bars(before, wanted)) {
             return new WriteOutcome(WriteOutcome.Kind.STALE, before.version(), before);
@@ -124,6 +126,25 @@ record CampaignEdits(
         }
         WriteOutcome outcome = campaigns.write(edit.actor(), new CampaignWrite(wanted, before.version()));
         return write.basedOnVersion() == before.version() ? outcome : outcome.with(book.packed());
+    }
+
+    /** Whether other writes have changed what its plan relied on, beyond its limits and the parts that it merges. */
+    private boolean hasLostItsBasis(
+            EditCommand.Edit edit, CampaignWrite write, CampaignBook book, PackedCampaign wanted) {
+        Guard guard = write.guard();
+        if (guard == null || timeline.format() < Format.PLANNED_VERSIONS) {
+            return false;
+        }
+        PackedCampaign stored = book.packed();
+        Merge merge = write.merge();
+        EditPosition fence = edit.fence();
+        boolean renames = !stored.outline().naming().equals(wanted.outline().naming());
+        return !guard.kept().agreeIn(stored, write.campaign())
+                || (merge != null && merge.passesTheirPrice(stored, wanted))
+                || (guard.refusesOvertaken()
+                        && fence != null
+                        && marks.isOvertaken(book.number(), guard.named(), renames, fence)
+                        && !wanted.sameSettings(stored));
     }
 
     private WriteOutcome marked(CampaignWrite write, WriteOutcome outcome) {

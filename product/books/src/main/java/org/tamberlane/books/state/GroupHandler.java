@@ -94,7 +94,7 @@ final class GroupHandler {
         }
         marks.set(
                 Objects.requireNonNull(groups.get(write.group().id())).number,
-                write.parts(),
+                write.named(),
                 kind != WriteOutcome.Kind.UNCHANGED);
         return kind;
     }
@@ -109,6 +109,9 @@ final class GroupHandler {
     private WriteOutcome.Kind judgeUpdate(GroupCommand.Write write, GroupBook book) {
         Group stored = book.group();
         Group wanted = write.onto(stored);
+        if (timeline.format() >= Format.PLANNED_VERSIONS && !write.hasItsBasis(stored)) {
+            return WriteOutcome.Kind.STALE;
+        }
         if (wanted.sameSettings(stored) && !write.parts().isEmpty()) {
             return WriteOutcome.Kind.UNCHANGED;
         }

@@ -109,6 +109,13 @@ final class Marks {
         return parts;
     }
 
+    /** Whether a write of these parts would overwrite what was set after the fence. Any edit may have set the names. */
+    boolean isOvertaken(int number, Set<Part> named, boolean renames, EditPosition fence) {
+        return renames
+                ? !setSince(number, fence).isEmpty() || changedSince(number, fence)
+                : !Collections.disjoint(named, setSince(number, fence));
+    }
+
     boolean changedSince(int number, EditPosition position) {
         return order.isAfter(get(number, page -> page.marks[number % ROWS_PER_PAGE * ROW + CHANGED]), position);
     }

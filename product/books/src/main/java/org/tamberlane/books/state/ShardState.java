@@ -284,8 +284,13 @@ public final class ShardState {
 
     /** Whether a write has set any part of a campaign, or changed its names, after this fence. */
     public boolean isSetSince(String id, EditPosition fence) {
+        return isOvertaken(id, Merge.Part.ALL, true, fence);
+    }
+
+    /** Whether a write of these parts of a campaign would overwrite what was set after this fence. */
+    public boolean isOvertaken(String id, Set<Merge.Part> named, boolean renames, EditPosition fence) {
         CampaignBook book = campaigns.byId().get(id);
-        return !setSince(id, fence).isEmpty() || (book != null && campaignMarks.changedSince(book.number(), fence));
+        return book != null && campaignMarks.isOvertaken(book.number(), named, renames, fence);
     }
 
     public RecentFiles recentFiles() {

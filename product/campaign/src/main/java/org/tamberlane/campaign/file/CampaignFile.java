@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.tamberlane.campaign.json.Json;
+import org.tamberlane.campaign.json.NamedFields;
 
 /** The forms that a file of campaigns takes. */
 public enum CampaignFile {
@@ -21,6 +22,10 @@ public enum CampaignFile {
 
     public static final int MAX_MIB = 128;
     public static final int MAX_ROWS = 500_000;
+
+    /** All that a campaign has, as an export lists them. */
+    public static final NamedFields FIELDS =
+            new NamedFields(Column.EXPORTED.stream().map(Column::path).toList());
 
     /** Four times the largest campaign, for quotation marks and escapes. */
     static final int MAX_ROW_CHARS = 32 << 20;
