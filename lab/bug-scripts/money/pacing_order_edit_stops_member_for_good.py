@@ -1,4 +1,3 @@
-# Expected to fail: s after their orders' edits, and the longest pause was
 """A new budget pauses an order's members for about a second (G10), and a funded campaign bids (M15, M17).
 
 Three regions are 150 ms apart, there are two shards, and nothing fails. Each of 72 orders has a daily budget of

@@ -6,14 +6,25 @@ import static org.tamberlane.books.Story.DOLLAR;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.Allotment;
+import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.GroupBalance;
+import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.LeaseCommand;
+import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.PacerCommand;
 import org.tamberlane.books.command.PlanMark;
 import org.tamberlane.books.pacing.DemandPacer;
+import org.tamberlane.campaign.Campaign;
+import org.tamberlane.campaign.Group;
+import org.tamberlane.campaign.GroupId;
+import org.tamberlane.campaign.Money;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 import org.tamberlane.escrow.message.Report;
@@ -78,6 +89,40 @@ class PacerTest {
         story.lose(bid);
 
         assertThat(pace(1_500, poor, urgent, rich)).isEqualTo(DOLLAR);
+    }
+
+    /** At most of these moments the share is gone and back, a little lower, between two of the pacer's looks at the group. */
+    @ParameterizedTest
+    @CsvSource({"5000, true", "5500, false", "6000, true", "6500, false", "6500, true"})
+    void aMemberWhoseTurnCameWhileItsOrderHadNoShareGetsMoneyAfterTheNextRound(long editMillis, boolean urgent) {
+        Group order = Group.unlimited(GroupId.order("spring"), "acme");
+        var daily = new Money(100_000 * DOLLAR);
+        write(order.withLimits(Campaign.Status.ACTIVE, daily, null));
+        story.put(Story.campaign(10).withOrder("spring"));
+        divide(order.id(), 1, 50_000);
+        Story.Holder other = story.holder().want(1);
+        long lease = story.holder().lease;
+        sequence = 1;
+        pace(editMillis, lease, urgent, other);
+
+        write(order.withLimits(Campaign.Status.ACTIVE, daily, new Money(5_000_000 * DOLLAR)));
+        lease = story.holder().lease;
+        sequence = 0;
+        assertThat(pace(700, lease, urgent, other)).isZero();
+        divide(order.id(), 2, 49_999);
+
+        assertThat(pace(500, lease, urgent, other)).isEqualTo(5 * DOLLAR);
+    }
+
+    private void write(Group group) {
+        story.apply(new GroupCommand.Write(group, Merge.Part.ALL, CampaignWrite.ANY_VERSION, true));
+    }
+
+    private void divide(GroupId group, long round, long dollars) {
+        var shares = new TreeMap<>(
+                Map.of(story.book().today().epochDay(), dollars * DOLLAR, GroupBalance.LIFETIME, dollars * DOLLAR));
+        story.apply(new GroupCommand.Yield(round, round, List.of(new GroupCommand.Amounts(group, new TreeMap<>()))));
+        story.apply(new GroupCommand.Divide(round, List.of(new GroupCommand.Amounts(group, shares)), List.of()));
     }
 
     /** Returns what the lease has been granted by then. */

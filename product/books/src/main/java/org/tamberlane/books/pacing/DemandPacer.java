@@ -55,7 +55,7 @@ public final class DemandPacer implements Pacer {
         SOON,
         /** Only its pacing, or a wrong date, holds it back. */
         LATER,
-        /** When its books change, or its scarcity ends. */
+        /** When its books change, its groups have more for it, or its scarcity ends. */
         ON_CHANGE,
         /** It is scarce, with an urgent want and not one bid free. No turn can find otherwise until it changes. */
         MONEY
@@ -63,6 +63,8 @@ public final class DemandPacer implements Pacer {
 
     /** What is remembered of a campaign that has had a want. */
     private static final class Note {
+        static final long NO_MEMBER = -1;
+
         Need need = Need.SOON;
         int changeCount;
         long notBeforeMillis;
@@ -70,10 +72,14 @@ public final class DemandPacer implements Pacer {
         long lastShortageMillis;
         long restsUntilMillis;
 
+        /** What a group's member could be granted at its last turn. That can rise with no change of its own books. */
+        long grantableNanoUsd = NO_MEMBER;
+
         /** Whether nothing has happened that a turn could find. */
         boolean rests(CampaignBook book, long now) {
             return book.changeCount() == changeCount
-                    && (need == Need.MONEY || (need == Need.ON_CHANGE && now < restsUntilMillis));
+                    && (need == Need.MONEY || (need == Need.ON_CHANGE && now < restsUntilMillis))
+                    && (grantableNanoUsd == NO_MEMBER || book.budget().grantableNanoUsd() <= grantableNanoUsd);
         }
     }
 
@@ -339,6 +345,8 @@ public final class DemandPacer implements Pacer {
         }
         note.need = divide(book, note, state, marks);
         note.changeCount = book.changeCount();
+        note.grantableNanoUsd =
+                book.groups().isEmpty() ? Note.NO_MEMBER : book.budget().grantableNanoUsd();
         note.notBeforeMillis = note.need == Need.LATER ? now + HELD_BACK_MILLIS : now;
         note.restsUntilMillis = book.listing().scarce() ? note.lastShortageMillis + SCARCE_MILLIS : Long.MAX_VALUE;
         return true;
