@@ -1,4 +1,3 @@
-# Expected to fail: s after their bids got
 """A win that reaches a connected bidder before its horizon gets 410 if it then waits a few seconds for the ledger.
 
 The horizon is 40 s. One bid wins every 20 ms, each 39.5 s after it was asked for, while the ledger's syncs take

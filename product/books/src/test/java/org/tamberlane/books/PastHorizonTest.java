@@ -66,6 +66,25 @@ class PastHorizonTest {
         assertThat(story.books.reports().refusals()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWinThatWaitedInMemoryIsJudgedByWhenItsBidderTookIt(boolean dayEnds) {
+        if (dayEnds) {
+            story.wall("2027-01-05T00:00:01Z");
+        }
+        story.pass(TWO_HOURS);
+        long horizonMillis = first.stampMillis() + TWO_HOURS / 2;
+
+        Receipt timely =
+                story.notify(new Notice(Notice.Kind.WIN, first, DOLLAR, 0, new TakenBy(7, horizonMillis - 500, false)));
+        Receipt late = story.notify(
+                new Notice(Notice.Kind.WIN, second, DOLLAR, 0, new TakenBy(7, horizonMillis + 2_000, false)));
+
+        assertThat(timely == Receipt.SAVED).isEqualTo(format >= Format.TAKEN_IN_TIME);
+        assertThat(story.charged()).isEqualTo(format >= Format.TAKEN_IN_TIME ? 1 : 0);
+        assertThat(late).isNotEqualTo(Receipt.SAVED);
+    }
+
     @Test
     void aFinalDayStaysAsItWasAndTheWinGoesOnTodaysLine() {
         story.wall("2027-01-05T00:00:01Z");

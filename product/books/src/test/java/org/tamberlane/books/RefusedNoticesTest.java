@@ -66,7 +66,7 @@ class RefusedNoticesTest {
     @Test
     void aRefusalStopsCountingWhenTheSpoolBringsItsWin() {
         story.pass(TWO_HOURS);
-        story.notify(inTime);
+        story.notify(late(bid, 1, false));
         story.notify(late(bid, 2, false));
         assertRefused(1);
         story.restart();

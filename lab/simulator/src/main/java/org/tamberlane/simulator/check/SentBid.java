@@ -119,7 +119,17 @@ final class SentBid {
                         statedMillionths(kind, costNanoUsd).reduce(bid.quantityMillionths(), Math::min));
     }
 
+    /** Whether that is the kind and cost of a notice which said that no impression is billed. */
+    boolean statesZero(Notice.Kind kind, long costNanoUsd) {
+        return kind == Notice.Kind.UNPRICED_WIN
+                && costNanoUsd == 0
+                && wins.stream().anyMatch(win -> win.statedMillionths() == Notice.ZERO_MULTIPLIER);
+    }
+
     private LongStream statedMillionths(Notice.Kind kind, long costNanoUsd) {
+        if (statesZero(kind, costNanoUsd)) {
+            return LongStream.of(0);
+        }
         return Stream.concat(wins.stream(), joinedWins())
                 .filter(win -> win.kind() == kind && win.costNanoUsd() == costNanoUsd && win.statedMillionths() > 0)
                 .mapToLong(Notice::statedMillionths);

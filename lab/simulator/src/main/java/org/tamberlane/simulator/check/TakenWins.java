@@ -191,10 +191,18 @@ final class TakenWins {
         }
     }
 
+    /** However long a notice has waited, its age counts from when its bidder took it, if that had heard a stamp by then. */
+    void refused(SentBid sent, Notice notice) {
+        List<Copy> same = copiesOf(sent, notice);
+        if (notice.takenBy().takenStampMillis() > 0 && same.stream().allMatch(this::isPromised)) {
+            throw new Violation(
+                    "%s took the win of %s before the horizon, but it was refused",
+                    same.getFirst().bidder, sent.bid.id());
+        }
+    }
+
     void committed(SentBid sent, Notice notice) {
-        List<Copy> same = copiesByBid.getOrDefault(sent, List.of()).stream()
-                .filter(copy -> copy.is(notice))
-                .toList();
+        List<Copy> same = copiesOf(sent, notice);
         boolean allTimely = same.stream().allMatch(copy -> copy.timely);
         // A later notice in the same entry may have raised the price too late.
         RecordedWin win = sent.recorded;
@@ -229,13 +237,21 @@ final class TakenWins {
 
     /** The wins that a bidder has promised to forward, and that are not on record. Past the horizon it promises nothing. */
     List<String> owed() {
-
         return copiesByBid.entrySet().stream()
                 .filter(each -> each.getKey().recorded == null)
                 .flatMap(each -> each.getValue().stream())
-                .filter(copy -> (copy.onDisk || copy.inPage || copy.keptInMemory)
-                        && copy.horizonAgeMillis < sureHorizonMillis())
+                .filter(this::isPromised)
                 .map(copy -> copy.sent.bid.id() + " at " + copy.bidder)
+                .toList();
+    }
+
+    private boolean isPromised(Copy copy) {
+        return (copy.onDisk || copy.inPage || copy.keptInMemory) && copy.horizonAgeMillis < sureHorizonMillis();
+    }
+
+    private List<Copy> copiesOf(SentBid sent, Notice notice) {
+        return copiesByBid.getOrDefault(sent, List.of()).stream()
+                .filter(copy -> copy.is(notice))
                 .toList();
     }
 

@@ -65,13 +65,11 @@ final class WinChecks {
                 lost(sent);
             } else if (receipts.get(i) == Receipt.GONE) {
                 refused(sent, notice);
+                taken.refused(sent, notice);
             } else {
                 saved(sent, notice, rows);
             }
-            // A first attempt may be held up until past the horizon. Its bidder has spooled the win long before.
-            boolean superseded =
-                    receipts.get(i) == Receipt.GONE && !notice.takenBy().forwarded();
-            if (notice.kind() != Notice.Kind.FINAL_LOSS && !superseded) {
+            if (notice.kind() != Notice.Kind.FINAL_LOSS) {
                 taken.committed(sent, notice);
             }
             sent.updateRisk();
@@ -265,7 +263,8 @@ final class WinChecks {
         Notice.Kind basis = row.recorded().basis();
         Predicate<Notice> namesCost = win -> win.kind() == basis && win.costNanoUsd() == cost;
         boolean reprices = (saysMore(basis, cost, before) && sent.wins.stream().anyMatch(namesCost))
-                || (before.mayBeRepriced() && sent.joinedWins().anyMatch(namesCost));
+                || (before.mayBeRepriced()
+                        && (sent.statesZero(basis, cost) || sent.joinedWins().anyMatch(namesCost)));
         // All that a late notice adds may be written off, and what had been may stay so.
         boolean mayFallShort = before.timing() != WinRow.Timing.IN_WINDOW || !sent.isInWindow();
         boolean fallsShort = charged < price && charged == before.chargedNanoUsd();
@@ -300,7 +299,8 @@ final class WinChecks {
     /** A notice that confirms the cost writes no row, yet from then on only one that says more may change it. */
     private static void checkPriced(SentBid sent, Notice notice) {
         RecordedWin win = Objects.requireNonNull(sent.recorded);
-        if (!saysMore(notice.kind(), notice.costNanoUsd(), win)) {
+        boolean staysZero = notice.kind() != Notice.Kind.WIN && sent.statesZero(win.basis(), win.costNanoUsd());
+        if (staysZero || !saysMore(notice.kind(), notice.costNanoUsd(), win)) {
             return;
         }
         if (win.costNanoUsd() != notice.costNanoUsd()) {

@@ -126,7 +126,11 @@ final class NoticeMutants {
                         .under(Fault.TURN_AWAY_NOTICES, Fault.CRASH, Fault.DRAIN),
                 new Mutant(
                                 "a spooled win goes on record past the horizon",
-                                new Edit(OUTCOMES, "notice.isForwarded() &&", "false &&"))
+                                new Edit(OUTCOMES, "return isDated &&", "return false &&"))
+                        .under(Fault.CUT_PAST_HORIZON),
+                new Mutant(
+                                "so does one that has only waited on its way",
+                                new Edit(OUTCOMES, "timeline.format() >= Format.TAKEN_IN_TIME", "false"))
                         .under(Fault.CUT_PAST_HORIZON),
                 new Mutant(
                                 "past the horizon the archive tells repeats",

@@ -239,9 +239,11 @@ final class Outcomes {
         return timeline.format() >= Format.REFUSED_WINS && known.get(notice) != null;
     }
 
-    /** Whether a bidder took the win before the horizon, as far as it knew, and has kept it since. */
+    /** Whether a bidder took the win before the horizon, as far as it knew, and has kept it since, on disk or in memory. */
     private boolean isOwedRecord(NoticeFields notice) {
-        return notice.isForwarded() && notice.kind() != Notice.Kind.FINAL_LOSS && wasTakenInTime(notice);
+        boolean isDated =
+                notice.isForwarded() || (notice.takenStampMillis() > 0 && timeline.format() >= Format.TAKEN_IN_TIME);
+        return isDated && notice.kind() != Notice.Kind.FINAL_LOSS && wasTakenInTime(notice);
     }
 
     private boolean wasTakenInTime(NoticeFields notice) {

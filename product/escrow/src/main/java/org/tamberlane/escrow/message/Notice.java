@@ -11,7 +11,7 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param costNanoUsd what the exchange bills for a win, which may exceed the amount reserved
  * @param timeMillis the wall time at which a bidder took the notice, for the win log only
  * @param billedNanos for a {@link ForeignBid}, what the exchange bills in its own currency
- * @param statedMillionths the multiplier that the exchange stated, or {@link #NO_MULTIPLIER}. It is zero where the books
+ * @param statedMillionths the multiplier that the exchange stated, {@link #NO_MULTIPLIER} or {@link #ZERO_MULTIPLIER}. It is zero where the books
  *     have no use for it, and before {@link Format#STATED_MULTIPLIERS}.
  * @param price absent unless the notice has a price and lacks the multiplier that its bid asked for, and before {@link Format#STATED_PRICES}
  */
@@ -25,6 +25,9 @@ public record Notice(
         long statedMillionths,
         StatedPrice price) {
     public static final long NO_MULTIPLIER = -1;
+
+    /** A stated zero, from {@link Format#ZERO_MULTIPLIERS} on. Its notice is an {@link Kind#UNPRICED_WIN} at no cost. */
+    public static final long ZERO_MULTIPLIER = -2;
 
     private static final Kind[] KINDS = Kind.values();
     private static final Tag<StatedPrice> PRICE = StatedPrice.tag(1);
