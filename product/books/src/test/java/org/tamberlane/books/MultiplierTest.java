@@ -19,6 +19,7 @@ import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.books.wins.WinRows;
 import org.tamberlane.campaign.Conversion;
 import org.tamberlane.campaign.Currencies;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.campaign.Rates;
 import org.tamberlane.escrow.message.BidField;
 import org.tamberlane.escrow.message.Notice;
@@ -88,6 +89,33 @@ class MultiplierTest {
         story.notify(notice(WIN_WITHOUT_MULTIPLIER, 0, 50 * ONE, 0));
 
         assertThat(story.spend().totals()).isEqualTo(new Totals(20 * CENT, 0, 0, 0, 1, 0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "WIN_WITHOUT_MULTIPLIER, 4, true",
+        "WIN_WITHOUT_MULTIPLIER, 4, false",
+        "UNPRICED_WIN, 0, true",
+        "UNPRICED_WIN, 0, false"
+    })
+    void aZeroMultiplierCostsNothingAndIsDoubtedUntilANoticeHasBothFigures(
+            Notice.Kind kind, long cpm, boolean zeroFirst) {
+        screen.setFees(new Fees(0, 10_000).packed());
+        List<Notice> notices = List.of(
+                notice(UNPRICED_WIN, 0, Notice.ZERO_MULTIPLIER, 0), priced(kind, cpm * DOLLAR, Rates.OF_DOLLAR));
+        for (int round = 0; round < 2; round++) {
+            for (Notice notice : zeroFirst ? notices : notices.reversed()) {
+                story.notify(notice);
+                story.restart();
+            }
+            assertThat(story.spend().totals()).isEqualTo(new Totals(0, 0, 0, 0, 1, 0));
+            assertThat(story.book().today().doubtedNanoUsd()).isEqualTo(DOLLAR);
+        }
+
+        story.notify(notice(WIN, 4 * CENT, 10 * ONE, 0));
+        assertThat(story.spend().totals().chargedNanoUsd()).isEqualTo(5 * CENT);
+        assertThat(story.book().today().doubtedNanoUsd()).isZero();
+        assertThat(story.held()).isZero();
     }
 
     @Test

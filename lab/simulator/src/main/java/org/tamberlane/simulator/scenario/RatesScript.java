@@ -165,6 +165,10 @@ final class RatesScript extends Script implements Observer {
                 sendApart(bid, bidCpm, cpm, rate);
                 return;
             }
+            if (statesMultipliers && cpm % 11 == 3) {
+                sendZeroAndPrice(bid, cpm, rate);
+                return;
+            }
             long parts = statesMultipliers && cpm % 7 == 0 ? 2 : 1;
             billedByBid.put(bid.id(), exactly(cpm, 1, parts * 1000, RoundingMode.CEILING));
             costByBid.put(bid.id(), exactly(cpm, rate, parts * 1000 * Rates.OF_DOLLAR, RoundingMode.CEILING));
@@ -188,6 +192,14 @@ final class RatesScript extends Script implements Observer {
                 cpm < bidCpm / 2 && cpm % 2 == 0 ? Notice.Kind.UNPRICED_WIN : Notice.Kind.WIN_WITHOUT_MULTIPLIER;
         send(kind, bid, cpm, rate, Notice.NO_MULTIPLIER, new StatedPrice(cpm, rate));
         send(Notice.Kind.UNPRICED_WIN, bid, bidCpm, rate, 700_000);
+    }
+
+    /** One notice says that no impression is billed, and another has only a price. */
+    private void sendZeroAndPrice(Bid bid, long cpm, long rate) {
+        billedByBid.put(bid.id(), 0L);
+        costByBid.put(bid.id(), 0L);
+        send(Notice.Kind.WIN_WITHOUT_MULTIPLIER, bid, cpm, rate, Notice.NO_MULTIPLIER, new StatedPrice(cpm, rate));
+        send(Notice.Kind.UNPRICED_WIN, bid, 0, rate, Notice.ZERO_MULTIPLIER);
     }
 
     private long rateOf(String campaign, Bid bid) {

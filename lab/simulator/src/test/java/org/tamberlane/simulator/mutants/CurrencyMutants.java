@@ -63,6 +63,14 @@ final class CurrencyMutants {
                                 "lacksMultiplier() || stated.price().exists()",
                                 "lacksMultiplier()")
                         .in(Scenario.MULTIPLIERS),
+                without("a multiplier of zero is for an earlier price", "books/wins/RecordedWin", "|| bringsZero", "")
+                        .in(Scenario.MULTIPLIERS),
+                without(
+                                "a multiplier of zero is for a later price",
+                                "books/wins/RecordedWin",
+                                "stated.millionths() == Notice.ZERO_MULTIPLIER &&",
+                                "false &&")
+                        .in(Scenario.MULTIPLIERS),
                 without(
                         "old rates stop the bids that need them",
                         "escrow/wallet/Wallet",

@@ -7,13 +7,19 @@ import org.tamberlane.auction.text.Text;
 public final class NoticeMultiplier {
     public static final String MACRO = "${AUCTION_MULTIPLIER}";
 
+    /** The macro's place has no number, or a negative one. */
+    public static final long UNSTATED = -1;
+
     private NoticeMultiplier() {}
 
-    /** The number in the macro's place if it is positive, and otherwise zero. */
+    /** The number in the macro's place, rounded up, or {@link #UNSTATED}. */
     public static long millionths(byte[] url, int from, int to) {
         if (from == to) {
-            return 0;
+            return UNSTATED;
         }
-        return Math.max(0, Decimals.scaled(Text.of(MacroText.decode(url, from, to)), 6, true));
+        Text number = Text.of(MacroText.decode(url, from, to));
+        long millionths = Decimals.scaled(number, 6, true);
+        boolean isNegative = millionths < 0 || (millionths == 0 && Decimals.scaled(number, 6, false) < 0);
+        return isNegative ? UNSTATED : millionths;
     }
 }

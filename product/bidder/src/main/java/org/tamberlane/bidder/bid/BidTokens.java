@@ -59,6 +59,7 @@ final class BidTokens {
         token.leastCpmNanoUsd = bid.leastPriceNanos();
         token.ratePicoUsd = currency == Currencies.USD ? 0 : bid.ratePicoUsd();
         token.statesPrice = bid.multiplierMillionths() != Imp.ONE_IN_MILLIONTHS && permit.hasStatedPrices();
+        token.statesZero = token.statesPrice && permit.hasZeroMultipliers();
         return token;
     }
 

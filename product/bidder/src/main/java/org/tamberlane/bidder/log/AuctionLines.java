@@ -171,7 +171,10 @@ public final class AuctionLines {
         identify(notice);
         startOutcome("win", notice);
         long millionths = billedMillionths(notice, target);
-        price(Member.PRICE_CPM, Rates.scaleDown(notice.costNanoUsd(), 1000 * Imp.ONE_IN_MILLIONTHS, millionths), line);
+        price(
+                Member.PRICE_CPM,
+                Rates.scaleDown(notice.costNanoUsd(), 1000 * Imp.ONE_IN_MILLIONTHS, Math.max(1, millionths)),
+                line);
         if (millionths != Imp.ONE_IN_MILLIONTHS) {
             field(Member.MULTIPLIER, line).nanoUsdAsDecimal(1000 * millionths);
         }
@@ -298,7 +301,7 @@ public final class AuctionLines {
     private static long billedMillionths(NoticeFields win, Target target) {
         int from = target.attachedValueFrom("qty", target.valueTo(target.valueFrom("price")));
         long stated = NoticeMultiplier.millionths(target.bytes(), from, target.valueTo(from));
-        return stated > 0 ? stated : Math.max(1, win.quantityMillionths());
+        return stated == NoticeMultiplier.UNSTATED ? win.quantityMillionths() : stated;
     }
 
     /** Negative unless the URL has one there. */

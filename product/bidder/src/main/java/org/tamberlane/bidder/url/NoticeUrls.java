@@ -161,6 +161,12 @@ public final class NoticeUrls {
                 cpmNanoUsd = new PriceFormat(price.macro(), price.unit(), ofBid).read(terms, priceFrom, priceTo);
             }
         }
+        if (stated == 0) {
+            // It bills nothing, or stands in for a number that is not known yet, as a price of zero does.
+            token.setOutcome(Notice.Kind.UNPRICED_WIN, 0, token.bidTimeMillis(), wallMillis)
+                    .setStated(token.statesZero ? Notice.ZERO_MULTIPLIER : 0);
+            return null;
+        }
         if (cpmNanoUsd < 0) {
             long costNanoUsd = atBid(token.mediaNanoUsd(), millionths, token);
             token.setOutcome(Notice.Kind.UNPRICED_WIN, costNanoUsd, token.bidTimeMillis(), wallMillis)
@@ -171,7 +177,7 @@ public final class NoticeUrls {
             long costNanoUsd = inDollars ? billedNanos : converted(cpmNanoUsd, millionths, token);
             token.setOutcome(kindOf(cpmNanoUsd, stated, token), costNanoUsd, token.bidTimeMillis(), wallMillis)
                     .setBilled(inDollars ? 0 : billedNanos);
-            if (token.statesPrice && stated <= 0) {
+            if (token.statesPrice && stated == NoticeMultiplier.UNSTATED) {
                 token.setPrice(cpmNanoUsd, inDollars ? Rates.OF_DOLLAR : token.ratePicoUsd);
             }
         }

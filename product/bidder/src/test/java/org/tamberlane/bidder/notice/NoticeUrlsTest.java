@@ -233,7 +233,8 @@ class NoticeUrlsTest {
         "0.05, 41, WIN, 2050000, 0",
         "1000000, 40, WIN, 40000000000000, 0",
         "'', 50, UNPRICED_WIN, 3125000, 50000000",
-        "0.05, 0, WIN_WITHOUT_MULTIPLIER, 2000000, 0",
+        "0.05, 0, UNPRICED_WIN, 0, 0",
+        "0.05, -0.0000001, WIN_WITHOUT_MULTIPLIER, 2000000, 0",
         "0.05, -3, WIN_WITHOUT_MULTIPLIER, 2000000, 0",
         "0.05, '', WIN_WITHOUT_MULTIPLIER, 2000000, 0",
         "0.05, ${AUCTION_MULTIPLIER}, WIN_WITHOUT_MULTIPLIER, 2000000, 0",
@@ -263,6 +264,22 @@ class NoticeUrlsTest {
         String url = out.toString().replace("${AUCTION_PRICE}", price).replace("${AUCTION_MULTIPLIER}", multiplier);
         assertThat(((Notice) read(urls, url)).price())
                 .isEqualTo(cpmNanos == null ? StatedPrice.NONE : new StatedPrice(cpmNanos, Rates.OF_DOLLAR));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.05, 0", "0.05, 0.000000", "0.05, 0e3", "0.05, %30", "0, 0", "'', 0"})
+    void aZeroMultiplierGoesToBooksThatKnowIt(String price, String multiplier) {
+        Bid several = Samples.bid(1, "plain", 40_000_000);
+        Token token = Token.of(several, 0);
+        token.statesPrice = true;
+        token.statesZero = true;
+        var out = new JsonOutput();
+        urls.writeWin(token, PriceFormat.STANDARD, out);
+
+        String url = out.toString().replace("${AUCTION_PRICE}", price).replace("${AUCTION_MULTIPLIER}", multiplier);
+        assertThat(read(urls, url))
+                .isEqualTo(
+                        new Notice(Notice.Kind.UNPRICED_WIN, several, 0, 0, TakenBy.NONE, 0, Notice.ZERO_MULTIPLIER));
     }
 
     @Test

@@ -77,6 +77,9 @@ public record RecordedWin(
     /** The impressions won, up to those that were bid for. */
     static long paidMillionths(NoticeFields notice) {
         long stated = notice.statedMillionths();
+        if (stated == Notice.ZERO_MULTIPLIER) {
+            return 0;
+        }
         return stated > 0 && stated < notice.quantityMillionths() ? stated : notice.quantityMillionths();
     }
 
@@ -128,6 +131,9 @@ public record RecordedWin(
     public NoticeFields complete(NoticeFields notice) {
         if (notice.kind() == Notice.Kind.WIN || notice.quantityMillionths() == 0) {
             return notice;
+        }
+        if (stated.millionths() == Notice.ZERO_MULTIPLIER && notice.statedMillionths() <= 0) {
+            return multiplied(notice, basis, 0, 0, StatedPrice.NONE, 0).setStated(Notice.ZERO_MULTIPLIER);
         }
         if (stated.millionths() > 0 && notice.statedMillionths() <= 0) {
             return multiplied(
@@ -187,10 +193,13 @@ public record RecordedWin(
         return notice.kind().corrects(basis) || (lacksMultiplier() && costNanoUsd == 0 && notice.kind() == basis);
     }
 
-    /** The same, and of unpriced notices the cheapest counts. */
+    /** The same, and of unpriced notices the cheapest counts. So does a multiplier of zero, where there was none. */
     public boolean isRepricedBy(NoticeFields notice, int format) {
         boolean lowersDoubt = unpriced() && notice.kind() == basis && notice.costNanoUsd() < costNanoUsd;
+        boolean bringsZero =
+                mayBeRepriced() && stated.millionths() == 0 && notice.statedMillionths() == Notice.ZERO_MULTIPLIER;
         return isRepricedBy(notice)
+                || bringsZero
                 || (notice.kind() == basis && getsMultiplierFrom(notice))
                 || (lowersDoubt && format >= Format.DOUBTED_PRICES);
     }

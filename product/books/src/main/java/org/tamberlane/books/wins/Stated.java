@@ -10,7 +10,7 @@ import org.tamberlane.escrow.wire.WireWriter;
 /**
  * What the notice of a win that may be repriced said beside its dollars. Each figure is zero if it is not known.
  *
- * @param millionths its multiplier
+ * @param millionths its multiplier, or {@link Notice#ZERO_MULTIPLIER}
  * @param billedNanos its bill in a foreign currency
  * @param price from {@link Format#STATED_PRICES} on. With it, a multiplier of zero means that the notice had none
  */
@@ -22,7 +22,9 @@ public record Stated(long millionths, long billedNanos, StatedPrice price) {
                 || (notice.statedMillionths() == 0 && !notice.price().exists())) {
             return NOTHING;
         }
-        return new Stated(Math.max(0, notice.statedMillionths()), notice.billedNanos(), notice.price());
+        long stated = notice.statedMillionths();
+        return new Stated(
+                stated == Notice.ZERO_MULTIPLIER ? stated : Math.max(0, stated), notice.billedNanos(), notice.price());
     }
 
     public boolean hasFigures() {
@@ -35,7 +37,7 @@ public record Stated(long millionths, long billedNanos, StatedPrice price) {
     }
 
     public static Stated readFigures(WireReader in) {
-        return new Stated(in.amount(), in.amount(), StatedPrice.NONE);
+        return new Stated(in.number(), in.amount(), StatedPrice.NONE);
     }
 
     public Stated at(StatedPrice other) {

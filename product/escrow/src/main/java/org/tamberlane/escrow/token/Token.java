@@ -23,6 +23,9 @@ public final class Token extends NoticeFields {
      */
     public boolean statesPrice;
 
+    /** Whether they may also carry a {@link Notice#ZERO_MULTIPLIER}. */
+    public boolean statesZero;
+
     public static Token of(Bid bid, long leastCpmNanoUsd) {
         var token = new Token();
         token.set(new Notice(Notice.Kind.WIN, bid, 0, 0));
@@ -52,5 +55,6 @@ public final class Token extends NoticeFields {
         ratePicoUsd = 0;
         priceTerms = 0;
         statesPrice = false;
+        statesZero = false;
     }
 }

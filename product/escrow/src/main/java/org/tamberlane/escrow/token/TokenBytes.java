@@ -24,6 +24,10 @@ final class TokenBytes {
     private static final int MASKED_BYTES = Long.BYTES + Fees.PACKED_BYTES;
     private static final long FEE_BITS = (1L << (Byte.SIZE * Fees.PACKED_BYTES)) - 1;
 
+    // What a token's notices may tell the books. The second includes the first.
+    private static final int STATES_PRICE = 1;
+    private static final int STATES_ZERO = 2;
+
     final byte[] bytes = new byte[MOST_BYTES + Hmac.BYTES];
 
     /** Where the next number is read. */
@@ -54,7 +58,7 @@ final class TokenBytes {
         }
         at = put(token.priceTerms, at);
         if (token.statesPrice) {
-            return put(1, put(token.ratePicoUsd, at));
+            return put(token.statesZero ? STATES_ZERO : STATES_PRICE, put(token.ratePicoUsd, at));
         }
         return token.ratePicoUsd == 0 ? at : put(token.ratePicoUsd, at);
     }
@@ -108,7 +112,9 @@ final class TokenBytes {
         token.leastCpmNanoUsd = position < end ? number() : 0;
         token.priceTerms = position < end ? (int) number() : 0;
         token.ratePicoUsd = position < end ? number() : 0;
-        token.statesPrice = position < end && number() != 0;
+        long states = position < end ? number() : 0;
+        token.statesPrice = states >= STATES_PRICE;
+        token.statesZero = states >= STATES_ZERO;
     }
 
     int put(long value, int at) {

@@ -62,6 +62,10 @@ public final class Permit {
         return format >= Format.STATED_PRICES;
     }
 
+    public boolean hasZeroMultipliers() {
+        return format >= Format.ZERO_MULTIPLIERS;
+    }
+
     /** Reads the memory that {@link #reserve} needs, so that its cache misses can overlap the caller's. Returns any number. */
     public long fetch(int campaign) {
         int row = slices.rowOf(campaign, Windows.ORDINARY);
