@@ -382,7 +382,7 @@ public final class Auctioneer {
             losers.noteRefusal(bid.slot());
             reason = NoBidReason.NO_MONEY;
         }
-        if (work.isOutOfTime()) {
+        if (work.isInOvertime()) {
             return NoBidReason.TOO_COSTLY;
         }
         losers.noteAuction(imp, weight, Losers.NO_WINNER);

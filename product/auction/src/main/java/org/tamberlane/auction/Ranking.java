@@ -30,12 +30,16 @@ final class Ranking {
         }
     }
 
+    /** Of matches that have their prices, when no time is left. Each may lack its money. */
+    private static final int MOST_LATE_TRIES = 16;
+
     private final Candidates matches;
     private final SplittableRandom random;
     private final Work work;
     private final PriorityQueue<Waiting> waiting = new PriorityQueue<>();
     private final List<Waiting> pool = new ArrayList<>();
     private int taken;
+    private int lateTries;
 
     Ranking(Candidates matches, SplittableRandom random, Work work) {
         this.matches = matches;
@@ -47,18 +51,21 @@ final class Ranking {
         matches.startImp();
         waiting.clear();
         taken = 0;
+        lateTries = 0;
     }
 
-    /** Puts the next match in the fit, with its price. False if there is none, or the time is up. */
+    /** Puts the next match in the fit, with its price. Once the time is up, that is the best of those that have their prices. */
     boolean next(Fit fit) {
-        while (matches.next(fit, bestWaitingCpmNanoUsd())) {
-            if (matches.bidsItsBound(fit) && fit.cpmNanoUsd > bestWaitingCpmNanoUsd()) {
-                return true;
+        do {
+            while (matches.next(fit, bestWaitingCpmNanoUsd())) {
+                if (matches.bidsItsBound(fit) && fit.cpmNanoUsd > bestWaitingCpmNanoUsd()) {
+                    return true;
+                }
+                keep(fit);
             }
-            keep(fit);
-        }
+        } while (matches.startOvertime());
         Waiting best = waiting.poll();
-        if (best == null || work.isOutOfTime()) {
+        if (best == null || (work.isOutOfTime() && lateTries++ == MOST_LATE_TRIES)) {
             return false;
         }
         fit.copy(best.fit);

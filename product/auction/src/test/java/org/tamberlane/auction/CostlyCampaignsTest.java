@@ -7,6 +7,8 @@ import static org.tamberlane.auction.Market.BANNER_IMP;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.campaign.Creative;
 
 /** No valid campaign makes a request cost more than its bound. */
@@ -100,7 +102,8 @@ class CostlyCampaignsTest {
         market.looksLeft = 0;
 
         assertThat(market.answer(BANNER_IMP, "'site':{'cattax':6,'cat':[" + ofPage + "]}"))
-                .isEqualTo("TOO_COSTLY");
+                .isEqualTo("cheaper");
+        assertThat(market.looksLeft).as("it looked at the clock").isNegative();
     }
 
     @Test
@@ -122,6 +125,51 @@ class CostlyCampaignsTest {
         Market market = withModifiersOfDeals(1_000);
         market.looksLeft = 20;
         assertThat(market.answer(dealsAtFloor(1_000), "")).isEqualTo("TOO_COSTLY");
+    }
+
+    @Test
+    void aRequestPaysOnlyForTheModifiersOfItsOwnSite() {
+        String modifiers = list(1_000, "{'targeting':{'properties':['s%1$d.example']},'factor':'0.5%1$03d'}");
+        Market market = new Market()
+                .put(IntStream.range(0, 100)
+                        .mapToObj(i -> Market.offer("m" + i, i == 7 ? "6" : "5", bidModifiers(modifiers), BANNER))
+                        .toList());
+        market.looksLeft = 1;
+
+        assertThat(market.answer(BANNER_IMP, "'site':{'domain':'s900.example'}"))
+                .isEqualTo("m7");
+        assertThat(market.reservedNanoUsd).containsExactly(3_540_000L);
+        assertThat(market.looksLeft).isOne();
+    }
+
+    @Test
+    void whenTheTimeRunsOutTheBestMatchThatHasItsPriceBids() {
+        Market market = crowdAt("0.5");
+        assertThat(market.answer(BANNER_IMP, "")).startsWith("m");
+        assertThat(market.reservedNanoUsd).containsExactly(2_500_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1", "0"})
+    void campaignsThatUseUpTheTimeKeepNoPlainOneOut(String factor) {
+        assertThat(crowdAt(factor).answer(BANNER_IMP, "")).isEqualTo("plain");
+    }
+
+    /** Their ceilings are high, and their prices are known only from their last modifiers, which no key finds. */
+    private static Market crowdAt(String factor) {
+        String modifiers = list(200, "{'targeting':{'device_types':['tablet']},'factor':'0.9'}")
+                + ",{'targeting':{},'factor':'" + factor + "'}";
+        Market market = new Market()
+                .add("plain", "1", "", BANNER)
+                .put(IntStream.range(0, 300)
+                        .mapToObj(i -> Market.offer("m" + i, "5", bidModifiers(modifiers), BANNER))
+                        .toList());
+        market.looksLeft = 0;
+        return market;
+    }
+
+    private static String bidModifiers(String modifiers) {
+        return "'bid_modifiers':[" + modifiers + "]";
     }
 
     /** With 100 creatives, and 999 modifiers that each name the first 30 of its deals. */

@@ -2,9 +2,7 @@ package org.tamberlane.auction.index;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.tamberlane.auction.key.KeySet;
-import org.tamberlane.auction.key.Kind;
 import org.tamberlane.auction.request.BidRequest;
-import org.tamberlane.auction.request.Context;
 import org.tamberlane.auction.request.Imp;
 import org.tamberlane.auction.request.Marketplace;
 import org.tamberlane.auction.rules.Audience;
@@ -63,40 +61,13 @@ final class RequestKeys {
     }
 
     private void addOthers(int sorts, LongArrayList to) {
-        Context context = opportunity.request.context;
-        KeySet properties = context.properties;
-        KeySet segments = context.segments.ids;
-        if (has(sorts, Audience.PROPERTIES)) {
-            add(properties, to);
-        }
-        if (has(sorts, Audience.SEGMENTS)) {
-            add(segments, to);
-        }
+        Audience.addKeys(sorts, opportunity, to);
+        KeySet properties = opportunity.request.context.properties;
+        KeySet segments = opportunity.request.context.segments.ids;
         for (int p = 0; has(sorts, Anchors.PAIRS) && p < properties.size(); p++) {
             for (int s = 0; s < segments.size(); s++) {
                 to.add(Anchors.pair(properties.get(p), segments.get(s)));
             }
-        }
-        if (has(sorts, Audience.AUDIENCES)) {
-            add(context.user.memberships(), to);
-        }
-        if (has(sorts, Audience.CITIES)) {
-            add(context.place().city, to);
-        }
-        if (has(sorts, Audience.REGIONS)) {
-            add(context.place().regions, to);
-        }
-        if (has(sorts, Audience.CATEGORIES)) {
-            add(context.page.categories().codes, to);
-        }
-        if (has(sorts, Audience.COUNTRIES)) {
-            add(context.place().country, to);
-        }
-        if (has(sorts, Audience.OPERATING_SYSTEMS)) {
-            add(context.operatingSystem, to);
-        }
-        if (has(sorts, Audience.EXCHANGES)) {
-            add(opportunity.exchange, to);
         }
         if (has(sorts, Anchors.NO_LIST)) {
             to.add(Anchors.EVERYTHING);
@@ -109,7 +80,7 @@ final class RequestKeys {
             addDeals(request.imps.get(i).marketplace);
         }
         addDeals(request.sharedMarketplace);
-        add(deals, keys);
+        deals.addTo(keys);
     }
 
     private void addDeals(Marketplace marketplace) {
@@ -120,17 +91,5 @@ final class RequestKeys {
 
     private static boolean has(int sorts, int sort) {
         return (sorts >>> sort & 1) != 0;
-    }
-
-    private static void add(KeySet set, LongArrayList to) {
-        for (int i = 0; i < set.size(); i++) {
-            to.add(set.get(i));
-        }
-    }
-
-    private static void add(long key, LongArrayList to) {
-        if (key != Kind.NO_KEY) {
-            to.add(key);
-        }
     }
 }

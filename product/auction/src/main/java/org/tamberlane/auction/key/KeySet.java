@@ -1,6 +1,7 @@
 package org.tamberlane.auction.key;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -66,6 +67,12 @@ public final class KeySet {
     public void addAll(KeySet other) {
         for (int i = 0; i < other.size; i++) {
             add(other.keys[i]);
+        }
+    }
+
+    public void addTo(LongArrayList list) {
+        for (int i = 0; i < size; i++) {
+            list.add(keys[i]);
         }
     }
 

@@ -1,5 +1,6 @@
 package org.tamberlane.auction.rules;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.tamberlane.auction.key.CategoryList;
@@ -95,6 +96,30 @@ public final class Audience {
             }
         }
         return false;
+    }
+
+    /** Adds the request's keys for the lists from {@link #PROPERTIES} to {@link #EXCHANGES} whose bits are set. */
+    public static void addKeys(int sorts, Opportunity opportunity, LongArrayList to) {
+        Context context = opportunity.request.context;
+        for (int left = sorts & ((2 << EXCHANGES) - (1 << PROPERTIES)); left != 0; left &= left - 1) {
+            switch (Integer.numberOfTrailingZeros(left)) {
+                case PROPERTIES -> context.properties.addTo(to);
+                case SEGMENTS -> context.segments.ids.addTo(to);
+                case AUDIENCES -> context.user.memberships().addTo(to);
+                case CITIES -> addKey(context.place().city, to);
+                case REGIONS -> context.place().regions.addTo(to);
+                case CATEGORIES -> context.page.categories().codes.addTo(to);
+                case COUNTRIES -> addKey(context.place().country, to);
+                case OPERATING_SYSTEMS -> addKey(context.operatingSystem, to);
+                default -> addKey(opportunity.exchange, to);
+            }
+        }
+    }
+
+    private static void addKey(long key, LongArrayList to) {
+        if (key != Kind.NO_KEY) {
+            to.add(key);
+        }
     }
 
     /** Whether the clauses in a range have a list of deals, which comes first. */

@@ -21,6 +21,7 @@ public final class CampaignRules {
 
     private static final int FLIGHT = 3;
     private static final int HEADER_WORDS = FLIGHT + Schedule.FLIGHT_WORDS;
+    private static final int USUAL_AD_WORDS = 256;
     private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
     private CampaignRules() {}
@@ -74,6 +75,11 @@ public final class CampaignRules {
     /** Where one of the {@link Audience}'s clauses starts, or -1 if the campaign has none such. */
     public static int find(int code, long[] words, int row) {
         return Clauses.find(code, words, audience(row), firstAd(words, row));
+    }
+
+    /** Whether it may take long to match, or bid far under its bound. */
+    public static boolean isCostly(long[] words, int row) {
+        return Pricer.hasFactors(words, row) || texts(words, row) - firstAd(words, row) > USUAL_AD_WORDS;
     }
 
     /** Roughly what {@link #match} costs, in units of {@link Work}, beside what it counts as it goes. */

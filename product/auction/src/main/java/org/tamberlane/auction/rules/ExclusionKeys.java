@@ -24,6 +24,9 @@ public final class ExclusionKeys {
     private static final long HAS_WLANG = HashCommon.murmurHash3(7L);
     private static final long ALL_SECURE = HashCommon.murmurHash3(8L);
 
+    /** The request has used up its time. */
+    public static final long OVERTIME = HashCommon.murmurHash3(9L);
+
     // Added to the keys of what a request blocks, to tell them from those of where it comes from.
     private static final long IN_BCAT = 1;
     private static final long IN_BADV = 2;
@@ -66,6 +69,7 @@ public final class ExclusionKeys {
                 keepRepeated(keys, shared);
             }
         }
+        addIf(CampaignRules.isCostly(words, row), OVERTIME, keys);
         for (int clause = CampaignRules.audience(row); clause < firstAd; clause = Clauses.end(words, clause)) {
             switch (Clauses.code(words[clause])) {
                 case Audience.BLOCKED_PROPERTIES ->

@@ -95,7 +95,7 @@ public final class Factors {
             }
             sketch.clear();
             int clause = Pricer.firstModifier(words, row);
-            for (int left = MOST_MODIFIERS; left > 0 && clause < Pricer.end(words, row); left--) {
+            for (int left = MOST_MODIFIERS; left > 0 && clause < Pricer.endOfModifiers(words, row); left--) {
                 int to = Clauses.end(words, clause);
                 if (to - clause <= MOST_TERM_WORDS && !Audience.namesDeals(words, clause + 1, to)) {
                     sketch.add(Clauses.pack(term(TARGETING, 0, words, clause + 1, to), Clauses.operand(words[clause])));

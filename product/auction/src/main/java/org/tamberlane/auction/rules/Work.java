@@ -11,9 +11,12 @@ public final class Work {
     private static final long BEFORE_FIRST_LOOK = 8192L * SCANS_PER_UNIT;
     private static final long BETWEEN_LOOKS = 1024L * SCANS_PER_UNIT;
 
+    private static final long OVERTIME = 4096L * SCANS_PER_UNIT;
+
     private final BooleanSupplier timeIsUp;
     private long untilLook;
     private boolean stopped;
+    private boolean isInOvertime;
 
     public Work(BooleanSupplier timeIsUp) {
         this.timeIsUp = timeIsUp;
@@ -22,6 +25,22 @@ public final class Work {
     public void start() {
         untilLook = BEFORE_FIRST_LOOK;
         stopped = false;
+        isInOvertime = false;
+    }
+
+    /** Once the time is up, allows a little more work, whatever the clock says. False if the request has had that. */
+    public boolean startOvertime() {
+        if (isInOvertime || !isOutOfTime()) {
+            return false;
+        }
+        untilLook = OVERTIME;
+        stopped = false;
+        isInOvertime = true;
+        return true;
+    }
+
+    public boolean isInOvertime() {
+        return isInOvertime;
     }
 
     public void add(long units) {
@@ -33,10 +52,10 @@ public final class Work {
         untilLook -= entries;
     }
 
-    /** Once true, it stays so for the request. */
+    /** Once true, it stays so until {@link #startOvertime}. */
     public boolean isOutOfTime() {
         if (untilLook < 0 && !stopped) {
-            stopped = timeIsUp.getAsBoolean();
+            stopped = isInOvertime || timeIsUp.getAsBoolean();
             untilLook = BETWEEN_LOOKS;
         }
         return stopped;
