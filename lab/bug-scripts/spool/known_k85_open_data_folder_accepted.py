@@ -1,4 +1,3 @@
-# Expected to fail: the bidder took the folder, another user could
 """A node must not keep wins in a folder whose entries any user can rename (S12, K85).
 
 A bidder runs as `nobody`, and its data folder is root's, with mode 777 and no sticky bit. It spools ten wins and is

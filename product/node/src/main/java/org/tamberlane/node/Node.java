@@ -59,6 +59,9 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         this.config = new ConfigWatch(configFile, fleet, self.role());
         this.certificate = new NodeCertificate(fleet.tls(), self.role(), RaftHosts.of(fleet, List.of(self)));
         this.dataDirLock = lock(self.dataDir());
+        var userKey = new UserKeyNote(self.dataDir(), self.role());
+        userKey.follow(fleet);
+        config.onReload(userKey::follow);
         this.links = new Links(certificate);
         readiness.watch(links.thread());
         this.http = createServer(fleet, self.role());
@@ -140,6 +143,10 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
                 dataDir, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         if (closeToOthers(dataDir)) {
             return dataDir;
+        }
+        if (OpenFolders.letsOthersRename(dataDir)) {
+            throw new UserError("data_dir: other users can rename what is in " + dataDir
+                    + ", and this one can't change that; run chmod +t on it, or give it to this user");
         }
         try (var entries = Files.newDirectoryStream(dataDir)) {
             for (Path entry : entries) {

@@ -14,16 +14,21 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.command.AdminOptions;
 import org.tamberlane.node.config.BidderConfig;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.LedgerConfig;
+import org.tamberlane.node.config.Role;
+import org.tamberlane.node.setup.Credentials;
 import picocli.CommandLine;
 
 class NodeTest {
@@ -141,6 +146,32 @@ class NodeTest {
                             "tamberlane_certificate_expiry_timestamp_seconds{setting=\"tls.ca_file\"}",
                             "tamberlane_certificate_expiry_timestamp_seconds{setting=\"tls.cert_file\"}");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takesAnotherUserKeyOnlyOnceItsOwnIsRevokedThoughTheFingerprintsAreLost(boolean isPinnedAnew) throws Exception {
+        Files.writeString(file, Files.readString(file) + TestFleet.PROFILES);
+        Credentials.createMissing(FleetConfig.read(file));
+        try (Node<LedgerConfig> node = open()) {
+            String own = node.fleet().userKey().text();
+            Files.delete(dir.resolve("signing.fingerprints"));
+            Files.writeString(dir.resolve("secrets/user-key"), "another fleet's value".repeat(3));
+            if (isPinnedAnew) {
+                Credentials.createMissing(FleetConfig.read(file));
+            }
+            node.reload();
+            assertThat(node.fleet().userKey().text()).isEqualTo(own);
+
+            Files.deleteIfExists(dir.resolve("signing.fingerprints"));
+            assertThatThrownBy(() -> new UserKeyNote(dir.resolve("data"), Role.LEDGER).follow(FleetConfig.read(file)))
+                    .hasMessageContaining("another value than this node last ran with");
+
+            Credentials.createMissing(FleetConfig.read(file), Set.of("user-key"));
+            node.reload();
+            assertThat(node.fleet().userKey().text()).startsWith("another fleet's");
+        }
+        open().close();
     }
 
     @Test

@@ -19,7 +19,7 @@ import org.tamberlane.command.UserError;
  *
  * @param byId the fingerprint that each signing key's id is pinned to
  * @param signer the id that signed when the file was written. Files of 0.3.0-beta.3 and before have none.
- * @param neededUntilById for keys that have stopped signing, when the last conversion of their bids is due
+ * @param neededUntilById for keys that have stopped signing, when they may go
  * @param userKey the fingerprint that the user key is pinned to
  */
 public record Fingerprints(
@@ -29,6 +29,9 @@ public record Fingerprints(
         SortedMap<Integer, Instant> neededUntilById,
         @Nullable String userKey,
         List<String> revokedUserKeys) {
+    /** Stands among the revoked user keys for one whose pin had been lost. */
+    public static final String UNKNOWN_KEY = "unknown";
+
     private static final String SIGNER = "signer";
     private static final String NEEDED_UNTIL = ".needed_until";
     private static final String USER_KEY = "user_key";
@@ -66,6 +69,15 @@ public record Fingerprints(
                 lines.containsKey(REVOKED_USER_KEYS)
                         ? List.of(lines.getProperty(REVOKED_USER_KEYS).split(" "))
                         : List.of());
+    }
+
+    /** Whether the file could not be read. */
+    public boolean isMissing() {
+        return byId.isEmpty();
+    }
+
+    public boolean revokesUserKey(String fingerprint) {
+        return revokedUserKeys.contains(fingerprint) || revokedUserKeys.contains(UNKNOWN_KEY);
     }
 
     /** What the file holds. */

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,14 +31,18 @@ import org.tamberlane.node.config.SigningKey;
 final class Pinning {
     private static final String USER_KEY = "user-key";
 
-    /** A bid's conversions may come for this long, which is longer than any billing window and horizon. */
-    private static final Duration KEY_WAIT = Duration.ofMillis(ShownBid.CONVERSION_WINDOW_MILLIS);
+    /** A bid's conversions may come for this long, which outlasts its wins and clicks. The day is for files that are copied late. */
+    private static final Duration KEY_WAIT =
+            Duration.ofMillis(ShownBid.CONVERSION_WINDOW_MILLIS).plusDays(1);
 
     private final FleetConfig fleet;
     private final Signing signing;
     private final Fingerprints before;
     private final Set<String> revoked;
     private final Consumer<String> say;
+
+    /** The fleet has been set up before, and nothing says which keys it has used. */
+    private final boolean hasLostPins;
 
     /** @param revoked ids of signing keys, and {@value #USER_KEY} */
     Pinning(FleetConfig fleet, Set<String> revoked, Consumer<String> say) {
@@ -46,6 +51,7 @@ final class Pinning {
         this.before = signing.fingerprints();
         this.revoked = revoked;
         this.say = say;
+        hasLostPins = before.isMissing() && Files.exists(fleet.tls().caFile());
     }
 
     /** Throws a {@link UserError} if the files would lose wins or lift caps. Otherwise returns the keys that may be made. */
@@ -81,7 +87,9 @@ final class Pinning {
                     signing.isPinned(key)
                             ? before.byId().get(key.id())
                             : key.secret().reread().fingerprint());
-            if (key.id() != signing.signWith() && signing.isPinned(key) && signing.wasSigner(key.id())) {
+            if (key.id() != signing.signWith()
+                    && (signing.isPinned(key) || hasLostPins)
+                    && signing.wasSigner(key.id())) {
                 Instant due = Instant.now().plus(KEY_WAIT).truncatedTo(ChronoUnit.SECONDS);
                 neededUntilById.merge(key.id(), due, (earlier, _) -> earlier.isAfter(due) ? earlier : due);
                 say.accept("Key %d stops signing. If the nodes get these files now, it may be removed after %s."
@@ -92,6 +100,10 @@ final class Pinning {
         Secret userKey = fleet.userKey();
         String userPin =
                 pinnedUserKey() == null && userKey != null ? userKey.reread().fingerprint() : pinnedUserKey();
+        if (userKey != null && before.userKey() == null && mayHaveAnUnpinnedUserKey() && !revoked.contains(USER_KEY)) {
+            say.accept("Nothing says that " + userKey.file()
+                    + " is the fleet's user key. Nodes that have run with another will refuse it.");
+        }
         var next =
                 new Fingerprints(before.file(), byId, signing.signWith(), neededUntilById, userPin, revokedUserKeys());
         if (!next.equals(before)) {
@@ -131,10 +143,7 @@ final class Pinning {
             signing.requirePinned(key);
         } else if (signing.isPinned(key)) {
             say.accept(missing);
-        } else if (!exists
-                && Files.exists(fleet.tls().caFile())
-                && before.byId().isEmpty()
-                && key.id() == signing.signWith()) {
+        } else if (!exists && hasLostPins && key.id() == signing.signWith()) {
             throw new UserError(missing + " Nothing was made.");
         }
     }
@@ -170,8 +179,8 @@ final class Pinning {
 
     private List<String> revokedUserKeys() {
         List<String> keys = new ArrayList<>(before.revokedUserKeys());
-        if (revoked.contains(USER_KEY) && before.userKey() != null) {
-            keys.add(before.userKey());
+        if (revoked.contains(USER_KEY)) {
+            keys.add(Objects.requireNonNullElse(before.userKey(), Fingerprints.UNKNOWN_KEY));
         }
         return keys;
     }

@@ -178,7 +178,7 @@ class ConfigCommandTest {
                 .neededUntilById()
                 .get(1);
         assertThat(Duration.between(Instant.now(), due))
-                .isBetween(Duration.ofDays(30).minusMinutes(10), Duration.ofDays(30));
+                .isBetween(Duration.ofDays(31).minusMinutes(10), Duration.ofDays(31));
 
         TestFleet.edit(file, "    - {id: 1, file: secrets/signing-1}", "");
         assertThat(run("keygen")).contains("Put it back until " + due);
@@ -186,6 +186,18 @@ class ConfigCommandTest {
         run("keygen");
 
         assertThat(FleetConfig.read(file).signing().fingerprints().byId()).containsOnlyKeys(2);
+    }
+
+    @Test
+    void lostFingerprintsShortenNoKeysWait() throws IOException {
+        TestFleet.edit(file, "    - {id: 1,", "    - {id: 2, file: secrets/signing-2}\n    - {id: 1,");
+        TestFleet.edit(file, "sign_with: 1", "sign_with: 2");
+        run("keygen");
+        Files.delete(dir.resolve("signing.fingerprints"));
+        run("keygen");
+
+        TestFleet.edit(file, "    - {id: 1, file: secrets/signing-1}", "");
+        assertThat(run("keygen")).contains("Put it back until");
     }
 
     @ParameterizedTest
