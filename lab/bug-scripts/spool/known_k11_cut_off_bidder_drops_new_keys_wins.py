@@ -1,4 +1,3 @@
-# Expected to fail: are on record once it has the key and its broker
 """A true win that got 503 must come on record without a retry, though its bidder lacked the key just then (R19, K11).
 
 One of two bidders is down during a rotation. It comes back with its old files while it can't reach a broker, and gets

@@ -1,4 +1,3 @@
-# Expected to fail: each, the wins, clicks and conversions counted are
 """Clicks and conversions that arrive whole during a short outage must be counted after it, as wins are (R19, K37).
 
 The region's only broker is down for half a minute. Each of 20 bids gets one win, one click and one conversion

@@ -1,4 +1,3 @@
-# Expected to fail: bytes of refused ones, and the metrics say
 """`tamberlane_bidder_spool_bytes` must not be 0 while the bidder's disk has the only copy of wins.
 
 The manual lets an operator delete a disk whose figure is 0. Here an older backup is restored by mistake, so the ledger

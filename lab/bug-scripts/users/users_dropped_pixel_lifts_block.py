@@ -1,4 +1,3 @@
-# Expected to fail: of those users get a bid from the campaign that blocks them
 """K31: a visitor whose pixel got 204 must get no bid from a campaign that blocks that audience.
 
 2,500 browsers call the pixel in 2.5 s while the ledger stands still, as in an election. Any other answer than 204

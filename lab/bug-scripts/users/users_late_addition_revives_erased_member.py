@@ -1,4 +1,3 @@
-# Expected to fail: and the erased user is targeted in
 """U19, R28: an addition that names a version and a fence from before a member's erasure must not bring that member
 back.
 

@@ -66,6 +66,23 @@ class LiveAudiencesTest {
                 .isEqualTo("1");
     }
 
+    @Test
+    void aWriteLeavesOutTheUsersWhoWereErasedAfterItsFence() {
+        put("a", "acme", "1d").expect(200);
+        api.call("DELETE", "/v1/users/cat", "").expect(200);
+        String[] early = fenceOfNow();
+        api.call("DELETE", "/v1/users/bob", "").expect(200);
+        api.shards.forEach(MemoryShard::restart);
+
+        assertThat(add("a", "ann\nbob\ncat", early).expect(200).text("members")).isEqualTo("2");
+        assertThat(api.call("PUT", "/v1/audiences/whole/members", "ann\nbob\ncat", early)
+                        .expect(200)
+                        .text("members"))
+                .isEqualTo("2");
+        String[] late = fenceOfNow();
+        assertThat(add("a", "bob", late).expect(200).text("members")).isEqualTo("3");
+    }
+
     @ParameterizedTest
     @CsvSource({"acme, 9s, member_ttl", "acme, 3651d, member_ttl", "acme, soon, member_ttl", "a b, 1d, advertiser"})
     void badSettingsAreNamed(String advertiser, String ttl, String field) {
@@ -167,6 +184,13 @@ class LiveAudiencesTest {
                 List.of("wins", "events", "spend?group_by=creative,hour", "spend?group_by=exchange&time_zone=UTC")) {
             assertThat(api.get("/v1/" + path).expect(200).lines()).as(path).isEmpty();
         }
+    }
+
+    private String[] fenceOfNow() {
+        var headers = api.get("/v1/audiences/a").response().headers();
+        return new String[] {
+            "Tamberlane-Fence", headers.firstValue("Tamberlane-Position").orElseThrow()
+        };
     }
 
     private static String ids(int count) {

@@ -18,6 +18,7 @@ import org.tamberlane.bidder.bid.CampaignIndexer;
 import org.tamberlane.bidder.fleet.Uplink;
 import org.tamberlane.bidder.log.AuctionLog;
 import org.tamberlane.bidder.metrics.Meters;
+import org.tamberlane.bidder.notice.KeeperThread;
 import org.tamberlane.bidder.rehearsal.WarmUp;
 import org.tamberlane.bidder.route.Pages;
 import org.tamberlane.bidder.route.Router;
@@ -49,6 +50,7 @@ final class Bidder implements Service {
 
     private final CampaignIndexer campaigns;
     private final Uplink uplink;
+    private final KeeperThread kept;
     private final HttpListener listener;
     private final CurrentSettings settings;
     private final @Nullable AuctionLog auctionLog;
@@ -75,6 +77,7 @@ final class Bidder implements Service {
         uplink = new Uplink(node.self(), node.fleet(), node.links(), campaigns::listenerFor, keys::hearLedger);
         node.onReload(uplink::follow);
         keys.followPermits(uplink::hasPermit);
+        kept = new KeeperThread(node.self().dataDir(), uplink.committers(), uplink::isSpoolFailing, settings, meters);
         var matches = new MatchCounts(node.fleet().shards());
         var isReady = new AtomicBoolean();
         var store = new StoreConnection();
@@ -85,7 +88,7 @@ final class Bidder implements Service {
             listener = HttpListener.start(listenerSettings(node), answers -> {
                 var bids = new BidEndpoint(parts, threads.getAndIncrement());
                 var pages = new Pages(auctionLog == null ? null : auctionLog.newLines(bids::rates), isReady::get);
-                return new Router(settings, bids, uplink.committers(), answers, meters).with(pages);
+                return new Router(settings, bids, uplink.committers(), kept.keeper(), answers, meters).with(pages);
             });
         } catch (IOException e) {
             throw new UserError("bidders.bid_port: " + e.getMessage(), e);
@@ -191,6 +194,16 @@ final class Bidder implements Service {
         meters.gauge("notices_in_memory", "Notices neither committed nor spooled.", this::noticesInMemory);
         meters.gauge(
                 "spool_bytes", "Wins on this bidder's disk that await the ledger.", () -> (double) uplink.spoolBytes());
+        meters.gauge("refused_win_bytes", "Wins on this bidder's disk that the ledger has refused.", () ->
+                (double) uplink.refusedBytes());
+        meters.gauge(
+                "unsent_bytes",
+                "All wins and events on this bidder's disk that the ledger lacks. Keep the disk until it is 0.",
+                () -> (double) unsentBytes());
+        meters.count(
+                "first_write_failures_total",
+                "Wins that could not be written as they came, and failed syncs of them.",
+                () -> (double) uplink.firstWriteFailures());
     }
 
     @Override
@@ -201,8 +214,9 @@ final class Bidder implements Service {
         givesNotice = false;
         listener.drain();
         uplink.returnLeases();
-        await(() -> uplink.hasReturnedLeases() && noticesInMemory() == 0 && uplink.spoolBytes() == 0);
+        await(() -> uplink.hasReturnedLeases() && noticesInMemory() == 0 && uplink.spoolBytes() + kept.bytes() == 0);
         listener.close();
+        kept.stopForwarding();
         await(() -> noticesInMemory() == 0);
         while (noticesInMemory() > 0) {
             LOG.error(
@@ -210,8 +224,9 @@ final class Bidder implements Service {
                     noticesInMemory());
             await(() -> noticesInMemory() == 0);
         }
-        if (uplink.spoolBytes() > 0) {
-            LOG.warn("Uncommitted wins remain in the data folder; start a bidder on it to forward them");
+        kept.close();
+        if (unsentBytes() > 0) {
+            LOG.warn("Uncommitted wins or events remain in the data folder; start a bidder on it to forward them");
         }
         if (auctionLog != null) {
             auctionLog.close();
@@ -229,6 +244,10 @@ final class Bidder implements Service {
         while (!done.getAsBoolean() && System.nanoTime() - limitNanos < 0) {
             Thread.sleep(10);
         }
+    }
+
+    private long unsentBytes() {
+        return uplink.spoolBytes() + uplink.refusedBytes() + kept.bytes();
     }
 
     private int noticesInMemory() {

@@ -105,6 +105,11 @@ public final class ConditionalWrite {
         return fence.at(shard);
     }
 
+    /** Whether the fence is the caller's own. */
+    public boolean namesFence() {
+        return fence.isNamed();
+    }
+
     /** Judges the fence by this replica's books, before a command is sent. If it fails, the attempt is fenced. */
     public boolean passesFence(Shard shard, BiPredicate<ShardState, EditPosition> test) {
         EditPosition position = fenceAt(shard);

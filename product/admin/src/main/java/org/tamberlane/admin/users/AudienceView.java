@@ -115,7 +115,7 @@ record AudienceView(Shard shard, StoreBoard stores, Supplier<FleetConfig> fleet)
         if (live.mayLackMembers(wallMillis)) {
             json.put(
                     "warning",
-                    "its pixel has passed the fleet's daily limit, so it lacks members, and campaigns that block it do not bid. "
+                    "its pixel has passed the fleet's daily limit, or a bidder has lost additions, so it lacks members, and campaigns that block it do not bid. "
                             + "PUT it again to accept that loss");
         }
     }

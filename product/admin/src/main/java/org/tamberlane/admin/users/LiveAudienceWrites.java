@@ -113,7 +113,7 @@ record LiveAudienceWrites(Shards shards, UserShard home, AudienceView view, Addi
                                     .formatted(
                                             audience.list(), LongStream.of(page).sum()))
                     : Command.NO_KEY;
-            var members = new Members(audience.list(), beganMillis, 0, page);
+            var members = new Members(audience.list(), beganMillis, 0, home.withoutErased(page, call));
             if (!home.commit(
                     call, version, key, conditions -> new UserCommand.AddToAudience(call.id(), members, conditions))) {
                 home.requireVersion(call);

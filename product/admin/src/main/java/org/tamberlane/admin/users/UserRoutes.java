@@ -146,7 +146,7 @@ public final class UserRoutes {
             boolean seemsFailed = ids.seemsEmpty() || (ids.isOneWord() && membersOf(id) >= LONG_LIST);
             long version = seemsFailed && !mayEmpty ? versionWithNoMembers(call) : basedOnVersion(call);
             long list = Profile.keyOf(UUID.randomUUID().toString());
-            int pages = addPages(id, list, beganMillis, users);
+            int pages = addPages(call, id, list, beganMillis, users);
             boolean isDone = home.commit(
                     call,
                     version,
@@ -170,7 +170,7 @@ public final class UserRoutes {
     }
 
     /** Returns how many there are. */
-    private int addPages(String id, long list, long beganMillis, LongArrayList users) {
+    private int addPages(Call call, String id, long list, long beganMillis, LongArrayList users) {
         if (home.read(state -> state.users().members() + users.size() > UserBook.MOST_MEMBERS
                 || (state.users().audience(id).isEmpty()
                         && state.users().audiences().size() >= UserBook.MOST_AUDIENCES))) {
@@ -185,8 +185,10 @@ public final class UserRoutes {
                         list,
                         beganMillis,
                         page,
-                        users.subList(page * Members.MOST, Math.min((page + 1) * Members.MOST, users.size()))
-                                .toLongArray()))
+                        home.withoutErased(
+                                users.subList(page * Members.MOST, Math.min((page + 1) * Members.MOST, users.size()))
+                                        .toLongArray(),
+                                call)))
                 .gather(Gatherers.mapConcurrent(PAGES_UNDER_WAY, page -> home.submit(new UserCommand.AddMembers(page))))
                 .toList();
         return pages;

@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.tamberlane.admin.http.Attempt;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Problem;
@@ -66,6 +67,20 @@ record UserShard(Shard shard, Supplier<FleetConfig> fleet) {
     /** It comes after every erasure so far, and before all that are made from now on. */
     long dateOfNewList() {
         return Math.max(nowMillis(), read(state -> state.users().erasures().latestMillis()) + 1);
+    }
+
+    /**
+     * Those who have not been erased since the fence that the call names, if it names one. The books leave out the users who
+     * are erased from now on.
+     */
+    long[] withoutErased(long[] page, Call call) {
+        EditPosition fence = call.write().fenceAt(shard);
+        if (!call.write().namesFence() || fence.equals(EditPosition.UNKNOWN)) {
+            return page;
+        }
+        return read(state -> LongStream.of(page)
+                .filter(user -> !state.userEdits().isErasedAfter(user, fence))
+                .toArray());
     }
 
     /** Throws unless the call's audience has a version that the call allows. */

@@ -18,8 +18,8 @@ import org.tamberlane.http.framing.Answer;
 import org.tamberlane.http.framing.Request;
 
 /**
- * Adds a browser's user to a live audience. It answers at once, and the addition goes to the first shard as a click does: behind
- * the wins, and never to the spool. Belongs to one thread.
+ * Adds a browser's user to a live audience. It answers at once, and the addition goes to the first shard as a click does,
+ * behind the wins. Belongs to one thread.
  */
 public final class PixelEndpoint {
     private static final Answer TAKEN = Answer.NO_CONTENT.forBrowsers();
@@ -73,8 +73,11 @@ public final class PixelEndpoint {
             meters.countOptedOutPixel();
             return TAKEN;
         }
-        var addition = new Addition(pixel.getAsLong(), own.hasher.hash(visitor.id()), wallMillis.getAsLong());
-        firstShard.submit(addition.into(notice), counter, 0);
+        long user = own.hasher.hash(visitor.id());
+        // A cookie may hold a placeholder, which names nobody.
+        if (user != UserHasher.NO_USER) {
+            firstShard.submit(new Addition(pixel.getAsLong(), user, wallMillis.getAsLong()).into(notice), counter, 0);
+        }
         return visitor.marking(TAKEN);
     }
 

@@ -139,6 +139,14 @@ public final class Uplink implements AutoCloseable {
         return spools.stream().mapToLong(Spool::bytes).sum();
     }
 
+    public long refusedBytes() {
+        return spools.stream().mapToLong(Spool::refusedBytes).sum();
+    }
+
+    public long firstWriteFailures() {
+        return spools.stream().mapToLong(Spool::firstWriteFailures).sum();
+    }
+
     /** The lowest of the shards'. */
     public double bidShare() {
         return wallets.stream().mapToDouble(Wallet::bidShare).min().orElseThrow();

@@ -15,6 +15,7 @@ import org.tamberlane.bidder.settings.Settings;
 import org.tamberlane.bidder.url.EventUrls;
 import org.tamberlane.bidder.url.NoticeUrls;
 import org.tamberlane.escrow.notice.NoticeOutcome;
+import org.tamberlane.escrow.spool.KeptShare;
 import org.tamberlane.escrow.token.PixelNames;
 import org.tamberlane.node.config.ExchangeConfig;
 import org.tamberlane.node.config.SigningKey;
@@ -23,6 +24,7 @@ import org.tamberlane.node.config.SigningKey;
 public final class Meters {
     private static final String PREFIX = "tamberlane_bidder_";
     private static final String MALFORMED = "malformed";
+    private static final String LOST = "lost";
 
     final Counter requests;
     final Counter bids;
@@ -31,6 +33,7 @@ public final class Meters {
     final Counter wins;
     private final Counter notices;
     private final Counter events;
+    private final Counter kept;
     private final Counter syncs;
     private final List<CounterDataPoint> winOutcomes;
     private final List<CounterDataPoint> lossOutcomes;
@@ -63,6 +66,12 @@ public final class Meters {
         for (String event : List.of(EventUrls.CLICK, EventUrls.CONVERSION, PixelNames.KIND)) {
             events.initLabelValues(event, label(NoticeOutcome.UNSAVED));
         }
+        kept = counter(
+                "kept_total",
+                "Events and unverified wins that waited on disk, by what became of them.",
+                "kind",
+                "outcome");
+        Stream.of(KeptShare.values()).forEach(share -> kept.initLabelValues(label(share), LOST));
         Counter refused = counter(
                 "refused_requests_total", "Requests that were refused before any exchange was known.", "reason");
         refusals = Stream.of(Misdirection.values())
@@ -96,6 +105,14 @@ public final class Meters {
 
     public void countEvent(String event, NoticeOutcome outcome) {
         events.labelValues(event, label(outcome)).inc();
+    }
+
+    public void countKept(KeptShare share, NoticeOutcome outcome) {
+        kept.labelValues(label(share), label(outcome)).inc();
+    }
+
+    public void countLostKept(KeptShare share, int count) {
+        kept.labelValues(label(share), LOST).inc(count);
     }
 
     public void countSync(String exchange, boolean isAllowed) {

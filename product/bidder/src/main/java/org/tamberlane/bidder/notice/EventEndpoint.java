@@ -3,7 +3,6 @@ package org.tamberlane.bidder.notice;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -46,14 +45,14 @@ public final class EventEndpoint {
     private static final List<String> PURPOSE_HEADERS = List.of("sec-purpose", "purpose", "x-purpose", "x-moz");
     private static final Pattern AHEAD_OF_USER = Pattern.compile("(?i)pre(?:fetch|render|view|load)|instant");
 
-    private final List<NoticeCommitter> committersByShard;
+    private final Keeper keeper;
     private final Meters meters;
     private final NoticeCommitter.Sender clickCounter;
     private final NoticeCommitter.Sender conversionSender;
     private @Nullable AuctionLines log;
 
-    public EventEndpoint(List<NoticeCommitter> committersByShard, Answers answers, Meters meters) {
-        this.committersByShard = new ArrayList<>(committersByShard);
+    public EventEndpoint(Keeper keeper, Answers answers, Meters meters) {
+        this.keeper = keeper;
         this.meters = meters;
         clickCounter = (_, outcome) -> meters.countEvent(EventUrls.CLICK, outcome);
         conversionSender = (ticket, outcome) -> answers.give(ticket, countConversion(outcome));
@@ -88,12 +87,11 @@ public final class EventEndpoint {
     private Answer click(Target target, EventUrls urls, Request request) {
         Token token = urls.read(target);
         if (token == null) {
-            meters.countEvent(EventUrls.CLICK, NoticeOutcome.NOT_OURS);
-            return NOT_OURS;
+            return unreadClick(target, urls, request);
         }
         ShownBid bid = ShownBid.of(token);
         if (counts(bid, request)) {
-            submitClick(bid);
+            keeper.submit(bid.click(), clickCounter, 0);
             if (log != null) {
                 log.click(token);
             }
@@ -105,12 +103,15 @@ public final class EventEndpoint {
         ShownBid bid = urls.readId(target);
         int from = target.valueFrom("event");
         String event = new String(target.bytes(), from, target.valueTo(from) - from, ISO_8859_1);
+        if (bid == null && event.equals(EventUrls.CLICK)) {
+            return unreadClick(target, urls, request);
+        }
         if (bid == null || !PLAYERS_EVENTS.contains(event)) {
             return bid == null ? NOT_OURS : UNKNOWN_EVENT;
         }
         if (counts(bid, request)) {
             if (event.equals(EventUrls.CLICK)) {
-                submitClick(bid);
+                keeper.submit(bid.click(), clickCounter, 0);
             }
             if (log != null) {
                 log.played(event, bid);
@@ -121,8 +122,8 @@ public final class EventEndpoint {
 
     private void convert(Target target, EventUrls urls, Request request, Responder responder) throws RefusedException {
         ShownBid bid = urls.readId(target);
-        if (bid == null) {
-            responder.send(countConversion(urls.lastIdMayBeOurs() ? NoticeOutcome.UNSAVED : NoticeOutcome.NOT_OURS));
+        if (bid == null && !urls.lastMayBeOurs()) {
+            responder.send(countConversion(NoticeOutcome.NOT_OURS));
             return;
         }
         ConversionTerms terms;
@@ -133,13 +134,16 @@ public final class EventEndpoint {
             responder.send(Answer.error(400, String.valueOf(e.getMessage())).forBrowsers());
             return;
         }
-        if (!counts(bid, request)) {
+        if (isOnlyLooking(request) || (bid != null && bid.isTest())) {
             responder.send(countConversion(NoticeOutcome.NOT_BILLABLE));
-        } else if (bid.shard() >= committersByShard.size() || responder.isShortOfPlaces()) {
+        } else if (bid == null) {
+            responder.send(countConversion(keeper.keep(Unverified.ofEvent(target, terms))));
+        } else if (responder.isShortOfPlaces()) {
             // Answers leave in order, so one more that waits could keep wins unread.
-            responder.send(countConversion(NoticeOutcome.UNSAVED));
+            keeper.submit(terms.of(bid), (_, outcome) -> countConversion(outcome), 0);
+            responder.send(UNSAVED);
         } else {
-            committersByShard.get(bid.shard()).submit(terms.of(bid), conversionSender, responder.defer());
+            keeper.submit(terms.of(bid), conversionSender, responder.defer());
         }
     }
 
@@ -155,13 +159,16 @@ public final class EventEndpoint {
         return !bid.isTest() && !isOnlyLooking(request);
     }
 
-    /** An address from before release 0.4 has no time, so the ledger finds it too old. */
-    private void submitClick(ShownBid bid) {
-        if (bid.shard() < committersByShard.size()) {
-            committersByShard.get(bid.shard()).submit(bid.click(), clickCounter, 0);
-        } else {
-            clickCounter.answer(0, NoticeOutcome.UNSAVED);
+    /** Nothing vouches for its page, so it leads nowhere. */
+    private Answer unreadClick(Target target, EventUrls urls, Request request) {
+        if (!urls.lastMayBeOurs()) {
+            clickCounter.answer(0, NoticeOutcome.NOT_OURS);
+            return NOT_OURS;
         }
+        if (!isOnlyLooking(request)) {
+            clickCounter.answer(0, keeper.keep(Unverified.ofClick(target)));
+        }
+        return UNSAVED;
     }
 
     private Answer countConversion(NoticeOutcome outcome) {

@@ -31,6 +31,7 @@ public final class NoticeEndpoint {
     private static final Answer UNSAVED = Answer.error(503, "not saved; try again");
 
     private final List<NoticeCommitter> committersByShard;
+    private final Keeper keeper;
     private final NoticeCommitter.Sender winSender;
     private final NoticeCommitter.Sender lossSender;
     private final Predicate<NoticeFields> isPastWindow;
@@ -43,12 +44,14 @@ public final class NoticeEndpoint {
 
     public NoticeEndpoint(
             List<NoticeCommitter> committersByShard,
+            Keeper keeper,
             Answers answers,
             Predicate<NoticeFields> isPastWindow,
             LongSupplier clockCorrectionMillis,
             Meters meters) {
         // One kind of list, whoever calls, keeps the code that the rehearsal compiled.
         this.committersByShard = new ArrayList<>(committersByShard);
+        this.keeper = keeper;
         winSender = senderOf(NoticeUrls.WIN, answers);
         lossSender = senderOf(NoticeUrls.LOSS, answers);
         this.isPastWindow = isPastWindow;
@@ -67,7 +70,8 @@ public final class NoticeEndpoint {
         NoticeFields notice = urls.notice();
         if (atOnce != null || notice.shard() >= committersByShard.size()) {
             // A bidder with too few shards in its fleet file stops as soon as the ledger says so.
-            responder.send(count(target.kind(), atOnce == null ? NoticeOutcome.UNSAVED : atOnce));
+            responder.send(
+                    count(target.kind(), atOnce == null || atOnce == NoticeOutcome.UNSAVED ? keep(target) : atOnce));
             return atOnce == NoticeOutcome.NOT_OURS ? Kind.KEYLESS : Kind.PATIENT;
         }
 
@@ -90,6 +94,14 @@ public final class NoticeEndpoint {
             log.notice(notice, target);
         }
         return isSurplus ? Kind.SURPLUS : Kind.PATIENT;
+    }
+
+    /** For a notice that can't be read or placed yet. A loss would free no money by the time that it could. */
+    private NoticeOutcome keep(Target target) {
+        long wallMillis = System.currentTimeMillis() + clockCorrectionMillis.getAsLong();
+        return target.kind().equals(NoticeUrls.WIN)
+                ? keeper.keep(Unverified.ofWin(target, wallMillis))
+                : NoticeOutcome.UNSAVED;
     }
 
     public boolean isOurs(Target target, NoticeUrls urls) {

@@ -35,6 +35,7 @@ import org.tamberlane.bidder.bid.BidEndpoint;
 import org.tamberlane.bidder.bid.BidderParts;
 import org.tamberlane.bidder.bid.CampaignIndexer;
 import org.tamberlane.bidder.metrics.Meters;
+import org.tamberlane.bidder.notice.Keeper;
 import org.tamberlane.bidder.route.Router;
 import org.tamberlane.bidder.settings.CurrentSettings;
 import org.tamberlane.bidder.settings.Exchange;
@@ -221,6 +222,7 @@ public final class Rehearsal {
                         new CurrentSettings(settings),
                         new BidEndpoint(parts, 0),
                         List.of(ledger.committer()),
+                        Keeper.NONE,
                         answers,
                         meters));
     }

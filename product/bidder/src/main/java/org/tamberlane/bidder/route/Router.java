@@ -18,6 +18,7 @@ import org.tamberlane.bidder.metrics.Meters;
 import org.tamberlane.bidder.metrics.Misdirection;
 import org.tamberlane.bidder.notice.EventEndpoint;
 import org.tamberlane.bidder.notice.FeedbackLosses;
+import org.tamberlane.bidder.notice.Keeper;
 import org.tamberlane.bidder.notice.NoticeEndpoint;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.settings.Settings;
@@ -78,18 +79,19 @@ public final class Router implements RequestHandler {
             Supplier<Settings> latestSettings,
             BidEndpoint bids,
             List<NoticeCommitter> committersByShard,
+            Keeper keeper,
             Answers answers,
             Meters meters) {
         this.latestSettings = latestSettings;
         this.bids = bids;
-        notices =
-                new NoticeEndpoint(committersByShard, answers, bids::isPastWindow, bids::clockCorrectionMillis, meters);
+        notices = new NoticeEndpoint(
+                committersByShard, keeper, answers, bids::isPastWindow, bids::clockCorrectionMillis, meters);
         losses = new FeedbackLosses(committersByShard, bids::epochOf, meters);
-        events = new EventEndpoint(committersByShard, answers, meters);
+        events = new EventEndpoint(keeper, answers, meters);
         syncs = new SyncEndpoint(visitors, meters);
         pixels = new PixelEndpoint(
                 visitors,
-                (addition, sender, ticket) -> committersByShard.getFirst().submit(addition, sender, ticket),
+                (addition, sender, ticket) -> keeper.submit(addition.notice(), sender, ticket),
                 () -> System.currentTimeMillis() + bids.clockCorrectionMillis(),
                 meters);
         this.meters = meters;

@@ -36,6 +36,7 @@ public final class EventUrls {
     private final String playedStart;
     private final String clickStart;
     private final String escapedClickStart;
+    private boolean lastMayBeOurs;
 
     /** It shares the notices' tokens, whose keys and buffers a bid's billing URL has just brought into the cache. */
     EventUrls(Settings settings, Tokens tokens) {
@@ -83,12 +84,15 @@ public final class EventUrls {
     /** For a click or a report. Null unless it is ours. Valid until the next call. */
     public @Nullable Token read(Target target) {
         try {
-            return tokens.verify(
+            Token verified = tokens.verify(
                     target.kind().equals(CLICK) ? Purpose.CLICK : Purpose.REPORT,
                     target.bytes(),
                     target.nameFrom(),
                     target.nameTo());
+            lastMayBeOurs = verified == null && mayLackKey(tokens.lastNamedOtherKey());
+            return verified;
         } catch (NewerFormatException _) {
+            lastMayBeOurs = true;
             return null;
         }
     }
@@ -97,13 +101,19 @@ public final class EventUrls {
     public @Nullable ShownBid readId(Target target) {
         ClickIds.Purpose purpose =
                 target.kind().equals(CONVERSION) ? ClickIds.Purpose.CONVERSION : ClickIds.Purpose.PLAYED;
-        return clickIds.verify(purpose, target.bytes(), target.nameFrom(), target.nameTo());
+        ShownBid verified = clickIds.verify(purpose, target.bytes(), target.nameFrom(), target.nameTo());
+        lastMayBeOurs = verified == null && mayLackKey(clickIds.lastNamedOtherKey());
+        return verified;
     }
 
-    /** Whether another bidder may know the id that {@link #readId} has just refused. */
-    public boolean lastIdMayBeOurs() {
+    /** Whether another bidder may know what {@link #read} or {@link #readId} has just refused. */
+    public boolean lastMayBeOurs() {
+        return lastMayBeOurs;
+    }
+
+    private boolean mayLackKey(boolean namedOtherKey) {
         return !settings.hasEveryKey()
-                || (clickIds.lastNamedOtherKey() && !settings.pinsAreCurrent().getAsBoolean());
+                || (namedOtherKey && !settings.pinsAreCurrent().getAsBoolean());
     }
 
     /** Where a click leads. The ids in its page are filled only now, which spares every bid a signature. */

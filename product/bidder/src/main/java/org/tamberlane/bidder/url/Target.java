@@ -104,9 +104,14 @@ public final class Target {
         return end;
     }
 
+    /** All of it, exactly as it was sent. */
+    public String sent() {
+        return new String(sent, sentFrom, sentTo - sentFrom, ISO_8859_1);
+    }
+
     /** The first value of a query parameter, exactly as it was sent. */
     public @Nullable String parameter(String key) {
-        String target = new String(sent, sentFrom, sentTo - sentFrom, ISO_8859_1);
+        String target = sent();
         for (String pair : target.substring(target.indexOf('?') + 1).split("&")) {
             if (pair.startsWith(key + "=")) {
                 return pair.substring(key.length() + 1);

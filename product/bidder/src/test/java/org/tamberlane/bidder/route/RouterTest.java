@@ -28,6 +28,7 @@ import org.tamberlane.bidder.bid.BidEndpoint;
 import org.tamberlane.bidder.bid.BidderParts;
 import org.tamberlane.bidder.bid.CampaignIndexer;
 import org.tamberlane.bidder.metrics.Meters;
+import org.tamberlane.bidder.notice.Keeper;
 import org.tamberlane.bidder.rehearsal.PlayMoney;
 import org.tamberlane.bidder.settings.Exchange;
 import org.tamberlane.bidder.settings.Settings;
@@ -78,6 +79,7 @@ class RouterTest {
                             new StoreConnection()),
                     0),
             List.of(),
+            Keeper.NONE,
             (_, _) -> {},
             new Meters(metrics));
 

@@ -20,6 +20,7 @@ import org.tamberlane.bidder.bid.BidEndpoint;
 import org.tamberlane.bidder.bid.BidderParts;
 import org.tamberlane.bidder.bid.CampaignIndexer;
 import org.tamberlane.bidder.metrics.Meters;
+import org.tamberlane.bidder.notice.Keeper;
 import org.tamberlane.bidder.rehearsal.PlayMoney;
 import org.tamberlane.bidder.route.Router;
 import org.tamberlane.bidder.settings.Exchange;
@@ -65,6 +66,7 @@ class WaitingBidsTest implements StoreReader, Postponed {
                             "east", campaigns, List.of(money.wallet()), money.sources(), new MatchCounts(1), store),
                     0),
             List.of(),
+            Keeper.NONE,
             (_, _) -> {},
             new Meters(new PrometheusRegistry()));
 

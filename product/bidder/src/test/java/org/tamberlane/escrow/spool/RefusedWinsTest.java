@@ -71,9 +71,10 @@ class RefusedWinsTest {
         var _ = open(folder).append(1, List.of(List.of(win.notice())));
         runDueTasks();
         List<Notices> sent = new ArrayList<>();
+        Spool spool = open(folder);
         var committer = new NoticeCommitter(
                 0,
-                open(folder),
+                spool,
                 (_, message) -> {
                     if (message instanceof Notices batch) {
                         sent.add(batch);
@@ -94,6 +95,8 @@ class RefusedWinsTest {
                 }
                 sent.clear();
             }
+            assertThat(spool.bytes()).isZero();
+            assertThat(spool.refusedBytes()).isPositive();
             nowMillis += DAY_MILLIS;
         }
 

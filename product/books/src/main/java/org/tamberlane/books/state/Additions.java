@@ -10,6 +10,7 @@ import org.tamberlane.books.wins.WinSink;
 import org.tamberlane.escrow.message.Addition;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.message.Receipt;
+import org.tamberlane.escrow.wire.Format;
 
 /** Writes a row of the win log for each user who joins a live audience, from a pixel or from the admin API. */
 final class Additions {
@@ -27,11 +28,18 @@ final class Additions {
         if (list == null) {
             return Receipt.REFUSED;
         }
-        if (!knowsTime()
-                || !users.live()
-                        .admitPixel(
-                                list, LiveLists.MOST_PIXELS_A_DAY, timeline.ledgerMillis(), timeline.wallMillis())) {
+        if (!knowsTime()) {
             return Receipt.FULL;
+        }
+        boolean areForwarded = timeline.format() >= Format.FORWARDED_EVENTS;
+        if (areForwarded && fromPixel.isLost()) {
+            list.noteRefusal(timeline.wallMillis());
+            return Receipt.SAVED;
+        }
+        if (!users.live()
+                .admitPixel(list, LiveLists.MOST_PIXELS_A_DAY, timeline.ledgerMillis(), timeline.wallMillis())) {
+            // The list says that it lacks members now, so no bidder need keep this one.
+            return areForwarded ? Receipt.GONE : Receipt.FULL;
         }
         add(list, fromPixel.user(), fromPixel.timeMillis(), winLog);
         return Receipt.SAVED;

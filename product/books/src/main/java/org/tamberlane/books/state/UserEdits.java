@@ -43,6 +43,11 @@ public final class UserEdits {
         return fence != null && (mark > 0 || users.audience(audience).isPresent()) && order.isAfter(mark, fence);
     }
 
+    public boolean isErasedAfter(long user, EditPosition fence) {
+        long mark = users.erasures().markOf(user);
+        return mark > 0 && order.isAfter(mark, fence);
+    }
+
     /** The count of edits up to the latest erasure. */
     public long erasureMark() {
         return erasureMark;
@@ -177,7 +182,8 @@ public final class UserEdits {
         if (timeline.format() < Format.ORDERED_ERASURES) {
             make(erase);
         } else {
-            users.erase(erase, latestBidMillis(timeline));
+            users.erase(
+                    erase, latestBidMillis(timeline), timeline.format() >= Format.FORWARDED_EVENTS ? erasureMark : 0);
         }
         membersById.forEach((id, before) -> {
             if (membersOf(id) < before || hidesMember(erase, id)) {

@@ -1,6 +1,7 @@
 package org.tamberlane.books.users;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,9 +16,13 @@ import org.tamberlane.escrow.wire.WireWriter;
 public final class Erasures {
     public static final int PAGE_SIZE = 4_096;
 
+    private static final Tag<List<Long>> MARKS = new Tag<>(
+            2, List.of(), (out, marks) -> out.list(marks, WireWriter::number), in -> in.list(WireReader::amount));
+
     private final List<Part> parts = new ArrayList<>();
     private final Long2LongOpenHashMap wallMillisByUser = new Long2LongOpenHashMap();
     private final Long2LongOpenHashMap bidsUntilByUser = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap markByUser = new Long2LongOpenHashMap();
     private long count;
     private long latestMillis;
 
@@ -47,12 +52,14 @@ public final class Erasures {
     private static final class Part extends Page {
         final List<Erasure> erasures = new ArrayList<>();
         final List<Reach> reaches = new ArrayList<>();
+        final LongArrayList marks = new LongArrayList();
 
         @Override
         protected void write(WireWriter out) {
             boolean areByDate = IntStream.range(0, erasures.size())
                     .allMatch(i -> reaches.get(i).equals(Reach.byDateOf(erasures.get(i))));
             out.list(erasures, Erasure::write).tagged(Reach.OF_PAGE, areByDate ? List.of() : reaches);
+            out.tagged(MARKS, marks.longStream().allMatch(mark -> mark == 0) ? List.of() : marks);
         }
     }
 
@@ -64,6 +71,11 @@ public final class Erasures {
     /** The latest of the user's, or -1. */
     public long dateOf(long user) {
         return wallMillisByUser.getOrDefault(user, -1);
+    }
+
+    /** The place of the user's latest among the shard's edits. Zero if there is none since format 10. */
+    public long markOf(long user) {
+        return markByUser.get(user);
     }
 
     /** @param isBeforeTurn the win was recorded before the time was last taken back */
@@ -135,13 +147,17 @@ public final class Erasures {
                 .toList();
     }
 
-    void add(Erasure erasure, Reach reach) {
+    void add(Erasure erasure, Reach reach, long mark) {
         if (count++ % PAGE_SIZE == 0) {
             parts.add(new Part());
         }
         parts.getLast().beforeChange();
         parts.getLast().erasures.add(erasure);
         parts.getLast().reaches.add(reach);
+        parts.getLast().marks.add(mark);
+        if (mark != 0) {
+            markByUser.put(erasure.user(), mark);
+        }
         latestMillis = Math.max(latestMillis, erasure.wallMillis());
         wallMillisByUser.mergeLong(erasure.user(), erasure.wallMillis(), Math::max);
         bidsUntilByUser.mergeLong(erasure.user(), reach.bidsUntilMillis, Math::max);
@@ -153,8 +169,12 @@ public final class Erasures {
     void readPage(WireReader in) {
         List<Erasure> page = in.list(Erasure::read);
         List<Reach> reaches = in.tagged(Reach.OF_PAGE);
+        List<Long> marks = in.tagged(MARKS);
         for (int i = 0; i < page.size(); i++) {
-            add(page.get(i), reaches.isEmpty() ? Reach.byDateOf(page.get(i)) : reaches.get(i));
+            add(
+                    page.get(i),
+                    reaches.isEmpty() ? Reach.byDateOf(page.get(i)) : reaches.get(i),
+                    marks.isEmpty() ? 0 : marks.get(i));
         }
     }
 

@@ -16,7 +16,7 @@ public final class LiveList extends Page {
     /** Additions up to this date have expired under an earlier, shorter time, and stores may have dropped them. */
     private long floorMillis;
 
-    /** The date of the last pixel that the books refused, or zero. */
+    /** When the books last refused a pixel, or heard that a bidder had lost one, or zero. */
     private long refusedMillis;
 
     /** The wall time to which the books were last taken back, or zero. */
@@ -67,7 +67,7 @@ public final class LiveList extends Page {
         return sample.estimate(expiredUntil(wallMillis));
     }
 
-    /** Whether a user whose pixel was refused would still be a member. */
+    /** Whether a user whose pixel was refused or lost would still be a member. */
     public boolean mayLackMembers(long wallMillis) {
         return refusedMillis > expiredUntil(wallMillis);
     }
@@ -103,7 +103,7 @@ public final class LiveList extends Page {
         pixelDay = day;
     }
 
-    void noteRefusal(long wallMillis) {
+    public void noteRefusal(long wallMillis) {
         beforeChange();
         refusedMillis = wallMillis;
     }

@@ -93,7 +93,7 @@ public final class UserBook {
             case UserCommand.Erase erase -> {
                 for (Erasure erasure : erase.erasures()) {
                     if (erasures.isNews(erasure)) {
-                        erase(erasure, Erasures.Reach.byDateOf(erasure));
+                        erase(erasure, Erasures.Reach.byDateOf(erasure), 0);
                     }
                 }
             }
@@ -108,13 +108,14 @@ public final class UserBook {
      * From format 9. A user's erasures have rising dates, so one that is handed in is known unless its date is the latest.
      *
      * @param latestMillis no erasure that is handed in can have been meant for a later bid, though it may have a false date
+     * @param mark as in {@link Erasures#markOf}
      */
-    public void erase(UserCommand.Erase erase, long latestMillis) {
+    public void erase(UserCommand.Erase erase, long latestMillis, long mark) {
         for (Erasure erasure : erase.erasures()) {
             if (erase.bidsUntilMillis() != 0) {
-                erase(erasure, new Erasures.Reach(erase.bidsUntilMillis(), true));
+                erase(erasure, new Erasures.Reach(erase.bidsUntilMillis(), true), mark);
             } else if (!erasures.covers(erasure.user(), erasure.wallMillis())) {
-                erase(erasure, new Erasures.Reach(Math.min(erasure.wallMillis(), latestMillis), false));
+                erase(erasure, new Erasures.Reach(Math.min(erasure.wallMillis(), latestMillis), false), mark);
             }
         }
     }
@@ -428,9 +429,9 @@ public final class UserBook {
         uploads.remove(list);
     }
 
-    private void erase(Erasure erasure, Erasures.Reach reach) {
+    private void erase(Erasure erasure, Erasures.Reach reach, long mark) {
         long user = erasure.user();
-        erasures.add(erasure, reach);
+        erasures.add(erasure, reach, mark);
         live.erase(user, erasure.wallMillis());
         for (Map<Integer, Part> list : pagesByList.values()) {
             for (Part part : list.values()) {

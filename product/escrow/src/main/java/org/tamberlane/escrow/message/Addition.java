@@ -1,5 +1,7 @@
 package org.tamberlane.escrow.message;
 
+import org.tamberlane.escrow.wire.Format;
+
 /**
  * A user who joins a live audience. It travels as a notice, and is kept as a row of the first shard's win log.
  *
@@ -8,6 +10,15 @@ package org.tamberlane.escrow.message;
  * @param timeMillis when a bidder took it, or in a row the date that the books gave it
  */
 public record Addition(long audience, long user, long timeMillis) {
+    /** Word that a bidder has lost one of that audience's, from {@link Format#FORWARDED_EVENTS} on. No id has the hash zero. */
+    public static Addition lostBy(long audience) {
+        return new Addition(audience, 0, 0);
+    }
+
+    public boolean isLost() {
+        return user == 0;
+    }
+
     public static Addition of(NoticeFields notice) {
         return new Addition(notice.epoch(), notice.get(BidField.USER), notice.timeMillis());
     }

@@ -27,6 +27,7 @@ final class EventPlaces {
     private final Semaphore clicks = new Semaphore(PLACES);
     private final Semaphore conversions = new Semaphore(PLACES);
     private final Semaphore additions = new Semaphore(PLACES);
+    private final Semaphore lostAdditions = new Semaphore(PLACES);
     private final Semaphore reserve = new Semaphore(RESERVED_PLACES);
     private final Map<Long, Integer> waitingByAudience = new ConcurrentHashMap<>();
 
@@ -34,17 +35,23 @@ final class EventPlaces {
     private volatile boolean isOpen;
 
     private volatile boolean takesAdditions;
+    private volatile boolean takesLostAdditions;
 
     void follow(LedgerTerms terms) {
         isOpen = terms.format() >= Format.EVENTS;
         takesAdditions = terms.revision() >= Format.LIVE_AUDIENCES_REVISION;
+        takesLostAdditions = terms.format() >= Format.FORWARDED_EVENTS;
     }
 
     /** Null if there is no place. Otherwise, the sender that gives the place back as it is answered. */
     @Nullable
     Sender take(NoticeFields notice, Sender sender) {
         if (notice.kind() == Notice.Kind.ADDITION) {
-            return takesAdditions ? takeForAudience(Addition.of(notice).audience(), sender) : null;
+            Addition addition = Addition.of(notice);
+            if (addition.isLost()) {
+                return takesLostAdditions ? take(lostAdditions, sender) : null;
+            }
+            return takesAdditions ? takeForAudience(addition.audience(), sender) : null;
         }
         return isOpen ? take(notice.kind() == Notice.Kind.CLICK ? clicks : conversions, sender) : null;
     }

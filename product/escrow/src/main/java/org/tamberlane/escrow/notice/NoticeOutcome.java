@@ -9,6 +9,6 @@ public enum NoticeOutcome {
     GONE,
     /** Not yet committed, but on this bidder's disk, from where it is forwarded. */
     SPOOLED,
-    /** A loss, click or conversion that was shed or timed out, or a win that this bidder's disk would not take either. */
+    /** A loss that was shed or timed out, or any other notice that this bidder's disk would not take either. */
     UNSAVED
 }

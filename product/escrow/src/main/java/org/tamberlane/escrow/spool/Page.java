@@ -61,6 +61,7 @@ final class Page {
         private final Output output;
         private final long syncAfterMillis;
         private final AtomicBoolean awaitsSync = new AtomicBoolean();
+        private boolean hasSyncs;
         /** The syncing thread's own. */
         private boolean isNamed;
 
@@ -72,7 +73,10 @@ final class Page {
 
         void write(ByteBuffer record, long position) throws IOException {
             output.write(record, position);
-            if (!awaitsSync.getAndSet(true)) {
+            if (folder.firstWrites.syncHangs()) {
+                folder.firstWrites.noteFailedSync("an earlier sync has not ended");
+            } else if (!awaitsSync.getAndSet(true)) {
+                hasSyncs = true;
                 threads.run(Job.SYNC_PAGES, syncAfterMillis, this::sync);
             }
         }
@@ -88,8 +92,9 @@ final class Page {
                     folder.sync();
                     isNamed = true;
                 }
+                folder.firstWrites.noteSync();
             } catch (IOException e) {
-                folder.log.debug("Cannot sync recent wins; the spool reports a disk that fails", e);
+                folder.firstWrites.noteFailedSync(e.toString());
             }
         }
 
@@ -99,8 +104,16 @@ final class Page {
             } catch (IOException e) {
                 folder.log.debug("{} stays, for the next start to forward again", path, e);
             }
+            if (!hasSyncs) {
+                close();
+                return;
+            }
             // Closing waits for a sync that is under way, and writes must not.
-            threads.run(Job.SYNC_PAGES, 0, this::close);
+            folder.firstWrites.awaitingClose.incrementAndGet();
+            threads.run(Job.SYNC_PAGES, 0, () -> {
+                close();
+                folder.firstWrites.awaitingClose.decrementAndGet();
+            });
         }
 
         private void close() {

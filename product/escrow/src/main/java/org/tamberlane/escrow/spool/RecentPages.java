@@ -30,6 +30,9 @@ final class RecentPages {
     /** Pages go in order, so this stands for all that have gone. */
     private volatile long lastUnwanted;
 
+    /** Until the writer has logged it. */
+    private volatile boolean hasLeftOut;
+
     // The writer's own.
     private final ArrayDeque<Page> pages = new ArrayDeque<>();
     private boolean failing;
@@ -43,6 +46,8 @@ final class RecentPages {
     void add(long page, NoticeFields win) {
         synchronized (this) {
             if (unwrittenWins >= MOST_UNWRITTEN_WINS) {
+                folder.firstWrites.noteUnwritten(1);
+                hasLeftOut = true;
                 return;
             }
             if (page != packedPage) {
@@ -83,6 +88,10 @@ final class RecentPages {
                 write(run);
             }
         }
+        if (hasLeftOut) {
+            hasLeftOut = false;
+            folder.log.error("The disk stalled, so some recent wins were not written, and a kill could have lost them");
+        }
         while (!pages.isEmpty() && pages.element().number <= unwanted) {
             pages.remove().remove();
         }
@@ -96,6 +105,7 @@ final class RecentPages {
             pages.getLast().append(SpoolRecords.of(folder.shard, run.wins));
             failing = false;
         } catch (IOException e) {
+            folder.firstWrites.noteUnwritten(run.wins.size());
             folder.room.make();
             if (!failing) {
                 folder.log.error(

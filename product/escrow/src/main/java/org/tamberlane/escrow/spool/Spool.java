@@ -5,7 +5,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -43,6 +45,9 @@ public final class Spool implements SpoolDisk, AutoCloseable {
     private final RecentPages recent;
     private final SpoolThreads threads;
     private final Queue<Long> mended = new ConcurrentLinkedQueue<>();
+    /** Until they are offered again, and so are segments like the others. */
+    private final Set<Segment> refusedFiles = ConcurrentHashMap.newKeySet();
+
     private volatile int segmentWins = SEGMENT_WINS;
     private volatile boolean failing;
 
@@ -62,6 +67,16 @@ public final class Spool implements SpoolDisk, AutoCloseable {
 
     public long bytes() {
         return segments.bytes();
+    }
+
+    /** Of the wins that the ledger has refused, which {@link #bytes} leaves out. */
+    public long refusedBytes() {
+        return refusedFiles.stream().mapToLong(Segment::length).sum();
+    }
+
+    /** The wins that their first write left out, and the syncs that it failed to make. */
+    public long firstWriteFailures() {
+        return folder.firstWrites.failures();
     }
 
     /** Whether the last write failed. */
@@ -163,11 +178,13 @@ public final class Spool implements SpoolDisk, AutoCloseable {
     }
 
     private void offerAgainLater(Segment ofRefused) {
+        refusedFiles.add(ofRefused);
         threads.run(Job.REMOVE, OFFER_REFUSED_MILLIS, () -> {
             refused.close(ofRefused);
             if (ofRefused.length() > 0) {
                 mended.add(segments.addRefused(ofRefused));
             }
+            refusedFiles.remove(ofRefused);
         });
     }
 

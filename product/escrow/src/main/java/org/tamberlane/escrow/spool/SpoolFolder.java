@@ -23,12 +23,14 @@ final class SpoolFolder {
     final SpoolFiles files;
     final SpoolRoom room;
     final Logger log;
+    final FirstWrites firstWrites;
     private volatile boolean copyFailed;
 
     SpoolFolder(int shard, Path dataDir, SpoolFiles files, Logger log) throws IOException {
         this.shard = shard;
         this.files = files;
         this.log = log;
+        firstWrites = new FirstWrites(log);
         path = dataDir.resolve(PREFIX + shard);
         room = new SpoolRoom(dataDir, path, files, log);
         files.createFolder(path);

@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 /** On a full disk, a win of any shard that is only in memory needs the room more than a segment's copy does. */
 record SpoolRoom(Path dataDir, Path folder, SpoolFiles files, Logger log) {
     /** More than any append needs. */
-    private static final long ROOM_BYTES = 32 << 20;
+    static final long ROOM_BYTES = 32 << 20;
 
     private boolean isShort() {
         return files.freeBytes(folder) < ROOM_BYTES;

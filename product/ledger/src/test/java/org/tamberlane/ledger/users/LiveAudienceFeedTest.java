@@ -97,6 +97,25 @@ class LiveAudienceFeedTest {
     }
 
     @Test
+    void anAdditionThatIsForwardedHoursLaterBringsNoErasedUserBack() throws IOException {
+        long takenMillis = now;
+        erase(ANN);
+        setTime(START + 5 * HOUR);
+        assertThat(List.of(pixel(ANN, takenMillis), pixel(BOB, takenMillis))).containsOnly(Receipt.SAVED);
+        assertThat(members()).containsExactly(BOB);
+    }
+
+    @Test
+    void aBiddersWordOfALostAdditionMarksTheListUntilTheLossIsAccepted() throws IOException {
+        assertThat(send(Addition.lostBy(live().pixel()))).isEqualTo(Receipt.SAVED);
+        assertThat(live().mayLackMembers(now)).isTrue();
+        assertThat(members()).isEmpty();
+
+        set("acme", LIST, HOUR);
+        assertThat(live().mayLackMembers(now)).isFalse();
+    }
+
+    @Test
     void aMemberExpiresUnlessRenewedAndALongerTimeBringsNobodyBack() throws IOException {
         add(now, ANN, BOB);
         setTime(START + HOUR / 2);
