@@ -1,4 +1,3 @@
-# Expected to fail: s after one user became half of its
 """A bidder with over three times the heap that docs/sizing.md asks for lives through the requests of one busy user.
 
 That user has thousands of wins under caps, and comes 7,000 times a second beside 7,000 requests of other users.

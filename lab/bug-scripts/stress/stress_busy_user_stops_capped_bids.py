@@ -1,4 +1,3 @@
-# Expected to fail: other users' requests got
 """One busy user costs the other users few of their capped bids.
 
 That user has thousands of wins under caps, and comes 3,000 times a second beside 7,000 requests of other users.

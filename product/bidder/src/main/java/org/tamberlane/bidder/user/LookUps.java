@@ -170,14 +170,15 @@ public final class LookUps implements User.Profiles {
 
     /** In a cluster each profile has its own seal, and the least that they say holds. */
     private User.Status answer(Question question, long fingerprint, User user) {
-        Seal common = question.seals.getAcquire(question.starts[resumedPlace]);
+        Seal common = question.seals.getAcquire(question.askedPlaces[question.starts[resumedPlace]]);
         for (int place = question.starts[resumedPlace]; place < question.starts[resumedPlace + 1]; place++) {
-            Seal seal = question.seals.getAcquire(place);
+            int asked = question.askedPlaces[place];
+            Seal seal = question.seals.getAcquire(asked);
             if (common == null || seal == null || seal.fingerprint() != fingerprint) {
                 return User.Status.UNAVAILABLE;
             }
             common = common.and(seal);
-            user.addProfile(question.ids[place], place < question.countedEnds[resumedPlace], question.profiles[place]);
+            user.addProfile(question.ids[place], place < question.countedEnds[resumedPlace], question.profiles[asked]);
         }
         if (!question.hasAllIds[resumedPlace]) {
             user.lackSomeIds();
@@ -201,9 +202,8 @@ public final class LookUps implements User.Profiles {
         question.countedEnds[question.requests] = place + counted;
         question.hasAllIds[question.requests] = soughtAll;
         for (int i = 0; i < sought.size(); i++, place++) {
-            question.seals.setPlain(place, null);
-            question.users[place] = sought.getLong(i);
-            question.ids[place] = idOfSought.getInt(i);
+            question.put(place, sought.getLong(i), idOfSought.getInt(i));
+            store.large.charge(sought.getLong(i));
         }
         question.fingerprints[question.requests] =
                 Objects.requireNonNull(hasher).fingerprint();
@@ -234,6 +234,7 @@ public final class LookUps implements User.Profiles {
                 postponed.resume(first.tickets[resumedPlace]);
             }
             resumed = null;
+            first.release();
             used.add(first);
         }
         ask(); // For the requests that were behind those on their connections.
@@ -244,20 +245,27 @@ public final class LookUps implements User.Profiles {
     }
 
     private boolean mayAsk() {
-        if (deadlineNanos - System.nanoTime() < WAIT_NANOS + MARGIN_NANOS || !store.isSound()) {
+        long nowNanos = System.nanoTime();
+        if (deadlineNanos - nowNanos < WAIT_NANOS + MARGIN_NANOS || !store.isSound()) {
             return false;
+        }
+        for (int i = 0; i < sought.size(); i++) {
+            if (!store.large.mayAsk(sought.getLong(i), nowNanos)) {
+                return false;
+            }
         }
         if (open == null && !used.isEmpty()) {
             Question next = used.remove();
             if (next.finished) {
                 open = next;
-                open.requests = 0;
-            } else if (System.nanoTime() - next.dueNanos < StoreConnection.LOST_NANOS) {
+                open.open();
+            } else if (nowNanos - next.dueNanos < StoreConnection.LOST_NANOS) {
                 used.add(next);
             }
         }
         if (open == null && awaited.size() + used.size() < MOST_QUESTIONS) {
             open = new Question(store, () -> Optional.ofNullable(worker).ifPresent(Postponed::wake));
+            open.open();
         }
         return open != null;
     }

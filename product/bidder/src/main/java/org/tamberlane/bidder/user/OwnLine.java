@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 import org.tamberlane.profiles.store.Line;
 import org.tamberlane.profiles.store.StoreReader;
 
@@ -49,9 +50,9 @@ final class OwnLine {
             return false;
         }
         try {
-            line.ask(question.users, question.size());
-        } catch (IOException | RuntimeException _) {
-            drop(nowNanos);
+            line.ask(question.asked, question.askedCount);
+        } catch (IOException | RuntimeException e) {
+            dropFor(e, nowNanos);
             return false;
         }
         askedNanos = nowNanos;
@@ -78,8 +79,8 @@ final class OwnLine {
                 if (!oldest.isLastSealLive) {
                     throw new IOException("the store has no seal");
                 }
-            } catch (IOException | RuntimeException _) {
-                drop(nowNanos);
+            } catch (IOException | RuntimeException e) {
+                dropFor(e, nowNanos);
             }
         }
     }
@@ -112,6 +113,13 @@ final class OwnLine {
             LOG.debug("A request thread gets no line to the store of users", e);
             return null;
         }
+    }
+
+    /** A slow or distant store is an ordinary cause, and anything else is a bug. */
+    private void dropFor(Exception cause, long nowNanos) {
+        LOG.atLevel(cause instanceof IOException ? Level.DEBUG : Level.WARN)
+                .log("A request thread gives up its own line to the store of users", cause);
+        drop(nowNanos);
     }
 
     private void drop(long nowNanos) {

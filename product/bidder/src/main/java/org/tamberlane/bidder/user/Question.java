@@ -1,5 +1,6 @@
 package org.tamberlane.bidder.user;
 
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -12,7 +13,16 @@ import org.tamberlane.profiles.store.StoreReader;
 final class Question implements Runnable, StoreReader.Finds {
     static final int MOST_USERS = Line.MOST_USERS;
 
+    private static final byte[] NO_PROFILE = {};
+
+    /** Those of each request in turn. */
     final long[] users = new long[MOST_USERS];
+
+    /** Each of them once, as the store is asked. The profiles and seals are in this order. */
+    final long[] asked = new long[MOST_USERS];
+
+    /** The place of each user among those. */
+    final int[] askedPlaces = new int[MOST_USERS];
 
     /** The place of each one's id in its request. */
     final int[] ids = new int[MOST_USERS];
@@ -40,20 +50,44 @@ final class Question implements Runnable, StoreReader.Finds {
 
     boolean isLastSealLive;
     int requests;
+    int askedCount;
     long dueNanos;
     volatile boolean finished = true;
 
     private final StoreConnection store;
     private final Runnable wakeAsker;
     private @Nullable Seal lastSeal;
+    private volatile boolean isAwaited;
 
     Question(StoreConnection store, Runnable wakeAsker) {
         this.store = store;
         this.wakeAsker = wakeAsker;
     }
 
-    int size() {
-        return starts[requests];
+    void open() {
+        requests = 0;
+        askedCount = 0;
+        isAwaited = true;
+    }
+
+    void put(int place, long user, int id) {
+        int at = 0;
+        while (at < askedCount && asked[at] != user) {
+            at++;
+        }
+        if (at == askedCount) {
+            seals.setPlain(at, null);
+            asked[askedCount++] = user;
+        }
+        users[place] = user;
+        ids[place] = id;
+        askedPlaces[place] = at;
+    }
+
+    /** Its requests have gone on, so it lets go of their profiles, and takes no more. */
+    void release() {
+        isAwaited = false;
+        Arrays.fill(profiles, 0, askedCount, NO_PROFILE);
     }
 
     /** Has the reader's thread ask it. */
@@ -67,8 +101,14 @@ final class Question implements Runnable, StoreReader.Finds {
 
     @Override
     public void run() {
+        if (!isAwaited) {
+            finish();
+            return;
+        }
         try {
-            var _ = Objects.requireNonNull(reader).lookUp(users, size(), this).whenComplete((_, _) -> finish());
+            var _ = Objects.requireNonNull(reader)
+                    .lookUp(asked, askedCount, this)
+                    .whenComplete((_, _) -> finish());
         } catch (RuntimeException _) {
             finish(); // The reader is being closed.
         }
@@ -82,7 +122,8 @@ final class Question implements Runnable, StoreReader.Finds {
     @Override
     @SuppressWarnings("ReferenceEquality")
     public void found(int place, byte[] profile, @Nullable Seal seal) {
-        profiles[place] = profile;
+        store.large.noteAnswer(asked[place], profile.length, !isAwaited);
+        profiles[place] = isAwaited ? profile : NO_PROFILE;
         if (seal != lastSeal) {
             lastSeal = seal;
             isLastSealLive = store.heard(seal, Objects.requireNonNull(reader));

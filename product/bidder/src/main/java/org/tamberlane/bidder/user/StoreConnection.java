@@ -48,6 +48,8 @@ public final class StoreConnection {
     /** A call that has not ended by then never will, as its reader was closed under it. */
     static final long LOST_NANOS = 2 * StoreReader.PATIENCE.toNanos();
 
+    final LargeProfiles large = new LargeProfiles();
+
     private final ClockCorrection correction = new ClockCorrection();
     private final Renewals renewals = new Renewals();
     private volatile @Nullable String key;

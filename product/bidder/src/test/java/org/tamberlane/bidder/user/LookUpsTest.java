@@ -70,6 +70,7 @@ class LookUpsTest implements StoreReader, Postponed {
     private PrivacyTerms terms = new PrivacyTerms(0, true);
     private long unsealed;
     private Supplier<Seal> seals = LookUpsTest::sound;
+    private Finds lastFinds;
     private boolean frozen;
     private boolean closed;
     private boolean hasLines;
@@ -85,14 +86,58 @@ class LookUpsTest implements StoreReader, Postponed {
 
     @Test
     void aTurnsUsersGoInOneQuestion() {
-        postpone(3);
+        for (String id : List.of("ann", "bob", "cyd")) {
+            ids = List.of(Text.of(id));
+            postpone(1);
+        }
         assertThat(questions).isEmpty();
 
         assertThat(lookUps.tend(this)).isEqualTo(Long.MAX_VALUE);
         assertThat(questions)
                 .containsExactly(
                         3 * (int) HASHER.spellings("ann", true).distinct().count());
+        assertThat(resumed).hasSize(3).last().isEqualTo(User.Status.KNOWN);
+    }
+
+    @Test
+    void aUserWhoComesOftenInATurnIsAskedForOnce() {
+        postpone(3);
+        lookUps.tend(this);
+        assertThat(questions)
+                .containsExactly((int) HASHER.spellings("ann", true).distinct().count());
         assertThat(resumed).hasSize(3).containsOnly(User.Status.KNOWN);
+    }
+
+    @Test
+    void aBusyUserWithALargeProfileSlowsOnlyItself() {
+        stored.put(HASHER.hash("ann"), new byte[64_000]);
+        long startNanos = System.nanoTime();
+        int asked = 0;
+        for (int request = 0; request < 1_000; request++) {
+            hearRenewal();
+            if (status(Long.MAX_VALUE / 2) == User.Status.NOT_ASKED) {
+                lookUps.postpone(responder);
+                lookUps.tend(this);
+                asked++;
+            }
+        }
+        long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        assertThat((long) asked).as("a burst, and then one in 5 ms").isBetween(1L, 5 + millis / 5);
+
+        ids = List.of(Text.of("bob"));
+        askAndWait();
+        assertThat(resumed).last().isEqualTo(User.Status.KNOWN);
+    }
+
+    @Test
+    void aQuestionThatWaitsToBeUsedAgainKeepsNoProfile() {
+        stored.put(HASHER.hash("ann"), entry(LIST, 1));
+        askAndWait();
+        var question = (Question) lastFinds;
+        assertThat(Stream.of(question.profiles)).allMatch(profile -> profile == null || profile.length == 0);
+
+        question.found(0, entry(LIST, 1), sound());
+        assertThat(question.profiles[0]).as("a late answer").isEmpty();
     }
 
     @Test
@@ -501,6 +546,7 @@ class LookUpsTest implements StoreReader, Postponed {
     @Override
     public CompletableFuture<?> lookUp(long[] users, int count, Finds finds) {
         questions.add(count);
+        lastFinds = finds;
         if (closed) {
             throw new IllegalStateException("cannot be started once stopped");
         }
