@@ -1,4 +1,3 @@
-# Expected to fail: replaced the browser's id with a new one
 """A browser whose cookies arrive in several Cookie headers, as some HTTP/2 proxies pass them on, must keep its id.
 
 A refusal that sets no cookie passes. With --control the cookies are in one header.

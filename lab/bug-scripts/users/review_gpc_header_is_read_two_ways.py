@@ -1,4 +1,3 @@
-# Expected to fail: of \d+ hold; not
 """A pixel must heed every `Sec-GPC` that a bid request heeds, and both must heed a 1 on a second line (X41, U8, the GPC
 standard).
 

@@ -1,4 +1,3 @@
-# Expected to fail: a visitor who refused purpose
 """A pixel must not add a visitor to an audience if the TC string refuses purpose 3, the creation of profiles for ads.
 
 The string consents to every other purpose. With --control it refuses purpose 4 in place of 3.

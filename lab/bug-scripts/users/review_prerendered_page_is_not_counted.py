@@ -1,4 +1,3 @@
-# Expected to fail: the page was shown and its conversion got
 """A page that Chromium prerenders and then shows must count its pixel and its conversion, or be told that they were not
 taken.
 

@@ -1,4 +1,3 @@
-# Expected to fail: and counts as
 """A conversion that says its value is in yen must not be counted as that many dollars. A refusal passes, as does
 converting it.
 

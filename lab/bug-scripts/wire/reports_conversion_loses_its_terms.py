@@ -1,4 +1,3 @@
-# Expected to fail: a query that was encoded whole
 """A conversion whose separators were escaped on the way must keep its ref and value, or be refused.
 
 With --control the separators are plain.

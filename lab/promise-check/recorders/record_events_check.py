@@ -70,7 +70,7 @@ def check_conversions(bid: Json, calls: list[Json], lines: list[Json], faults: A
     )
     for call in calls:
         figures[f"conversion answers {call['status']}"] += 1
-        allowed = (0, REFUSED[call["how"]]) if call["how"] in REFUSED else (0, 204, 503)
+        allowed = (0, REFUSED[call["how"]]) if call["how"] in REFUSED else (0, 204, 409, 503)
         # A bidder that has just started may lack a key, so it refuses no id for good.
         allowed += (503,) * bool(call["how"] == "changed" and faults.during(call["t0"], call["t1"], call["node"]))
         rule("EV a conversion gets only its documented status", call["status"] in allowed, why)

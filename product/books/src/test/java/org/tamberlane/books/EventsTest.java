@@ -60,11 +60,12 @@ class EventsTest {
     }
 
     @Test
-    void anEleventhIsTakenAndCountsNothingAndNoValueOverflows() {
+    void anEleventhIsRefusedAndCountsNothingAndNoValueOverflows() {
         for (int ref = 0; ref < 12; ref++) {
             assertThat(story.notify(shown(1, NOON).conversion(ref, 1_000_000_000 * DOLLAR)))
-                    .isEqualTo(Receipt.SAVED);
+                    .isEqualTo(ref < 10 ? Receipt.SAVED : Receipt.TOO_MANY);
         }
+        assertThat(story.notify(shown(1, NOON).conversion(9, 0))).isEqualTo(Receipt.SAVED);
         story.restart();
         assertThat(story.spend().totals().events()).isEqualTo(events(0, 10, 10_000_000_000L));
     }

@@ -21,12 +21,13 @@ final class CanadaSection {
     private final Bits bits = new Bits();
     private final VendorLists vendors = new VendorLists(bits);
 
-    boolean allows(Text text, int vendorId) {
+    /** For one purpose. */
+    boolean allows(Text text, int vendorId, int needed) {
         // The first strings end before the count of restrictions. A reading that has it is the likelier.
         for (int countBits = RESTRICTION_COUNT_BITS; countBits >= 0; countBits -= RESTRICTION_COUNT_BITS) {
             boolean whole = false;
             for (Coding coding : CODINGS) {
-                boolean consent = consents(text, vendorId, coding, countBits);
+                boolean consent = consents(text, vendorId, needed, coding, countBits);
                 if (bits.isSound() && !consent) {
                     return false;
                 }
@@ -39,10 +40,10 @@ final class CanadaSection {
         return false;
     }
 
-    private boolean consents(Text text, int vendorId, Coding coding, int countBits) {
+    private boolean consents(Text text, int vendorId, int needed, Coding coding, int countBits) {
         int end = text.find('.', 0);
         bits.open(text, 0, end);
-        boolean consent = coreConsents(vendorId, coding, countBits);
+        boolean consent = coreConsents(vendorId, needed, coding, countBits);
         bits.require(bits.remaining() <= MAX_PADDING_BITS && bits.read(bits.remaining()) == 0);
         while (end < text.length() && bits.isSound()) {
             int from = end + 1;
@@ -53,11 +54,11 @@ final class CanadaSection {
         return consent;
     }
 
-    private boolean coreConsents(int vendorId, Coding coding, int countBits) {
+    private boolean coreConsents(int vendorId, int needed, Coding coding, int countBits) {
         bits.require(bits.read(6) == 1);
         bits.skip(36 + 36 + 12 + 12 + 6 + 12 + 12 + 6 + 1 + 12); // from the time created to the special features
-        boolean express = TcString.has(bits.read(TcString.PURPOSES), TcString.PERSONALISED_ADS);
-        boolean implied = TcString.has(bits.read(TcString.PURPOSES), TcString.PERSONALISED_ADS);
+        boolean express = TcString.has(bits.read(TcString.PURPOSES), needed);
+        boolean implied = TcString.has(bits.read(TcString.PURPOSES), needed);
         express &= vendors.include(vendorId, coding);
         implied &= vendors.include(vendorId, coding);
         for (int restrictions = bits.read(countBits); restrictions > 0 && bits.isSound(); restrictions--) {
@@ -67,7 +68,7 @@ final class CanadaSection {
             boolean restricted = coding == Coding.FIXED
                     ? vendors.rangesInclude(vendorId, TcString.ANY_VENDOR)
                     : vendors.include(vendorId, coding);
-            if (restricted && purpose == TcString.PERSONALISED_ADS) {
+            if (restricted && purpose == needed) {
                 express &= type == REQUIRE_EXPRESS;
                 implied &= type == REQUIRE_IMPLIED;
             }

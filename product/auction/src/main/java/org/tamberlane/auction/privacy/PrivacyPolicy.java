@@ -50,15 +50,17 @@ public final class PrivacyPolicy {
                 || (denied ? inEurope && (inConsent || inGpp) : inEurope || inConsent);
         return !gdprApplies
                 || ((inConsent || inGpp)
-                        && (!inConsent || tcf.allows(signals.consent, vendorId))
-                        && (!inGpp || tcf.allows(gpp.section(TCF_EUROPE), vendorId)));
+                        && (!inConsent || tcf.allows(signals.consent, vendorId, signals.makesProfile))
+                        && (!inGpp || tcf.allows(gpp.section(TCF_EUROPE), vendorId, signals.makesProfile)));
     }
 
     private boolean sectionAllows(int id, int vendorId) {
         Text section = gpp.section(id);
         return switch (id) {
             case GppString.HEADER, GppString.SIGNAL_INTEGRITY -> true;
-            case TCF_CANADA -> canada.allows(section, vendorId);
+            case TCF_CANADA ->
+                canada.allows(section, vendorId, TcString.PERSONALISED_ADS)
+                        && (!signals.makesProfile || canada.allows(section, vendorId, TcString.PROFILES_FOR_ADS));
             case US_PRIVACY -> section.isEmpty() ? signals.hasUsPrivacy : UsSections.usPrivacyAllows(section);
             default -> us.allows(id, section);
         };

@@ -16,6 +16,9 @@ public final class PrivacySignals {
     /** By a plain signal, or by one that can't be read. */
     boolean forbidden;
 
+    /** The caller's own word, that it would add to the user's profile and not only use it. */
+    public boolean makesProfile;
+
     public boolean gdprAffirmed;
     public boolean gdprDenied;
     boolean hasUsPrivacy;
@@ -34,6 +37,7 @@ public final class PrivacySignals {
     public void clear() {
         dsa.clear();
         forbidden = false;
+        makesProfile = false;
         gdprAffirmed = false;
         gdprDenied = false;
         hasUsPrivacy = false;

@@ -10,6 +10,7 @@ import org.tamberlane.auction.text.Text;
 final class TcString {
     static final int PURPOSES = 24;
     private static final int DEVICE_ACCESS = 1;
+    static final int PROFILES_FOR_ADS = 3;
     static final int PERSONALISED_ADS = 4;
     private static final int REQUIRE_CONSENT = 1;
     private static final int LEAST_CMP_ID = 2;
@@ -32,10 +33,10 @@ final class TcString {
     private boolean lacksDisclosure;
 
     /** For version 2: the purposes and the vendor have consent, and the publisher does not restrict them. */
-    boolean allows(Text text, int vendorId) {
+    boolean allows(Text text, int vendorId, boolean makesProfile) {
         int end = text.find('.', 0);
         bits.open(text, 0, end);
-        boolean allowed = coreAllows(vendorId) && bits.isSound();
+        boolean allowed = coreAllows(vendorId, makesProfile) && bits.isSound();
         while (allowed && end < text.length()) {
             int from = end + 1;
             end = text.find('.', from);
@@ -45,7 +46,7 @@ final class TcString {
         return allowed && !lacksDisclosure;
     }
 
-    private boolean coreAllows(int vendorId) {
+    private boolean coreAllows(int vendorId, boolean makesProfile) {
         bits.require(bits.read(6) == 2);
         long created = bits.readLong(36);
         lacksDisclosure = Math.max(created, bits.readLong(36)) >= DISCLOSURE_DECISECONDS; // or last updated
@@ -56,16 +57,15 @@ final class TcString {
         bits.skip(1 + 12); // non-standard texts, special features
         int purposes = bits.read(PURPOSES);
         bits.skip(PURPOSES + 1 + 12); // legitimate interests, purpose one treatment, the publisher's country
-        if (!has(purposes, DEVICE_ACCESS) || !has(purposes, PERSONALISED_ADS) || !vendors.include(vendorId)) {
+        int needed = bit(DEVICE_ACCESS) | bit(PERSONALISED_ADS) | (makesProfile ? bit(PROFILES_FOR_ADS) : 0);
+        if ((purposes & needed) != needed || !vendors.include(vendorId)) {
             return false;
         }
-        vendors.include(vendorId); // Legitimate interest is no basis for either purpose.
+        vendors.include(vendorId); // Legitimate interest is no basis for these purposes.
         for (int restrictions = bits.read(12); restrictions > 0 && bits.isSound(); restrictions--) {
             int purpose = bits.read(6);
             int type = bits.read(2);
-            if (vendors.rangesInclude(vendorId, ANY_VENDOR)
-                    && type != REQUIRE_CONSENT
-                    && (purpose == DEVICE_ACCESS || purpose == PERSONALISED_ADS)) {
+            if (vendors.rangesInclude(vendorId, ANY_VENDOR) && type != REQUIRE_CONSENT && has(needed, purpose)) {
                 return false;
             }
         }
@@ -91,6 +91,10 @@ final class TcString {
     }
 
     static boolean has(int purposes, int purpose) {
-        return (purposes >> (PURPOSES - purpose) & 1) == 1;
+        return purpose <= PURPOSES && (purposes & bit(purpose)) != 0;
+    }
+
+    private static int bit(int purpose) {
+        return 1 << (PURPOSES - purpose);
     }
 }

@@ -24,10 +24,16 @@ import org.tamberlane.http.framing.Request;
 public final class PixelEndpoint {
     private static final Answer TAKEN = Answer.NO_CONTENT.forBrowsers();
     private static final Answer NOT_OURS = Answer.error(
-                    403, "not a pixel of ours; add only the privacy parameters to one")
+                    403, "not a pixel of ours; add only the privacy parameters and a cache buster to one")
             .forBrowsers();
     private static final Answer ONLY_GET = Answer.methodNotAllowed("GET").forBrowsers();
-    private static final Pattern PRIVACY_PARAMETER = Pattern.compile("(?s)" + Visitors.SIGNALS + "=.*|");
+
+    /** By its usual names, or as a number that is too long for any signal. */
+    private static final String CACHE_BUSTER =
+            "(?i:cb|cache_?bust(?:er)?|nocache|gtmcb|ord|rnd|rand(?:om)?|ts|timestamp|_)=.*|(?:\\w++=)?(?:\\d*+\\.)?\\d{4,}+";
+
+    private static final Pattern KNOWN_PARAMETER =
+            Pattern.compile("(?s)" + Visitors.SIGNALS + "=.*|" + CACHE_BUSTER + "|");
 
     private record Keys(String userKey, PixelNames names, UserHasher hasher) {}
 
@@ -65,10 +71,10 @@ public final class PixelEndpoint {
             meters.countEvent(PixelNames.KIND, NoticeOutcome.NOT_OURS);
             return NOT_OURS;
         }
-        if (EventEndpoint.isOnlyLooking(request)) {
+        if (EventEndpoint.isOnlyLooking(request) && !EventEndpoint.isPrerendering(request)) {
             return TAKEN;
         }
-        Visitor visitor = visitors.of(request, settings);
+        Visitor visitor = visitors.of(request, settings, true);
         if (visitor == null) {
             meters.countOptedOutPixel();
             return TAKEN;
@@ -86,8 +92,7 @@ public final class PixelEndpoint {
         int query = target.indexOf('?');
         return (query < 0 ? target : target.substring(0, query)).endsWith("/" + PixelNames.KIND + "/" + name)
                 && (query < 0
-                        || Parameters.pairs(target.substring(query + 1))
-                                .allMatch(PRIVACY_PARAMETER.asMatchPredicate()));
+                        || Parameters.pairs(target.substring(query + 1)).allMatch(KNOWN_PARAMETER.asMatchPredicate()));
     }
 
     private @Nullable Keys keysOf(CookieSettings settings) {

@@ -21,7 +21,7 @@ public record SyncEndpoint(Visitors visitors, Meters meters) {
         if (url == null || !(request.hasMethod("GET") || request.hasMethod("HEAD"))) {
             return url == null ? NO_SYNC_URL : ONLY_GET;
         }
-        Visitor visitor = visitors.of(request, settings);
+        Visitor visitor = visitors.of(request, settings, false);
         meters.countSync(exchange, visitor != null);
         if (visitor == null) {
             return OPTED_OUT;

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.tamberlane.auction.text.Output;
 import org.tamberlane.auction.text.Text;
 import org.tamberlane.bidder.settings.CookieSettings;
 import org.tamberlane.bidder.url.Parameters;
+import org.tamberlane.bidder.url.PrivacyHeaders;
 import org.tamberlane.campaign.Macro;
 import org.tamberlane.http.framing.Request;
 
@@ -31,27 +33,30 @@ public final class Visitors {
     private static final Duration COOKIE_LIFE = Duration.ofDays(390);
 
     private static final Pattern SENT_ID =
-            Pattern.compile("(?:^|;)\\s*+" + COOKIE + "=(?!0++\\b)([0-9a-f]{" + 2 * ID_BYTES + "})\\s*+(?:;|$)");
+            Pattern.compile("(?:^|[;,])\\s*+" + COOKIE + "=(?!0++\\b)([0-9a-f]{" + 2 * ID_BYTES + "})\\s*+(?:[;,]|$)");
 
     /** The privacy parameters' names. */
     static final String SIGNALS = "(?:gdpr|gdpr_consent|us_privacy|gpp|gpp_sid)";
 
-    /** A parameter that was meant as a signal but would not be read as one: by its case, its escapes, or the sign before it. */
-    private static final Pattern MISWRITTEN_SIGNAL =
-            Pattern.compile("^(?!" + SIGNALS + "=)(?i:" + SIGNALS + "(?:=|%3D))|[?;](?i:" + SIGNALS + "=)");
+    private static final Predicate<String> HIDES_SIGNAL = Parameters.hiding(SIGNALS);
 
     private final SecureRandom random = new SecureRandom();
     private final Context context = new Context();
     private final Effort effort = new Effort();
 
-    /** Null if the call's signals forbid the use of an id. Of its query, only the privacy parameters are read. */
-    public @Nullable Visitor of(Request request, CookieSettings settings) {
+    /**
+     * Null if the call's signals forbid the use of an id. Of its query, only the privacy parameters are read.
+     *
+     * @param makesProfile the id will be filed with what its user has done, which needs a consent of its own
+     */
+    public @Nullable Visitor of(Request request, CookieSettings settings, boolean makesProfile) {
         readSignals(request, context.privacy);
+        context.privacy.makesProfile = makesProfile;
         context.applyPrivacy(settings.privacy());
         if (!context.allowsPersonalData()) {
             return null;
         }
-        Matcher sent = SENT_ID.matcher(Objects.requireNonNullElse(request.header("cookie"), ""));
+        Matcher sent = SENT_ID.matcher(Objects.requireNonNullElse(request.foldedHeader("cookie"), ""));
         if (sent.find()) {
             return new Visitor(sent.group(1), null);
         }
@@ -77,8 +82,8 @@ public final class Visitors {
         String query = target.substring(target.indexOf('?') + 1);
         signals.clear();
         effort.allow(Long.MAX_VALUE); // A head's limit bounds it.
-        signals.forbidIf("1".equals(request.header("sec-gpc")) || "1".equals(request.header("dnt")));
-        signals.forbidIf(Parameters.pairs(query).anyMatch(MISWRITTEN_SIGNAL.asPredicate()));
+        signals.forbidIf(PrivacyHeaders.optsOut(request, "sec-gpc") || PrivacyHeaders.optsOut(request, "dnt"));
+        signals.forbidIf(Parameters.pairs(query).anyMatch(HIDES_SIGNAL));
         read("gdpr", query, value -> {
             signals.gdprAffirmed |= value.equals("1") || value.equals("true");
             signals.gdprDenied |= value.equals("0") || value.equals("false");

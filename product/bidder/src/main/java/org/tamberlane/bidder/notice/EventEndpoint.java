@@ -29,11 +29,14 @@ import org.tamberlane.http.framing.Request;
  */
 public final class EventEndpoint {
     private static final Answer TAKEN = Answer.NO_CONTENT.forBrowsers();
-    private static final Answer PREFLIGHT = Answer.preflight();
     private static final Answer NOT_OURS =
             Answer.error(403, "not a token of ours").forBrowsers();
     private static final Answer GONE = Answer.error(410, "the bid is over 30 days old, or is not of this ledger")
             .forBrowsers();
+    private static final Answer TOO_MANY =
+            Answer.error(409, "the bid has ten conversions already").forBrowsers();
+    private static final Answer NOT_AHEAD =
+            Answer.error(503, "not counted ahead of the user; try again").forBrowsers();
     private static final Answer UNSAVED =
             Answer.error(503, "not saved; try again").forBrowsers();
     private static final Answer ONLY_GET_OR_POST =
@@ -62,16 +65,22 @@ public final class EventEndpoint {
     public static boolean isOnlyLooking(Request request) {
         return request.method() == Request.Method.OTHER
                 || PURPOSE_HEADERS.stream()
-                        .map(request::header)
+                        .map(request::foldedHeader)
                         .anyMatch(purpose -> purpose != null
                                 && AHEAD_OF_USER.matcher(purpose).find());
+    }
+
+    /** The page may then be shown as it is, and its browser repeats none of its requests. */
+    public static boolean isPrerendering(Request request) {
+        String purpose = request.foldedHeader("sec-purpose");
+        return request.method() != Request.Method.OTHER && purpose != null && purpose.contains("prerender");
     }
 
     public Kind handle(Target target, EventUrls urls, Request request, Responder responder) throws RefusedException {
         if (target.kind().equals(EventUrls.CLICK)) {
             responder.send(click(target, urls, request));
         } else if (request.method() == Request.Method.OTHER && !request.hasMethod("HEAD")) {
-            responder.send(request.hasMethod("OPTIONS") ? PREFLIGHT : ONLY_GET_OR_POST);
+            responder.send(request.hasMethod("OPTIONS") ? Answer.toPreflight(request) : ONLY_GET_OR_POST);
         } else if (target.kind().equals(EventUrls.PLAYED)) {
             responder.send(played(target, urls, request));
         } else {
@@ -134,8 +143,11 @@ public final class EventEndpoint {
             responder.send(Answer.error(400, String.valueOf(e.getMessage())).forBrowsers());
             return;
         }
-        if (isOnlyLooking(request) || (bid != null && bid.isTest())) {
+        if (request.hasMethod("HEAD") || (bid != null && bid.isTest())) {
             responder.send(countConversion(NoticeOutcome.NOT_BILLABLE));
+        } else if (isOnlyLooking(request)) {
+            meters.countEvent(EventUrls.CONVERSION, NoticeOutcome.NOT_BILLABLE);
+            responder.send(NOT_AHEAD);
         } else if (bid == null) {
             responder.send(countConversion(keeper.keep(Unverified.ofEvent(target, terms))));
         } else if (responder.isShortOfPlaces()) {
@@ -177,6 +189,7 @@ public final class EventEndpoint {
             case SAVED, NOT_BILLABLE -> TAKEN;
             case NOT_OURS -> NOT_OURS;
             case GONE -> GONE;
+            case TOO_MANY -> TOO_MANY;
             case SPOOLED, UNSAVED -> UNSAVED;
         };
     }

@@ -123,7 +123,7 @@ public final class NoticeEndpoint {
         return switch (outcome) {
             case SAVED, NOT_BILLABLE -> Answer.NO_CONTENT;
             case NOT_OURS -> NOT_OURS;
-            case GONE -> GONE;
+            case GONE, TOO_MANY -> GONE;
             case SPOOLED -> SPOOLED;
             case UNSAVED -> UNSAVED;
         };

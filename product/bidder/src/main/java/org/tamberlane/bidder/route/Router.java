@@ -131,8 +131,13 @@ public final class Router implements RequestHandler {
         return switch (target.kind()) {
             case "bid" -> bidOnNewRoute(request, responder);
             case NoticeUrls.WIN, NoticeUrls.LOSS ->
-                notice(request.method() != Request.Method.OTHER, ONLY_GET_OR_POST, responder);
-            case EventUrls.REPORT -> pages.report(target, urls.events(), request, responder);
+                isPreflight(request)
+                        ? refuse(Answer.toPreflight(request), responder)
+                        : notice(request.method() != Request.Method.OTHER, ONLY_GET_OR_POST, responder);
+            case EventUrls.REPORT ->
+                isPreflight(request)
+                        ? refuse(Answer.toPreflight(request), responder)
+                        : pages.report(target, urls.events(), request, responder);
             case EventUrls.CLICK, EventUrls.CONVERSION, EventUrls.PLAYED -> {
                 // A ready_path may lie under the newer two.
                 Answer page = pages.readiness(request, settings);
@@ -194,6 +199,11 @@ public final class Router implements RequestHandler {
     @Override
     public void settle(int tag, boolean maybeSent) {
         bids.settle(tag, maybeSent);
+    }
+
+    /** A browser asks so before it sends some beacons. */
+    private static boolean isPreflight(Request request) {
+        return request.method() == Request.Method.OTHER && request.hasMethod("OPTIONS");
     }
 
     private Kind refuse(Answer answer, Misdirection reason, Responder responder) {

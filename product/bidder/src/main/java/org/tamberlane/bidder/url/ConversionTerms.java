@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.tamberlane.campaign.Crid;
 import org.tamberlane.escrow.message.Notice;
@@ -19,13 +20,16 @@ public record ConversionTerms(String ref, long valueNanoUsd) {
     private static final BigDecimal MOST_DOLLARS = BigDecimal.valueOf(1_000_000_000);
     private static final Pattern DOLLARS = Pattern.compile("\\d{1,30}(?:\\.\\d{0,30})?|\\.\\d{1,30}");
 
-    /** As JSON or a multipart form would name them. */
-    private static final Pattern QUOTED_NAME = Pattern.compile("\"(?:ref|value)\"");
+    /** A pair of a form, or none. Some scripts send an empty object for no body. */
+    private static final Pattern OF_FORM = Pattern.compile("[\\w.%+*\\[\\]-]++=.*|\\{}|");
 
-    private static final Pattern QUERY_IN_PATH = Pattern.compile("[&;]|%(?i:3F|3B|26)");
+    private static final Pattern QUERY_IN_PATH = Pattern.compile("(?i)[&;=]|%(?:3F|3B|26|3D)|/(?:ref|value)/[^/]*+/?$");
 
-    /** One of the two names, inside another parameter or in other letters. */
-    private static final Pattern UNREAD_NAME = Pattern.compile("(?:[?;]|^(?!ref=|value=))(?i:ref|value)=");
+    /** As shops' plug-ins name it. */
+    private static final String CURRENCY = "(?i:[\\w.-]{0,20}currency[\\w.-]{0,20}|curr?|ccy)";
+
+    private static final Pattern OTHER_CURRENCY = Pattern.compile("^" + CURRENCY + "=(?!(?i:usd)?$)");
+    private static final Predicate<String> HIDES_TERM = Parameters.hiding("ref|value|" + CURRENCY);
 
     /**
      * From a request's target and its body, which may be a form. Each character stands for one byte.
@@ -33,7 +37,7 @@ public record ConversionTerms(String ref, long valueNanoUsd) {
      * @throws IllegalArgumentException with the cause, for the sender
      */
     public static ConversionTerms read(String target, String body) {
-        if (QUOTED_NAME.matcher(body).find()) {
+        if (!Parameters.pairs(body.strip()).allMatch(OF_FORM.asMatchPredicate())) {
             throw new IllegalArgumentException("ref and value go in the query, or in a URL-encoded form");
         }
         int query = target.indexOf('?');
@@ -45,9 +49,12 @@ public record ConversionTerms(String ref, long valueNanoUsd) {
         String all = (query < 0 ? "" : target.substring(query + 1)) + "&" + body.strip();
         var terms =
                 new ConversionTerms(only("ref", all), nanoUsd(only("value", all).strip()));
-        if (Parameters.pairs(all).anyMatch(pair -> UNREAD_NAME.matcher(pair).find())) {
+        if (Parameters.pairs(all).anyMatch(HIDES_TERM)) {
             throw new IllegalArgumentException(
                     "ref and value must be in lower case, with a plain ampersand between parameters");
+        }
+        if (Parameters.pairs(all).anyMatch(OTHER_CURRENCY.asPredicate())) {
+            throw new IllegalArgumentException("currency must be USD, so convert the value to dollars first");
         }
         return terms;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,7 @@ class PixelEndpointTest {
             gpp=unreadable          |
             gdpr=0                  | Sec-GPC: 1
             gdpr=0                  | DNT: 1
+            cb=1%26gdpr%3D1         |
             gdpr=0                  | Sec-Purpose: prefetch
             """)
     void anOptOutOrAPrefetchAddsNobodyAndSetsNothing(String query, String header) throws Exception {
@@ -70,6 +72,36 @@ class PixelEndpointTest {
                     .doesNotContain("Set-Cookie");
         }
         assertThat(added).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"?cb=1", "?ord=[timestamp]&gdpr=0", "?0.8237", "?gdpr=0&amp;bust=1736533461"})
+    void aCacheBusterIsPassedOver(String query) throws Exception {
+        assertThat(call("GET " + PATH + query, COOKIE)).startsWith("HTTP/1.1 204 ");
+        assertThat(added).hasSize(1);
+    }
+
+    @Test
+    void aPrerenderedPageAddsItsVisitorSinceItAsksNoSecondTime() throws Exception {
+        call("GET " + PATH, COOKIE + "Sec-Purpose: prefetch;prerender\r\n");
+        assertThat(added).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 1", "3, 0", "4, 0"})
+    void itNeedsConsentToTheMakingOfAProfile(int refusedPurpose, int additions) throws Exception {
+        String purposes = new StringBuilder("1111").replace(refusedPurpose - 1, refusedPurpose, "0") + "0".repeat(20);
+        String ofCmp = "000010" + "0".repeat(72) + "000000001010" + "0".repeat(42) + "0001001" + "0".repeat(13);
+        String vendor42 = "0000000000101010" + "0".repeat(42) + "1";
+        String bits = ofCmp + purposes + "0".repeat(37) + vendor42 + "0".repeat(32);
+        var core = new byte[Math.ceilDiv(bits.length(), 8)];
+        for (int at = bits.indexOf('1'); at >= 0; at = bits.indexOf('1', at + 1)) {
+            core[at / 8] |= (byte) (0x80 >> (at % 8));
+        }
+        String consent = Base64.getUrlEncoder().withoutPadding().encodeToString(core);
+
+        call("GET " + PATH + "?gdpr=1&gdpr_consent=" + consent, COOKIE);
+        assertThat(added).hasSize(additions);
     }
 
     @ParameterizedTest

@@ -42,6 +42,16 @@ class SyncEndpointTest {
         assertThat(call("GET /sync/x", COOKIE)).contains("id=" + ID + "&").doesNotContain("Set-Cookie");
     }
 
+    @Test
+    void everyLineOfAHeaderIsRead() throws Exception {
+        for (String cookies :
+                new String[] {"Cookie: a=b\r\n" + COOKIE, "Cookie: a=b, tamberlane_id=" + ID + ", c=d\r\n"}) {
+            assertThat(call("GET /sync/x", cookies)).contains("id=" + ID + "&").doesNotContain("Set-Cookie");
+        }
+        assertThat(call("GET /sync/x", "DNT: 0\r\ndnt: 1\r\n")).startsWith("HTTP/1.1 204 ");
+        assertThat(call("GET /sync/x", "DNT: 0\r\ndnt: 0\r\n")).startsWith("HTTP/1.1 302 ");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"tamberlane_id=<b>", "xtamberlane_id=" + ID, "tamberlane_id=" + ID + "0"})
     void aCookieThatWeDidNotSetIsReplaced(String cookie) throws Exception {
@@ -76,6 +86,11 @@ class SyncEndpointTest {
             gdpr%3D1                 |
             gdpr=0                   | Sec-GPC: 1
             gdpr=0                   | DNT: 1
+            gdpr=0                   | Sec-GPC: 0, 1
+            gdpr=0                   | Sec-GPC: true
+            cb=1&amp%3Bgdpr=1        |
+            cb=1%26gdpr%3D1          |
+            cb=1&%20gdpr=1           |
             """)
     void anOptOutOrAnUnreadableSignalGetsNoCookieAndNoRedirect(String query, String header) throws Exception {
         for (String cookie : new String[] {"", COOKIE}) {

@@ -136,6 +136,26 @@ class RouterTest {
     void globalPrivacyControlInAHeaderHidesSegments() throws Exception {
         assertThat(post(URL, "Sec-GPC: 1\r\n", BODY, new Client()).status).isEqualTo(204);
         assertThat(post(URL, "Sec-GPC: 0\r\n", BODY, new Client()).status).isEqualTo(200);
+        assertThat(post(URL, "Sec-GPC: 0\r\nSec-GPC: 1\r\n", BODY, new Client()).status)
+                .isEqualTo(204);
+    }
+
+    @Test
+    void aBeaconsPreflightIsAllowedAndIsNoNotice() throws Exception {
+        for (String path : List.of("/win/T?price=1", "/loss/T", "/report/T", "/conversion/T", "/played/T")) {
+            byte[] bytes = ("OPTIONS " + path + " HTTP/1.1\r\nOrigin: https://news.example\r\n"
+                            + "Access-Control-Request-Headers: content-type\r\n\r\n")
+                    .getBytes(UTF_8);
+            var reader = new RequestReader(1 << 20, new Gunzip(), new KnownHeads());
+            reader.feed(bytes, 0, bytes.length);
+            var client = new Client();
+
+            assertThat(router.handle(reader.peek(), client)).isEqualTo(Kind.KEYLESS);
+            assertThat(client.body)
+                    .as(path)
+                    .startsWith("HTTP/1.1 204 ")
+                    .contains("Origin: https://news.example\r", "Credentials: true\r", "Headers: content-type\r");
+        }
     }
 
     @Test
@@ -447,6 +467,7 @@ class RouterTest {
             assertThat(sent).as("an earlier answer").isFalse();
             sent = true;
             status = Integer.parseInt(new String(answer.bytes(false), 9, 3, UTF_8));
+            body = new String(answer.bytes(false), UTF_8);
         }
 
         @Override

@@ -67,8 +67,10 @@ class BrowserInputTest {
         ?ref=a%20b&value=19.99              | ``                  | a b   | 19990000000
         ?value=.5&amp;ref=a+b&href=x        | ``                  | a b   | 500000000
         ?value=19.990000000000002           | {}                  | ``    | 19990000000
-        ?ref=a%26value%3D5                  | ``                  | a&value=5 | 0
-        /?ref=a%3Bvalue%3D5&x=b;href=c?d    | ``                  | a;value=5 | 0
+        ?ref=a%26b%3D5                      | ``                  | a&b=5 | 0
+        /?ref=ref:1&x=b;href=c?d&0.25       | ``                  | ref:1 | 0
+        ?value=5&currency=usd&cur=&ref_id=9 | ``                  | ``    | 5000000000
+        ?u=https%3A%2F%2Fa.example%3Fref%3Dx | items%5B0%5D=a+b&cb= | ``  | 0
         ?cb=1                               | ref=7&value=1000000000 | 7  | 1000000000000000000
         """)
     void aConversionIsReadFromTheQueryOrAForm(String query, String body, String ref, long nanoUsd) {
@@ -99,6 +101,26 @@ class BrowserInputTest {
         ?value=5&amp;Ref=a         | ``           | lower case
         &value=5                   | ``           | question mark
         ``                         | {"value": 5} | go in the query
+        ``                         | {"amount": 5} | go in the query
+        ``                         | <value>5</value> | go in the query
+        ?ref=a                     | 19.99        | go in the query
+        /value/5                   | ``           | question mark
+        /ref=a                     | ``           | question mark
+        ?ref=a%26value%3D20        | ``           | ampersand
+        ?ref=a%2526value%253D20    | ``           | ampersand
+        ?ref%3Da%26value%3D20      | ``           | ampersand
+        ?ref=a\\u0026value=20      | ``           | ampersand
+        ?ref=a&amp%3Bvalue=20      | ``           | ampersand
+        ?ref=a&%20value=20         | ``           | ampersand
+        ?ref=a&value%20=20         | ``           | ampersand
+        ?ref=a&value:20            | ``           | ampersand
+        ?cd[value]=20              | ``           | ampersand
+        ?data={%22value%22:20}     | ``           | ampersand
+        ?u=http%3A%2F%2Fa%26value%3D2 | ``        | ampersand
+        ?cb=1%26currency%3DJPY     | ``           | ampersand
+        ?value=15000&currency=JPY  | ``           | currency must be USD
+        ?value=5&cur=EUR           | ``           | currency must be USD
+        ?value=5                   | CurrencyCode=GBP | currency must be USD
         """)
     void anUnclearConversionIsRefusedWithItsCause(String query, String body, String cause) {
         assertThatIllegalArgumentException()

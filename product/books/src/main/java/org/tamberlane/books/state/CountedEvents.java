@@ -64,8 +64,11 @@ public final class CountedEvents implements SnapshotPart {
         long bid = keyOf(event);
         long own = isClick ? bid : keyOfRef(bid, event.requestIdText());
         int place = isClick ? 0 : placesTaken(bidMillis, bid);
-        if (seen.contains(bidMillis, own) || place == MOST_CONVERSIONS_OF_A_BID) {
+        if (seen.contains(bidMillis, own)) {
             return Receipt.SAVED;
+        }
+        if (place == MOST_CONVERSIONS_OF_A_BID) {
+            return timeline.format() >= Format.REFUSED_ELEVENTHS ? Receipt.TOO_MANY : Receipt.SAVED;
         }
         if (fullness(event.kind()) >= 1) {
             return Receipt.FULL;

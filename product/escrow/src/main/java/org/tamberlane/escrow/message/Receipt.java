@@ -14,5 +14,7 @@ public enum Receipt {
     /** Past the horizon, and not on record. No books would take it. */
     GONE,
     /** A click or a conversion that the books have no room to tell from its repeats, or an addition that they can't take now. It may be sent again later. */
-    FULL
+    FULL,
+    /** A conversion whose bid has all that it may count. Before format 10 it gets {@link #SAVED}. */
+    TOO_MANY
 }

@@ -10,5 +10,7 @@ public enum NoticeOutcome {
     /** Not yet committed, but on this bidder's disk, from where it is forwarded. */
     SPOOLED,
     /** A loss that was shed or timed out, or any other notice that this bidder's disk would not take either. */
-    UNSAVED
+    UNSAVED,
+    /** A conversion past its bid's tenth. */
+    TOO_MANY
 }

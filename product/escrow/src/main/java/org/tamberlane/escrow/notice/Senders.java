@@ -27,6 +27,7 @@ final class Senders {
                 case SAVED -> senders[i].answer(tickets[i], NoticeOutcome.SAVED);
                 case GONE, REFUSED -> senders[i].answer(tickets[i], NoticeOutcome.GONE);
                 case FULL -> senders[i].answer(tickets[i], NoticeOutcome.UNSAVED);
+                case TOO_MANY -> senders[i].answer(tickets[i], NoticeOutcome.TOO_MANY);
                 case DEFERRED -> add(senders[i], tickets[i]);
             }
         }

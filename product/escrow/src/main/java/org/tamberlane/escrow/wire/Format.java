@@ -348,6 +348,9 @@ public final class Format {
     /** Events and additions may be forwarded from a disk, with when they were taken, and a bidder may report lost ones. */
     public static final int FORWARDED_EVENTS = 10;
 
+    /** A conversion past its bid's tenth gets a receipt that says so. */
+    public static final int REFUSED_ELEVENTHS = 10;
+
     // Format 10: writes
 
     /** The books check all that a write's plan relied on. */

@@ -14,6 +14,7 @@ public final class Answer {
     public static final Answer UNREADY = new Answer(503, "Service Unavailable", "Content-Length: 0\r\n");
 
     private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~]");
+    private static final int LONGEST_ECHO = 1_024;
 
     /** A script that sends cookies may read no such answer, so any site may read the rest. */
     private static final String FOR_ANY_SITE = """
@@ -75,12 +76,24 @@ public final class Answer {
                 head.substring(lineEnd + 2, head.length() - 2) + headers);
     }
 
-    /** Lets a script on any site send a GET or a POST, with any headers. */
-    public static Answer preflight() {
+    /** Lets a script on any site send a GET or a POST, with any headers. A beacon has credentials, so it takes no wildcard. */
+    public static Answer toPreflight(Request request) {
         return new Answer(
                 204,
                 "No Content",
-                "Access-Control-Allow-Methods: GET, POST\r\nAccess-Control-Allow-Headers: *\r\n" + FOR_ANY_SITE);
+                "Access-Control-Allow-Origin: " + echo(request, "origin")
+                        + "\r\nAccess-Control-Allow-Headers: " + echo(request, "access-control-request-headers")
+                        + "\r\nAccess-Control-Allow-Methods: GET, POST\r\nAccess-Control-Allow-Credentials: true"
+                        + "\r\nCache-Control: no-store\r\n");
+    }
+
+    private static String echo(Request request, String header) {
+        String value = request.foldedHeader(header);
+        return value == null
+                        || value.length() > LONGEST_ECHO
+                        || UNPRINTABLE.matcher(value).find()
+                ? "*"
+                : value;
     }
 
     /** A 204 of over so many bytes. */
@@ -107,6 +120,7 @@ public final class Answer {
             case 401 -> "Unauthorized";
             case 403 -> "Forbidden";
             case 404 -> "Not Found";
+            case 409 -> "Conflict";
             case 410 -> "Gone";
             case 413 -> "Content Too Large";
             case 415 -> "Unsupported Media Type";

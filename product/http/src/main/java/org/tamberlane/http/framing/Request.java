@@ -3,6 +3,7 @@ package org.tamberlane.http.framing;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.nio.ByteBuffer;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** A complete request, viewed where it was read. It is valid only until its reader moves on. */
@@ -103,6 +104,19 @@ public final class Request {
         return from < 0 ? null : new String(bytes, from, valueTo(from) - from, ISO_8859_1);
     }
 
+    /** The values of all a header's lines, with commas between, as a proxy may fold them. */
+    public @Nullable String foldedHeader(String lowerCaseName) {
+        int from = valueFrom(lowerCaseName);
+        if (from < 0) {
+            return null;
+        }
+        var all = new StringJoiner(",");
+        for (; from >= 0; from = valueFrom(lowerCaseName, lineEnd(from) + 2)) {
+            all.add(new String(bytes, from, valueTo(from) - from, ISO_8859_1));
+        }
+        return all.toString();
+    }
+
     /** Whether a header's first value is a prefix, in any case, and then a secret. It takes the same time wherever that differs. */
     public boolean hasSecret(String lowerCaseName, String lowerCasePrefix, byte[] secret) {
         int from = valueFrom(lowerCaseName);
@@ -113,10 +127,11 @@ public final class Request {
     }
 
     private int valueFrom(String lowerCaseName) {
-        if (!head.mayHave(lowerCaseName)) {
-            return -1;
-        }
-        for (int line = lineEnd(targetTo()) + 2; line < bodyStart - 2; line = lineEnd(line) + 2) {
+        return head.mayHave(lowerCaseName) ? valueFrom(lowerCaseName, lineEnd(targetTo()) + 2) : -1;
+    }
+
+    private int valueFrom(String lowerCaseName, int firstLine) {
+        for (int line = firstLine; line < bodyStart - 2; line = lineEnd(line) + 2) {
             int colon = line + lowerCaseName.length();
             if (colon < bodyStart && bytes[colon] == ':' && Ascii.equalsIgnoreCase(bytes, line, colon, lowerCaseName)) {
                 return Ascii.skipBlanks(bytes, colon + 1, bodyStart);
