@@ -5,6 +5,10 @@ Readers and testers, which were models, listed these. They have no test, and are
 - A leader that has read a snapshot just after midnight can let a rush take 1.7% of a budget, and not 1.5%.
 - A backup of format 8 is restored by that format's rules, so an empty profiles folder still ends its wait for erasures. The manual [says to take a new one](../docs/privacy.md#erasures-and-restores).
 - Permits once lapsed 17 s after the leader's region was cut off, on two processors. That [was not reproduced](stalls-of-a-large-ledger.md#permits-that-lapsed-17-s-after-a-cut).
+- A profiles node grew to 3.3 GB in a soak of 40 minutes. Its collector's setting was changed, and seven minutes then showed 297 MB, but the 40 were not repeated.
+- Against 76440c80, the tail of a plain bidder's answers was longer in five of six pairs of runs. That is not traced.
+- The script `ledger_many_shards_stall` did not get past its set-up when it was last run.
+- A reader would call three rows of the [limits](../docs/limits.md) bugs: a broker beside a sole member, the dates of `/v1/changes`, and the rank of a notice's URL.
 - The check that keeps a lagging node of the preferred region from leading has no test.
 - Six-hour windows with reported losses take about 3.6 GB of the ledger's heap at full load, which [Sizing](../docs/sizing.md#ledger) allows for.
 

@@ -10,6 +10,7 @@
 | 0.4.0, with all its fixes | 60,000 from 48000000 | Three: 48003380, 48038742 and 48042856. Each fails on e23659a7 too |
 
 The aim was 100,000 seeds, and 84,000 were done. The first ran at idle priority on a busy machine, and two batches that were ended midway are not counted. The last 60,000 took 13 minutes on 23 processors.
+A later batch of 40,000 had two more failures, which are not traced. Seed 48066722 left the time 13.7 s behind, and looks like 48003380. In 48078191 an uplink carried 79% of what it could. Both failed on e23659a7 too, and neither reported an overspend or a lost win.
 With the fix, the simulator still catches all 19 mutants of `WRONG_DATE`.
 
 ## Seed 31001179: the check was wrong

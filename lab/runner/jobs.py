@@ -8,6 +8,7 @@ from pathlib import Path
 
 USUAL_PROCESSORS = 4
 PROMISE_PROCESSORS = 6
+OPEN_BUG_PROCESSORS = 2
 PROMISE_SCENARIOS = ("links", "spools", "crashes", "clients", "days")
 SYSTEM_TESTS = Path("lab/system-tests")
 LOGS = Path("target/test-logs")
@@ -67,7 +68,18 @@ def maven_job(name: str, classes: list[TestClass]) -> Job:
 def script_jobs(listing: str, processors: int) -> list[Job]:
     lines = Path("lab/bug-scripts", listing).read_text().splitlines()
     names = [line.split()[0] for line in lines if line.strip() and not line.startswith("#")]
-    return [Job(name, ("lab/bug-scripts/run", name), processors) for name in names]
+    return [script_job(name, processors) for name in names]
+
+
+def script_job(name: str, processors: int) -> Job:
+    return Job(name, ("lab/bug-scripts/run", name), processors)
+
+
+def open_bug_jobs() -> Iterator[Job]:
+    for file in sorted(Path("lab/bug-scripts").glob("*/*.py")):
+        header = dict(re.findall(r"^# (Expected to fail|Processors): (.+)$", file.read_text(), re.MULTILINE))
+        if "Expected to fail" in header:
+            yield script_job(file.stem, int(header.get("Processors", OPEN_BUG_PROCESSORS)))
 
 
 def plan(quick: bool, everything: bool) -> list[Job]:
@@ -83,5 +95,5 @@ def plan(quick: bool, everything: bool) -> list[Job]:
     if everything:
         promise = ("lab/promise-check/run", "42", "2")
         jobs += [Job(f"promise-{name}", (*promise, name), PROMISE_PROCESSORS) for name in PROMISE_SCENARIOS]
-        jobs += script_jobs("expected.txt", USUAL_PROCESSORS) + script_jobs("expected-idle.txt", 0)
+        jobs += script_jobs("expected.txt", USUAL_PROCESSORS) + script_jobs("expected-idle.txt", 0) + [*open_bug_jobs()]
     return jobs

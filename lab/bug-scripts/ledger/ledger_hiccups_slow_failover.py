@@ -1,4 +1,5 @@
 # Expected to fail: the edits waited
+# Processors: 4
 """L8, L5, A7: a frozen leader is replaced in 0.4 s, also when the ledger had two short pauses just before.
 
 All ledger nodes pause twice for 1.1 s and recover. Two seconds later the leader freezes, and a

@@ -1,4 +1,5 @@
 # Expected to fail: the refusals took
+# Processors: 4
 """A pause that arrives just as the Raft ports are cut, while the links stay whole, is refused within 0.5 s (R6).
 
 With --control the links are cut too.

@@ -1,4 +1,5 @@
 # Expected to fail: the term rose by [1-5],
+# Processors: 4
 """L24, R22: a ledger that is starved of processor time keeps its leader, and the bidders keep their permits.
 
 Five ledger nodes share one processor with six busy loops, and every one of 30,000 requests a second could win. The

@@ -1,4 +1,5 @@
 # Expected to fail: budget is billed
+# Processors: 0
 """An exchange that loses most of its notices must not run up a bill without limit.
 
 The exchange wins every bid, and tells of one a minute. With `--control` it tells of none, and is soon held to 1% of its

@@ -1,4 +1,5 @@
 # Expected to fail: in the flood
+# Processors: 4
 """A flood of pixels must not stop capped campaigns, though bidders take it faster than the store does.
 
 One bidder stands for ten, as the profiles node runs without a compiler, and for a quarter of the time. With --control

@@ -96,6 +96,7 @@ class ReleasedDataTest {
     private Path folder;
 
     private TestFleet fleet;
+    private boolean isRestored;
     private boolean wentBack;
 
     @BeforeEach
@@ -133,6 +134,7 @@ class ReleasedDataTest {
 
     @Test
     void itsBackupRestoresWhole() throws Exception {
+        isRestored = true;
         fleet.wipe(ALL);
         for (String name : ALL) {
             fleet.onDisk(name, "restore", folder.resolve("ledger.backup").toString());
@@ -232,8 +234,11 @@ class ReleasedDataTest {
         for (var object : Json.parseObject(Files.exists(file) ? Files.readString(file) : "{}")
                 .properties()) {
             JsonNode shown = fleet.json(ALL[0], "GET", object.getKey(), "").getFirst();
-            ObjectNode stored = ((ObjectNode) object.getValue())
-                    .remove(List.of("ready", "waiting_for", "stale", "enabled", "pixel_url"));
+            ObjectNode stored =
+                    ((ObjectNode) object.getValue()).remove(List.of("ready", "waiting_for", "stale", "pixel_url"));
+            if (isRestored && stored.has("enabled")) { // A restored ledger waits to be started.
+                stored.put("enabled", false);
+            }
             if (wentBack) { // It dates the rates anew.
                 stored.remove(List.of("set_time", "expiry_time"));
             }
