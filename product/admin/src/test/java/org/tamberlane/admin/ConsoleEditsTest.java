@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -115,6 +117,60 @@ class ConsoleEditsTest extends BrowserTest {
         assertThat((List<?>) browser.executeScript(CUT_CELLS)).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            campaigns | name      | Mine          | {"name": "Theirs"}
+            campaigns | labels    | mine          | {"labels": ["theirs"]}
+            campaigns | time_zone | Europe/Berlin | {"end_time": "2090-06-30T00:00:00Z"}
+            campaigns | time_zone | Europe/Berlin | {"end_time": null}
+            orders    | labels    | mine          | {"labels": ["theirs"]}
+            orders    | time_zone | Europe/Berlin | {"end_time": "2090-06-30T00:00:00Z"}
+            """)
+    void aFormOverwritesNoFieldThatHasChangedSinceItWasLoaded(String kind, String field, String mine, String theirs) {
+        String path = openSettingsWithAnEnd(kind);
+        type(field, mine);
+        var saved = api.call("PATCH", path, theirs).expect(200);
+
+        click("#save");
+
+        awaitText("#outcome", "aved");
+        assertThat(text("#outcome")).contains("Not saved", "on-call changed");
+        assertThat(api.get(path).json()).isEqualTo(saved.json());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"campaigns", "orders"})
+    void butSavesBesideAChangeOfAnotherField(String kind) {
+        String path = openSettingsWithAnEnd(kind);
+        type("name", "Mine");
+        api.call("PATCH", path, "{\"labels\": [\"theirs\"]}").expect(200);
+
+        click("#save");
+
+        awaitText("#outcome", "Saved.");
+        assertThat(List.of(api.get(path).text("name"), api.get(path).text("labels/0")))
+                .containsExactly("Mine", "theirs");
+    }
+
+    @Test
+    void andItsEarlierEndGetsThroughAStreamOfOtherEdits() {
+        String path = openSettingsWithAnEnd("campaigns");
+        browser.executeScript("arguments[0].value = '2080-01-01T00:00'", control("[name=end_time]"));
+        var others = new AtomicInteger();
+        var isOther = new AtomicBoolean();
+        api.shardOf("sale").beforeSubmit = _ -> {
+            if (isOther.compareAndSet(false, true)) {
+                api.patch("sale", "{\"daily_budget\": %d}".formatted(others.incrementAndGet()));
+                isOther.set(false);
+            }
+        };
+
+        click("#save");
+
+        awaitText("#outcome", "Saved.");
+        assertThat(api.get(path).text("end_time")).isEqualTo("2080-01-01T00:00:00Z");
+    }
+
     @Test
     void aFormThatIsLeftDuringItsSaveKeepsTheEditsIfThatIsRefused() {
         open("write", "campaigns/sale/settings");
@@ -178,6 +234,15 @@ class ConsoleEditsTest extends BrowserTest {
         control("#budget").sendKeys(Keys.chord(Keys.CONTROL, "a"), "5");
         click("#nav-campaigns");
         accept("Leave this page? Your changes are not saved.");
+    }
+
+    /** Returns its path in the API. */
+    private String openSettingsWithAnEnd(String kind) {
+        api.call("PUT", "/v1/orders/sale", "{\"advertiser\": \"acme\"}").expect(201);
+        String path = "/v1/" + kind + "/sale";
+        api.call("PATCH", path, "{\"end_time\": \"2090-03-01T00:00:00Z\"}").expect(200);
+        open("write", kind + "/sale/settings");
+        return path;
     }
 
     private void preview(String name, String rows) throws IOException {

@@ -24,6 +24,7 @@ public final class ConsoleRoutes {
             "fields",
             "preview",
             "patches",
+            "saving",
             "consequences",
             "difference",
             "settings",

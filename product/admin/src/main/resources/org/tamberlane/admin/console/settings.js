@@ -1,5 +1,5 @@
 /** Creates a campaign, order or advertiser, or edits all of one. */
-import { call, callLines, isReader, positionOf, Refusal } from "./api.js";
+import { call, callLines, isReader, Refusal } from "./api.js";
 import { checkAdvertiser, effectsOfSave, questionsAboutJoining, warningOfCaps } from "./consequences.js";
 import { el, fill, link } from "./dom.js";
 import { faultIn } from "./faults.js";
@@ -8,6 +8,7 @@ import { dollars } from "./format.js";
 import { MOST_CHANGES } from "./history.js";
 import { outcomeOf, STEEP_FACTOR } from "./outcome.js";
 import { byAd, fieldsOf, patchOf, rebased } from "./patches.js";
+import { sendPatch } from "./saving.js";
 
 const LIMITS = { daily_budget: "daily budget", total_budget: "total budget", bid_cpm: "highest bid" };
 /** @type {[string, string, (fee: number) => string][]} */
@@ -103,17 +104,9 @@ export function settingsPage(root, collection, id) {
   /** @type {(entered: any, patch: any) => Promise<string>} */
   async function change(entered, patch) {
     const before = stored;
-    const fence = positionOf(before);
-    // Only a write that names the version can drop a verdict.
-    const body = JSON.stringify(
-      fence && !dropsVerdict(before, entered) ? patch : { ...patch, version: before.version },
-    );
-    const request = { method: "PATCH", headers: fence ? { "Tamberlane-Fence": fence } : {}, body };
-    // A fence would let in a raise of what was shown that is a cut of what is stored.
-    const amounts = Object.keys(LIMITS).filter((field) => field in patch);
-    const conditions = new URLSearchParams(amounts.map((field) => [`if_${field}`, before[field] ?? "none"]));
     try {
-      show(await call(`${pathOf(id)}?${conditions}`, request));
+      // Only a write that names the version can drop a verdict.
+      show(await sendPatch(pathOf(id), before, patch, dropsVerdict(before, entered)));
     } catch (error) {
       throw error.status === 412 ? await catchUp(entered).catch(() => error) : error;
     }
