@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.admin.http.Admission;
+import org.tamberlane.admin.shard.Position;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.EditCommand;
@@ -23,6 +24,7 @@ import org.tamberlane.escrow.wire.Format;
 /** Turns of the stop switch that race, or reach only one of the two shards. */
 @Timeout(60)
 class StopSwitchTest extends ApiTest {
+    private static final String EAST = ", \"region\": \"east\"";
     private static final String KEY = "Idempotency-Key";
 
     static Stream<Arguments> races() {
@@ -176,6 +178,38 @@ class StopSwitchTest extends ApiTest {
         api.call("PUT", "/v1/bidding", body(true, ", \"region\": \"east\""), KEY, "k")
                 .expect(200);
         assertThat(drained()).containsOnly(List.of("east"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Format.JOINT_TURNS - 1, Format.JOINT_TURNS})
+    void theRepeatOfARegionsStartEndsNoLaterDrain(int format) throws IOException {
+        api.close();
+        api = new TestApi(dir, new Admission(), TestApi.FLEET, format);
+        api.call("PUT", "/v1/bidding", body(false, EAST)).expect(200);
+        api.call("PUT", "/v1/bidding", body(true, EAST), KEY, "k").expect(200);
+        drain(EAST).expect(200);
+
+        api.call("PUT", "/v1/bidding", body(true, EAST), KEY, "k").expect(200);
+
+        assertThat(drained()).containsOnly(List.of("east"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRegionsStartThatItsFenceRefusesEndsNeitherItsStopNorItsDrain(boolean stopsFirst) {
+        List<String> turns = List.of(body(false, EAST), "{\"drain\": true" + EAST + "}");
+        String fence = api.call("PUT", "/v1/bidding", turns.get(stopsFirst ? 0 : 1))
+                .response()
+                .headers()
+                .firstValue(Position.HEADER)
+                .orElseThrow();
+        api.call("PUT", "/v1/bidding", turns.get(stopsFirst ? 1 : 0)).expect(200);
+
+        api.call("PUT", "/v1/bidding", body(true, EAST), Position.FENCE_HEADER, fence)
+                .expect(412);
+
+        assertThat(drained()).containsOnly(List.of("east"));
+        assertThat(api.get("/v1/bidding").text("stopped_regions/0")).isEqualTo("east");
     }
 
     @ParameterizedTest

@@ -14,7 +14,6 @@ import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
-import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand.Switch;
 import org.tamberlane.books.command.EditCommand.Switch.Scope;
 import org.tamberlane.campaign.json.Fields;
@@ -62,13 +61,6 @@ public record BiddingRoutes(Shards shards, StopSwitches switches, Supplier<Fleet
             throw Problem.invalid("drain", "needs `ledger upgrade` first");
         }
         List<Stops> afterwards = switches.turn(once, call.write(), call.seen());
-        if (turn.scope() == Scope.REGION
-                && !turn.stopped()
-                && inAny(afterwards, Stops::drained).anyMatch(turn.name()::equals)) {
-            long key = once.key() == Command.NO_KEY ? Command.NO_KEY : once.key() + 1;
-            Switch end = new Switch(Scope.DRAIN, turn.name(), false, key).by(call.actor());
-            afterwards = switches.turn(end, call.write(), call.seen());
-        }
         LOG.info("{} turned a stop switch: {}", call.actor(), turn);
         send(call, afterwards);
     }

@@ -23,6 +23,7 @@ import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.Turn;
 import org.tamberlane.escrow.message.Stops;
+import org.tamberlane.escrow.wire.Format;
 
 /**
  * Keeps the shards' stop switches as one. A stop goes to all of them at once, so that none waits for another. A start is
@@ -80,7 +81,7 @@ public final class StopSwitches {
     private List<Stops> start(Switch turn, ConditionalWrite write, Seen seen) {
         Map<Shard, List<Turn>> before =
                 shards.onEvery(shard -> turnsOf(shard, shard.submit(new EditCommand.CopyTurns(List.of())), seen));
-        Turn last = Turn.newest(before.values()).get(turn.id());
+        Map<Turn.Id, Turn> last = Turn.newest(before.values());
         Map<Shard, List<Turn>> after = new HashMap<>(level(before, seen));
 
         Shard first = shards.all().getFirst();
@@ -96,8 +97,30 @@ public final class StopSwitches {
                                     write,
                                     seen))));
         }
-        after.put(first, startAt(first, turn.onlyAfter(last == null ? 0 : last.number()), write, seen));
+        Switch start = turn.onlyAfter(numberOf(turn.id(), last));
+        if (turn.scope() != Switch.Scope.REGION || shards.format() < Format.DRAINED_REGIONS) {
+            after.put(first, startAt(first, start, write, seen));
+            return levelled(after, seen);
+        }
+        long drain = numberOf(new Turn.Id(Switch.Scope.DRAIN, turn.name()), last);
+        for (Switch command : withEndOfDrain(start, drain)) {
+            after.put(first, startAt(first, command, write, seen));
+        }
         return levelled(after, seen);
+    }
+
+    /** Before {@link Format#JOINT_TURNS} that takes two commands. The second always goes, so that its key is on record. */
+    private List<Switch> withEndOfDrain(Switch start, long drain) {
+        if (shards.format() >= Format.JOINT_TURNS) {
+            return List.of(start.endingDrain(drain));
+        }
+        var end = new Switch(Switch.Scope.DRAIN, start.name(), false, start.key() + 1);
+        return List.of(start, end.onlyAfter(drain).by(start.actor()));
+    }
+
+    private static long numberOf(Turn.Id id, Map<Turn.Id, Turn> turns) {
+        Turn turn = turns.get(id);
+        return turn == null ? 0 : turn.number();
     }
 
     private static List<Turn> startAt(Shard shard, Switch start, ConditionalWrite write, Seen seen) {

@@ -217,6 +217,7 @@ public sealed interface EditCommand extends Command {
      * @param after a start ends only the {@link Turn} of this number, unless it is {@link #ANY_TURN}
      * @param fence a start is {@link Result.Fenced} if the switch was stopped after this
      * @param actor as for a {@link Turn}
+     * @param drainAfter see {@link #endingDrain}
      */
     record Switch(
             Scope scope,
@@ -225,11 +226,16 @@ public sealed interface EditCommand extends Command {
             long key,
             long after,
             @Nullable EditPosition fence,
-            String actor) implements EditCommand {
+            String actor,
+            long drainAfter)
+            implements EditCommand {
         public static final long ANY_TURN = -1;
 
+        private static final long KEEPS_DRAIN = -1;
+        private static final Tag<Long> DRAIN_AFTER = new Tag<>(1, KEEPS_DRAIN, WireWriter::number, WireReader::number);
+
         public Switch(Scope scope, String name, boolean stopped, long key) {
-            this(scope, name, stopped, key, ANY_TURN, null, "");
+            this(scope, name, stopped, key, ANY_TURN, null, "", KEEPS_DRAIN);
         }
 
         public Switch(Scope scope, String name, boolean stopped) {
@@ -237,19 +243,31 @@ public sealed interface EditCommand extends Command {
         }
 
         public Switch withKey(long newKey) {
-            return new Switch(scope, name, stopped, newKey, after, fence, actor);
+            return new Switch(scope, name, stopped, newKey, after, fence, actor, drainAfter);
         }
 
         public Switch onlyAfter(long number) {
-            return new Switch(scope, name, stopped, key, number, fence, actor);
+            return new Switch(scope, name, stopped, key, number, fence, actor, drainAfter);
         }
 
         public Switch withFence(@Nullable EditPosition newFence) {
-            return new Switch(scope, name, stopped, key, after, newFence, actor);
+            return new Switch(scope, name, stopped, key, after, newFence, actor, drainAfter);
         }
 
         public Switch by(String newActor) {
-            return new Switch(scope, name, stopped, key, after, fence, newActor);
+            return new Switch(scope, name, stopped, key, after, fence, newActor, drainAfter);
+        }
+
+        /** A region's start that also ends its drain, if that is the {@link Turn} of this number. */
+        public Switch endingDrain(long number) {
+            return new Switch(scope, name, stopped, key, after, fence, actor, number);
+        }
+
+        /** One for each switch that it turns. */
+        public List<Switch> flips() {
+            return drainAfter == KEEPS_DRAIN
+                    ? List.of(this)
+                    : List.of(this, new Switch(Scope.DRAIN, name, false, key, drainAfter, fence, actor, KEEPS_DRAIN));
         }
 
         public Turn.Id id() {
@@ -299,6 +317,7 @@ public sealed interface EditCommand extends Command {
             out.number(after);
             out.optional(fence, EditPosition::write);
             out.text(actor);
+            out.tagged(DRAIN_AFTER, drainAfter);
         }
 
         static Switch read(WireReader in) {
@@ -309,7 +328,8 @@ public sealed interface EditCommand extends Command {
                     readKey(in),
                     in.more() ? in.number() : ANY_TURN,
                     in.more() ? in.optional(EditPosition::read) : null,
-                    in.more() ? in.text() : "");
+                    in.more() ? in.text() : "",
+                    in.tagged(DRAIN_AFTER));
         }
     }
 

@@ -93,15 +93,24 @@ final class Switches {
                 .forEach(mark -> markById.put(mark.getKey(), mark.getValue()));
     }
 
-    private Result turnOnce(Switch flip) {
-        long number = numberOf(flip.id());
-        EditPosition fence = flip.fence();
-        if (fence != null
-                && !flip.stopped()
-                && number % 2 == 1
-                && order.isAfter(markById.getOrDefault(flip.id(), 0L), fence)) {
+    private Result turnOnce(Switch command) {
+        if (command.flips().stream().anyMatch(this::isFenced)) {
             return new Result.Fenced(Objects.requireNonNull(order.position()));
         }
+        command.flips().forEach(this::apply);
+        return Result.DONE;
+    }
+
+    private boolean isFenced(Switch flip) {
+        EditPosition fence = flip.fence();
+        return fence != null
+                && !flip.stopped()
+                && numberOf(flip.id()) % 2 == 1
+                && order.isAfter(markById.getOrDefault(flip.id(), 0L), fence);
+    }
+
+    private void apply(Switch flip) {
+        long number = numberOf(flip.id());
         if (!isOrdered()) {
             stops = flip.applyTo(stops);
         } else if (flip.stopped()) {
@@ -109,7 +118,6 @@ final class Switches {
         } else if (number % 2 == 1 && (flip.after() == Switch.ANY_TURN || flip.after() == number)) {
             set(new Turn(flip.id(), number + 1, flip.key(), flip.actor()));
         }
-        return Result.DONE;
     }
 
     private void set(Turn turn) {
