@@ -4,8 +4,8 @@
     roll.py --ca-file ca.pem --restart 'ssh {host} sudo systemctl restart tamberlane-{role}@{name}' @nodes.txt
 
 Each URL is a node's http_port, and @FILE has one a line. List every ledger node and broker. A node is restarted only
-while it, and the others that it depends on, are ready, have no wins in a spool and have none to fetch. The first
-failure ends the roll, with status 1.
+while those, and all of its own role, are ready and whole, and have no wins in a spool. Bidders are taken from the
+regions by turns, and never all of a region's at once. The first failure ends the roll, with status 1.
 """
 
 import argparse
@@ -17,6 +17,7 @@ import subprocess
 import sys
 import time
 import urllib.request
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from itertools import groupby
@@ -35,11 +36,27 @@ class Node:
     url: str
     name: str
     role: str
+    region: str
     leads: bool
 
 
 def values(metrics: str, series: str) -> list[float]:
     return [float(value) for value in re.findall(rf"^{series}(?:{{.*}})? (\S+)$", metrics, re.MULTILINE)]
+
+
+def batches(bidders: list[Node], size: int) -> list[list[Node]]:
+    """Each region that has several bidders keeps one."""
+    listed = Counter(node.region for node in bidders)
+    turn = {node: [each for each in bidders if each.region == node.region].index(node) for node in bidders}
+    found: list[list[Node]] = []
+    for node in sorted(bidders, key=lambda node: (turn[node] + 0.5) / listed[node.region]):
+        last = found[-1] if found else []
+        neighbours = sum(each.region == node.region for each in last)
+        if 0 < len(last) < size and neighbours < max(1, listed[node.region] - 1):
+            last.append(node)
+        else:
+            found.append([node])
+    return found
 
 
 class Roll:
@@ -61,7 +78,10 @@ class Roll:
         info = re.search(rf'^tamberlane_node_info{{node="(\w[\w.-]*)".*role="({"|".join(ROLES)})"', metrics, re.M)
         if not info:
             raise Failure(f"{url} is no node's http_port")
-        return Node(url, info[1], info[2], any(values(metrics, "tamberlane_ledger_leader")))
+        region = re.search(r'[{,]region="([^"]*)"', info[0])
+        return Node(
+            url, info[1], info[2], region[1] if region else "", any(values(metrics, "tamberlane_ledger_leader"))
+        )
 
     def obstacle(self, node: Node, old_start: list[float] | None) -> str | None:
         try:
@@ -74,7 +94,7 @@ class Roll:
         if failing and not (failing == ["bids"] and any(values(metrics, "tamberlane_bidder_drained"))):
             return f"{node.name} is not ready: {', '.join(failing)}"
         if lacking := sum(values(metrics, "tamberlane_ledger_lacking_bytes")):
-            return f"{node.name} has {lacking / 1e6:,.0f} MB to fetch"
+            return f"{node.name} is not whole" + (f": {lacking / 1e6:,.0f} MB to fetch" if lacking >= 1e6 else "")
         return f"{node.name} has wins in its spool" if any(values(metrics, "tamberlane_bidder_spool_bytes")) else None
 
     def settle(self, nodes: list[Node], old_starts: dict[Node, list[float]]) -> None:
@@ -103,15 +123,15 @@ class Roll:
         )
         backbone = [node for node in nodes if node.role in ("ledger", "broker")]
         for role, group in groupby(nodes, lambda node: node.role):
-            waiting, size = list(group), bidders if role == "bidder" else 1
-            for first in range(0, len(waiting), size):
-                batch = waiting[first : first + size]
+            peers = list(group)
+            for batch in batches(peers, bidders) if role == "bidder" else [[node] for node in peers]:
                 print(f"Restarting {', '.join(node.name for node in batch)}", flush=True)
-                self.settle(backbone + batch, {})
+                self.settle(list(dict.fromkeys(backbone + peers)), {})
                 starts = {node: values(self.metrics(node.url), "process_start_time_seconds") for node in batch}
-                with ThreadPoolExecutor(size) as pool:
+                with ThreadPoolExecutor(len(batch)) as pool:
                     list(pool.map(self.restart_one, batch))
                 self.settle(batch, starts)
+        self.settle(nodes, {})
         print(f"Restarted {len(nodes)} nodes.")
 
 

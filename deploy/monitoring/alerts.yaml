@@ -68,7 +68,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} lacks older wins or history of shard {{ $labels.shard }}, and is getting none from its peers."
+          summary: "{{ $labels.instance }} is not whole in shard {{ $labels.shard }}, and is getting nothing from its peers."
       - alert: ExchangeRefused
         expr: >
           sum by (exchange) (rate(tamberlane_bidder_requests_total{outcome=~"unauthorized|malformed"}[5m])) > 1

@@ -1,4 +1,3 @@
-# Expected to fail: nodes threw their logs away, and the ledger is down after
 """A vote on a full disk empties `raft-meta`, so the next start throws the node's whole log away.
 
 Three ledger nodes each have a small file system of their own, which needs root. After 100 acknowledged wins the two

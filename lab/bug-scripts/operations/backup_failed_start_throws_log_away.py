@@ -1,4 +1,3 @@
-# Expected to fail: and with enough memory the ledger stays down
 """One start with too little memory throws a sound log away at every ledger node, and the ledger never comes back.
 
 Three ledger nodes with 12 shards have acknowledged 100 wins, and are stopped cleanly. They are started with a heap of

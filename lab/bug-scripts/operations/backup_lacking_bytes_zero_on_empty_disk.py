@@ -1,4 +1,3 @@
-# Expected to fail: the ledger is down, and the fullest disk has
 """`tamberlane_ledger_lacking_bytes` is 0 on a disk that has nothing yet, so the documented rebuild loses the ledger.
 
 Three ledger nodes have 200 acknowledged wins and 3 MB of campaigns, which take 15 s to cross their links. Each disk in

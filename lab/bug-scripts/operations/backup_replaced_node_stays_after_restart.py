@@ -1,4 +1,3 @@
-# Expected to fail: the replaced node still runs after
 """A replaced ledger node never exits if the ledger crashes before it has left, and repeating the command does not end
 it.
 

@@ -1,4 +1,3 @@
-# Expected to fail: before the two edits and
 """A backup of two shards holds each at another moment, so the restored ledger bids a price that nobody ever set.
 
 The campaign bids $2 times its model's factor of 1. While `ledger backup` fetches the first shard's 25 MB of wins over

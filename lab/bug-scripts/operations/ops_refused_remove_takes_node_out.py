@@ -1,4 +1,3 @@
-# Expected to fail: after one crash the first shard
 """A `ledger remove` that is refused, because a member still refills one shard, has already taken the node out of
 another.
 

@@ -1,4 +1,3 @@
-# Expected to fail: MB to fetch, the node exited
 """A ledger node that gets SIGTERM while it waits for a refill hangs for 25 s, and exits 70.
 
 One of three nodes loses its disk, and fetches 8 MB of wins over a slow link while a few new wins come.

@@ -1,4 +1,3 @@
-# Expected to fail: s, so kube-proxy would drop new connections while the bidder still takes wins
 """A bidder's pod must pass its readiness probe for as long as a balancer may send it connections (promise 3's notices).
 
 kube-proxy forwards to a terminating pod only while that probe passes (KEP-1669), and under `externalTrafficPolicy:

@@ -1,4 +1,3 @@
-# Expected to fail: shards and next to no data ended after about
 """A ledger with one campaign and 24 orders must fit the manual's heap, however many shards it has.
 
 The manual allows 64 shards and a heap of 2 GB, and this has an eighth of both. An idle shard commits ten entries a

@@ -174,8 +174,7 @@ record MemberChange(String self, ReplicatedLog<?> log, ShardGuard guard, Roster 
      *
      * @param joining count too, as they will be whole before they vote
      */
-    private List<String> requireMajorityOf(Set<String> names, List<String> joining)
-            throws IOException, InterruptedException {
+    List<String> requireMajorityOf(Set<String> names, List<String> joining) throws IOException, InterruptedException {
         Set<String> whole = new TreeSet<>(Sets.intersection(names, guard.isWhole() ? Set.of(self) : Set.of()));
         Map<String, CompletableFuture<Boolean>> answerByName = new HashMap<>();
         for (long left = BRIEF_WAIT.multipliedBy(2).dividedBy(CHECK); left > 0; left--) {

@@ -143,6 +143,13 @@ public final class ReplicatedLog<R> {
         new MemberChange(self, this, guard, roster).run(before, after);
     }
 
+    /** On any replica. Throws if {@link #changeMembers} would be refused now, for want of a majority that is whole. */
+    public void requireMajorityOf(Set<String> after) throws IOException, InterruptedException {
+        List<String> joining =
+                after.stream().filter(name -> !members().contains(name)).toList();
+        var _ = new MemberChange(self, this, guard, roster).requireMajorityOf(after, joining);
+    }
+
     void configure(SetConfigurationRequest.Arguments change) throws IOException {
         check(division.getRaftServer()
                 .setConfiguration(new SetConfigurationRequest(

@@ -203,6 +203,10 @@ final class ShardMachine<R> extends BaseStateMachine {
                 protectMembers();
                 answer(transaction.getClientRequest(), result);
             }
+        } catch (ReplicatedState.NeverUsableException _) {
+            // Ratis stops only once it has applied all that is committed. Nothing is served or saved from such a state.
+            updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+            return CompletableFuture.completedFuture(Message.EMPTY);
         } catch (IOException | InterruptedException | RuntimeException e) {
             onFailure.accept(e);
             throw new IllegalStateException("Could not apply entry " + entry.getIndex(), e);
@@ -357,6 +361,7 @@ final class ShardMachine<R> extends BaseStateMachine {
         schedule.applied(appliedBytes);
         boolean isWanted = snapshots.isRenewalWanted();
         if (!isWritingSnapshot()
+                && state.isUsable()
                 && schedule.isDue(isWanted, System.nanoTime())
                 && (isWanted || !schedule.waitsForAnother(anyShardWritesSnapshot.getAsBoolean(), System.nanoTime()))) {
             schedule.restart();

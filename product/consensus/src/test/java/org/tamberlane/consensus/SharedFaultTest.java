@@ -6,12 +6,15 @@ import static org.tamberlane.consensus.TestCluster.ALL;
 import static org.tamberlane.consensus.TestCluster.PATIENCE;
 
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Properties;
 import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -130,6 +133,30 @@ class SharedFaultTest {
         assertThat(old).isEmptyDirectory();
     }
 
+    @Test
+    void replicasThatAllKnowOfALossGoOnOnlyOnAnOperatorsWord() throws Exception {
+        runAndStop();
+        long term = 0;
+        for (String name : ALL) {
+            term = Math.max(term, termOf(name));
+        }
+        for (String name : ALL) {
+            // An entry that none of their logs reaches.
+            new ShardFolder(cluster.disk(name), 0).commitMark().write(TermIndex.valueOf(term, 1_000));
+        }
+
+        cluster.start(ALL);
+        await().atMost(PATIENCE)
+                .until(() -> Stream.of(ALL).noneMatch(name -> cluster.log(name).isPolling()));
+        assertThat(ALL).noneMatch(name -> cluster.log(name).hasCaughtUp());
+
+        for (String name : ALL) {
+            cluster.log(name).vouch();
+        }
+        cluster.commit(1, 4);
+        cluster.assertNothingLost();
+    }
+
     /** Ratis keeps the whole open segment on the heap. */
     @Test
     void manySmallEntriesCloseASegment() throws Exception {
@@ -185,6 +212,12 @@ class SharedFaultTest {
 
     private Path root(String name) {
         return new ShardFolder(cluster.disk(name), 0).snapshots().getParent();
+    }
+
+    private long termOf(String name) throws IOException {
+        var vote = new Properties();
+        vote.load(new StringReader(Files.readString(root(name).resolve("current/raft-meta"))));
+        return Long.parseLong(vote.getProperty("term"));
     }
 
     private Path damaged(String name) {

@@ -26,6 +26,10 @@ record Membership(String self, List<HostedShard> shards, Runnable beforeLeaving)
         boolean by(ReplicatedLog<?> log) throws IOException;
     }
 
+    private interface Step {
+        void run() throws IOException, InterruptedException;
+    }
+
     void add(String joining) {
         change(Set.of(), Set.of(joining));
     }
@@ -87,22 +91,49 @@ record Membership(String self, List<HostedShard> shards, Runnable beforeLeaving)
     }
 
     private void change(Set<String> leaving, Set<String> joining) {
+        // No shard changes if a later one is sure to refuse.
+        for (HostedShard shard : shards.subList(1, shards.size())) {
+            inShard(shard, "", () -> {
+                shard.catchUp();
+                Set<String> after = membersAfter(Set.copyOf(shard.log().members()), leaving, joining);
+                shard.log().requireMajorityOf(after);
+            });
+        }
         if (leaving.contains(self)) {
             beforeLeaving.run();
         }
         for (HostedShard shard : shards) {
-            try {
-                change(shard, leaving, joining);
-            } catch (IOException e) {
-                throw new Problem(Problem.Status.STALE, "shard " + shard.books().shard() + ": " + e.getMessage());
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new UnavailableException("this node is stopping", e);
-            }
+            String done = shard.books().shard() == 0
+                    ? ""
+                    : ". The shards before it have changed, so repeat this command to finish";
+            inShard(shard, done, () -> change(shard, leaving, joining));
             if (!leaving.contains(self)) {
                 shard.catchUp();
             }
         }
+    }
+
+    private static void inShard(HostedShard shard, String afterRefusal, Step step) {
+        try {
+            step.run();
+        } catch (IOException e) {
+            throw new Problem(
+                    Problem.Status.STALE, "shard " + shard.books().shard() + ": " + e.getMessage() + afterRefusal);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new UnavailableException("this node is stopping", e);
+        }
+    }
+
+    private static Set<String> membersAfter(Set<String> before, Set<String> leaving, Set<String> joining)
+            throws IOException {
+        Set<String> after = new TreeSet<>(before);
+        after.removeAll(leaving);
+        after.addAll(joining);
+        if (after.isEmpty()) {
+            throw new IOException("the last member can't be removed");
+        }
+        return after;
     }
 
     private static void change(HostedShard shard, Set<String> leaving, Set<String> joining)
@@ -111,12 +142,7 @@ record Membership(String self, List<HostedShard> shards, Runnable beforeLeaving)
             shard.catchUp();
             long term = shard.log().term();
             Set<String> before = Set.copyOf(shard.log().members());
-            Set<String> after = new TreeSet<>(before);
-            after.removeAll(leaving);
-            after.addAll(joining);
-            if (after.isEmpty()) {
-                throw new IOException("the last member can't be removed");
-            }
+            Set<String> after = membersAfter(before, leaving, joining);
             try {
                 shard.changeMembers(before, after);
                 return;

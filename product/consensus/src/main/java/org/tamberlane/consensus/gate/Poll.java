@@ -139,7 +139,10 @@ public final class Poll {
                 .mapToInt(members -> Math.min(othersIn(members), majorityOf(members)))
                 .max()
                 .orElseThrow();
-        return "needs " + needed + " peers with a log of their own, has heard from " + heard;
+        return "needs " + needed + " peers with a log of their own, has heard from " + heard
+                + (silentPeers().isEmpty() && !heard.containsAll(nonWitnesses)
+                        ? "; the others have none yet, so if no leader is left, see `ledger vouch`"
+                        : "");
     }
 
     private List<String> silentPeers() {

@@ -10,6 +10,7 @@ import org.apache.ratis.thirdparty.com.google.common.collect.Sets;
 /** The removals that a replica has applied, and the replacements that it knows to have begun, each an empty file. Raft keeps only the present members. */
 public record Replacements(Path folder) {
     private static final String REMOVED = "removed=";
+    private static final String OWN = "own";
 
     public record Replacement(String leaving, String joining) {}
 
@@ -25,6 +26,15 @@ public record Replacements(Path folder) {
                 note(new Replacement(leaving, joining));
             }
         }
+    }
+
+    /** This replica was a member when it heard that its own replacement had begun. */
+    public void noteOwn() throws IOException {
+        write(OWN);
+    }
+
+    public boolean hasOwn() throws IOException {
+        return names().contains(OWN);
     }
 
     public boolean hasRemoved(String member) throws IOException {

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
  * @param <R> what applying an entry tells the leader that appended it
  */
 public interface ReplicatedState<R> {
+    /** @throws NeverUsableException if it has changed nothing, and never will */
     R apply(byte[] entry) throws IOException, InterruptedException;
 
     /** Marks the present state, quickly. Entries go on being applied while another thread writes it. */
@@ -51,6 +52,9 @@ public interface ReplicatedState<R> {
     default boolean mayCopyMembers() {
         return true;
     }
+
+    /** The state was closed while it waited to become {@link #isUsable usable}. */
+    final class NeverUsableException extends IOException {}
 
     /** The state as of {@link #beginSnapshot}. */
     interface Snapshot {

@@ -90,7 +90,9 @@ public final class ShardFolder implements Gate.Disk {
 
     /** Raises the {@link #lostMark} to this entry. */
     public void markLost(TermIndex entry) throws IOException {
-        if (entry.getIndex() > lostMark().read().map(TermIndex::getIndex).orElse(-1L)) {
+        TermIndex known = lostMark().read().orElse(TermIndex.valueOf(0, -1));
+        if (entry.getIndex() > known.getIndex()
+                || (entry.getIndex() == known.getIndex() && entry.getTerm() > known.getTerm())) {
             lostMark().write(entry);
             Durable.sync(lostMark().file());
             syncNames();

@@ -101,14 +101,18 @@ public final class SnapshotFiles extends SimpleStateMachineStorage {
         Files.move(folder.unfinishedSnapshot(), file, StandardCopyOption.ATOMIC_MOVE);
         Durable.sync(folder.snapshots());
         updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, checksum), through));
-        setAsideUnchecked();
+        setAsideUnchecked(file);
         cleanupOldSnapshots(KEEP_TWO);
     }
 
     /** Ratis fails at any checksum file that it can't parse. Without that snapshot, the log or the peers make up for it. */
-    private void setAsideUnchecked() throws IOException {
+    private void setAsideUnchecked(Path newest) throws IOException {
         for (SnapshotFile snapshot : SnapshotFile.list(folder.snapshots())) {
             if (snapshot.checksum().isEmpty()) {
+                if (snapshot.file().equals(newest)) {
+                    // The log must not be trimmed for it.
+                    throw new CorruptedFileException(newest.toFile(), "its checksum does not read back");
+                }
                 Path aside = folder.damaged().take(snapshot.files());
                 LOG.error("The checksum of {} is damaged, so both are now in {}", snapshot.file(), aside);
             }

@@ -36,6 +36,8 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.Message;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.tamberlane.consensus.gate.Bystanders;
 import org.tamberlane.consensus.gate.Candidacy;
 import org.tamberlane.consensus.gate.Departure;
@@ -52,6 +54,7 @@ import org.tamberlane.consensus.storage.ShardFolder;
 
 /** Passes one shard's Raft messages through its {@link Gate}, and makes each promise durable before it leaves. */
 public final class ShardGuard {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardGuard.class);
     private static final int MOST_UNAPPLIED_ENTRIES = 100;
 
     /** Less than a round, so that a candidate whose log hangs loses, and does not go on to the next term. */
@@ -92,6 +95,12 @@ public final class ShardGuard {
     /** Null unless the replica has lost its vote, and no fence covers that yet. */
     private volatile @Nullable LostVote lostVote;
 
+    /** The last entry that this replica knew to be committed, if its log was short of that at the start. */
+    private final Position lostCommitted;
+
+    /** What a poll has found, if that is short of {@link #lostCommitted} too. */
+    private volatile @Nullable Floor floorShortOfLoss;
+
     private volatile boolean heardLeader;
     private volatile boolean isBeingReplaced;
     private volatile Shunned shunned = new Shunned(-1, 0);
@@ -131,6 +140,12 @@ public final class ShardGuard {
         this.departure = new Departure(division.getId().toString());
         this.peersWithADisk = peersWithADisk;
         this.gate = new Gate(files);
+        this.isBeingReplaced = folder.replacements().hasOwn();
+        // A mark of damage past the commit mark has no term, and may be of an entry that never committed.
+        this.lostCommitted = position(folder.lostMark()
+                .read()
+                .filter(mark -> mark.getTerm() > 0 && !lastPosition().reaches(position(mark)))
+                .orElse(null));
         this.lostVote = folder.hasLostVote() ? new LostVote() : null;
         this.writes = new LogWrites(division);
         this.snapshots = new SnapshotIntake(division, writes, appending.writeLock(), folder.incoming());
@@ -156,17 +171,21 @@ public final class ShardGuard {
         return gate.isOpen();
     }
 
-    /** Takes an operator's word that this disk was not rolled back. An empty or cut log can't be vouched for. */
+    /** Takes an operator's word that this disk was not rolled back. An empty log can't be vouched for, and a cut one only once the peers have no better. */
     public void vouch() throws IOException {
         if (!gate.isWitness()) {
             throw new IOException("This node has no log of its own to vouch for");
         }
         Optional<TermIndex> lost = folder.lostMark().read();
+        Floor accepted = Floor.NONE;
         if (lost.isPresent() && lost.get().getIndex() > lastPosition().index()) {
-            throw new IOException("This node's log is damaged, and has lost committed entries after entry "
-                    + lastPosition().index() + ". Start the missing nodes, or restore a backup");
+            accepted = floorShortOfLoss;
+            if (accepted == null) {
+                throw new IOException("This node's log is damaged, and has lost committed entries after entry "
+                        + lastPosition().index() + ". Start the missing nodes, or restore a backup");
+            }
         }
-        gate.learn(Floor.NONE);
+        gate.learn(accepted);
         advance();
     }
 
@@ -246,6 +265,7 @@ public final class ShardGuard {
         untold.put(begun.leaving(), begun);
         // An empty disk under the old name may hear of it late, and is waiting to join again.
         if (begun.leaving().equals(division.getId().toString()) && gate.isWitness()) {
+            folder.replacements().noteOwn();
             isBeingReplaced = true;
         }
     }
@@ -291,12 +311,30 @@ public final class ShardGuard {
         if (gate.isWitness() && gate.stage() == Gate.Stage.OPEN) {
             return;
         }
-        Optional<Floor> floor =
-                isSoleWitness() && awaitedBystanders().isEmpty() ? Optional.of(Floor.NONE) : poll.floor();
+        Optional<Floor> floor = isSoleWitness() && awaitedBystanders().isEmpty()
+                ? Optional.of(Floor.NONE)
+                : poll.floor().map(this::raisedToLoss);
         if (floor.isPresent()) {
             gate.learn(floor.get());
         }
         gate.advance(lastPosition(), stateIsWhole.getAsBoolean());
+    }
+
+    /** If the peers have lost a committed entry too, only an operator may let the shard go on without it. */
+    private Floor raisedToLoss(Floor polled) {
+        if (polled.last().reaches(lostCommitted)) {
+            floorShortOfLoss = null;
+            return polled;
+        }
+        if (floorShortOfLoss == null) {
+            LOG.error(
+                    "{}: entry {} was committed, and neither this node nor any peer that answers has it. Start the missing nodes,"
+                            + " or go on without it by `ledger vouch` at each node",
+                    folder.groupId(),
+                    lostCommitted.index());
+        }
+        floorShortOfLoss = polled;
+        return new Floor(polled.term(), lostCommitted);
     }
 
     /** A floor brings its own fence. */

@@ -107,7 +107,9 @@ public final class BlockLog implements Closeable {
         refill = next;
         endOffset = offset;
         fillsBehind = isLong;
-        if (!closed) {
+        if (closed) {
+            next.abandon();
+        } else {
             next.start();
         }
     }
@@ -224,7 +226,7 @@ public final class BlockLog implements Closeable {
         closed = true;
         Refill under = refill;
         if (under != null) {
-            under.stop();
+            under.abandon();
         }
         segments.close();
     }

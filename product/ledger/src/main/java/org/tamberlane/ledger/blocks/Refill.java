@@ -3,6 +3,7 @@ package org.tamberlane.ledger.blocks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ final class Refill {
     private final long until;
     private final boolean readsAhead;
     private final Thread thread;
+    private final CountDownLatch ended = new CountDownLatch(1);
 
     private volatile long syncedOffset;
     private volatile boolean stopped;
@@ -47,6 +49,8 @@ final class Refill {
                 run();
             } catch (IOException | InterruptedException | RuntimeException e) {
                 onFailure.accept(e);
+            } finally {
+                ended.countDown();
             }
         });
     }
@@ -68,10 +72,16 @@ final class Refill {
         stopped = true;
     }
 
+    /** Stops it, and ends every wait for it at once, since a fetch may take long to end. */
+    void abandon() {
+        stop();
+        ended.countDown();
+    }
+
     /** Waits until it has finished or stopped. */
     void await() {
         try {
-            thread.join();
+            ended.await();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IllegalStateException("Interrupted while fetching " + segments.folder(), e);

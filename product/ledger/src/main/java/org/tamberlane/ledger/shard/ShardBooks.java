@@ -78,6 +78,9 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
     private volatile OptionalLong loadingSinceNanos = OptionalLong.empty();
 
     private volatile CampaignNumbers campaignNumbers;
+    /** An entry was not applied, as the node stopped during a refill. That may still finish. */
+    private volatile boolean hasPassedOver;
+
     private volatile boolean awaitsRestore;
     private volatile OptionalLong epoch = OptionalLong.empty();
     private volatile long upgradeMark;
@@ -341,7 +344,7 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
 
     @Override
     public boolean isUsable() {
-        return winLog.isUsable() && history.blocks().isUsable();
+        return !hasPassedOver && winLog.isUsable() && history.blocks().isUsable();
     }
 
     /** False until the books know the date, without which a campaign has no day, and any migration or restore has finished. */
@@ -445,9 +448,13 @@ public final class ShardBooks implements ReplicatedState<List<Result>> {
         lacksClocks = books.state().timeline().wallClock().hasFallenBehind();
     }
 
-    private void awaitUsable() {
+    private void awaitUsable() throws NeverUsableException {
         winLog.awaitUsable();
         history.blocks().awaitUsable();
+        hasPassedOver |= !isUsable();
+        if (hasPassedOver) {
+            throw new NeverUsableException();
+        }
     }
 
     private void endRefills() {
