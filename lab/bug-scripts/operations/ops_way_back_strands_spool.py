@@ -1,4 +1,3 @@
-# Expected to fail: from after it are not on record, and their campaign
 """Going back to 0.4.0-beta.1 by the backup, with one win that has fees in a spool, strands the wins that have none.
 
 The steps are the changelog's and those of docs/ledger.md, which keep the bidders' data folders. With --control the win

@@ -18,9 +18,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.helpers.NOPLogger;
 import org.tamberlane.bidder.notice.DiskFiles;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.notice.WinSums;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.WireReader;
 
 class SegmentsTest {
     @TempDir
@@ -52,6 +56,25 @@ class SegmentsTest {
 
         assertThat(third.inherited()).isEqualTo(2);
         assertThat(List.of(third.get(1).read(), third.get(2).read())).containsExactly(List.of(win(1)), List.of(win(2)));
+    }
+
+    @Test
+    void aWinWithFeesHasARecordOfItsOwnThatStopsNoEarlierRelease() throws IOException {
+        Notice withFees = new NoticeFields()
+                .set(win(2))
+                .setFees(new Fees(1_000, 0).packed())
+                .notice();
+        open().get(1).append(List.of(List.of(win(1), withFees, win(3))));
+
+        ByteBuffer all = new DiskFiles().readAll(file());
+        byte[] first = SpoolRecords.payloadAt(all, 0);
+        byte[] second = SpoolRecords.payloadAt(all, SpoolRecords.HEADER_BYTES + first.length);
+        assertThat(SpoolRecords.winsIn(first)).containsExactly(win(1), win(3));
+        assertThat(SpoolRecords.winsIn(second))
+                .extracting(win -> win.bid().fees())
+                .containsExactly(withFees.bid().fees());
+        assertThat(List.of(first, second)).allMatch(record -> new WireReader(record).number() <= Format.OLDEST_LIVE);
+        assertThat(open().get(1).unread()).as("its sums are whole").isNotNull();
     }
 
     @Test

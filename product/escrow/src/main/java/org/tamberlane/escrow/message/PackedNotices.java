@@ -3,6 +3,8 @@ package org.tamberlane.escrow.message;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -157,6 +159,20 @@ public final class PackedNotices extends AbstractList<Notice> {
             }
         }
         return wanted.finish();
+    }
+
+    /** In parts, so that a release which can't read some notices can read the others. Most are one part. */
+    public List<PackedNotices> byOldestReader() {
+        if (summary.leastFormat < Format.REVISED) {
+            return List.of(this);
+        }
+        Map<Integer, Packer> byHeader = new TreeMap<>();
+        for (NoticeCursor each = cursor(); each.next(); ) {
+            int format = Math.max(Format.OLDEST_LIVE, each.leastFormat());
+            int header = Format.header(format, each.fees() == 0 ? 0 : Format.FEES_REVISION);
+            byHeader.computeIfAbsent(header, _ -> new Packer()).add(each);
+        }
+        return byHeader.values().stream().map(Packer::finish).toList();
     }
 
     /** Unlike its use as a list, this keeps no objects. */

@@ -26,6 +26,17 @@ public final class Wire {
         return write(new WireWriter(), message, readersFormat).toBytes();
     }
 
+    /**
+     * For a spool. A release that meets a later format there forwards none of that file, and claims its money without end. So
+     * what format 9 added goes under format 8, where such a release finds an unknown field, and sets only that record aside.
+     */
+    public static byte[] encodeForSpool(Notices batch) {
+        int format = batch.notices().leastFormat();
+        return format == Format.REVISED
+                ? write(new WireWriter(), batch, Format.OLDEST_LIVE, format).toBytes()
+                : encode(batch, Format.JOINED_RUNS);
+    }
+
     /** @throws MalformedException unless the bytes are exactly one message */
     public static Message decode(byte[] bytes) {
         var in = new WireReader(bytes);
@@ -48,7 +59,11 @@ public final class Wire {
             default -> Format.RECORDS;
         };
         boolean hasFees = message instanceof Notices batch && batch.notices().hasFees();
-        return out.number(hasFees ? Format.header(format, Format.FEES_REVISION) : format)
+        return write(out, message, hasFees ? Format.header(format, Format.FEES_REVISION) : format, format);
+    }
+
+    private static WireWriter write(WireWriter out, Message message, int header, int format) {
+        return out.number(header)
                 .record(
                         message,
                         (fields, _) ->

@@ -102,7 +102,9 @@ final class RecentPages {
             if (pages.isEmpty() || pages.getLast().number != run.page) {
                 pages.add(new Page(run.page, folder, threads));
             }
-            pages.getLast().append(SpoolRecords.of(folder.shard, run.wins));
+            for (PackedNotices part : run.wins.byOldestReader()) {
+                pages.getLast().append(SpoolRecords.of(folder.shard, part));
+            }
             failing = false;
         } catch (IOException e) {
             folder.firstWrites.noteUnwritten(run.wins.size());

@@ -12,6 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.PackedNotices;
 import org.tamberlane.escrow.notice.WinSums;
 import org.tamberlane.escrow.spool.SpoolFiles.Output;
 
@@ -102,7 +103,10 @@ final class Segment {
     }
 
     /** Returns once the batches are on disk. */
-    void append(List<List<Notice>> batches) throws IOException {
+    void append(List<List<Notice>> mixed) throws IOException {
+        List<List<Notice>> batches = mixed.stream()
+                .<List<Notice>>flatMap(batch -> PackedNotices.of(batch).byOldestReader().stream())
+                .toList();
         List<ByteBuffer> records = batches.stream()
                 .map(batch -> SpoolRecords.of(folder.shard, batch))
                 .toList();

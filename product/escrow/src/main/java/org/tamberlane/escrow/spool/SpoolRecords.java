@@ -9,7 +9,6 @@ import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.PackedNotices;
 import org.tamberlane.escrow.message.Wire;
-import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.MalformedException;
 import org.tamberlane.escrow.wire.NewerFormatException;
 
@@ -26,7 +25,7 @@ public final class SpoolRecords {
 
     /** A {@code Notices} message. Packed wins stay as they are, which costs only a copy. */
     static ByteBuffer of(int shard, List<Notice> wins) {
-        return of(Wire.encode(new Notices(shard, 0, wins), Format.JOINED_RUNS));
+        return of(Wire.encodeForSpool(new Notices(shard, 0, wins)));
     }
 
     /**
