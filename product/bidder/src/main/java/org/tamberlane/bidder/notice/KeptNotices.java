@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.bidder.metrics.Meters;
@@ -35,7 +36,17 @@ public final class KeptNotices implements Keeper, KeptFiles.Owner {
         void submit(Notice notice, Sender sender, int ticket);
     }
 
-    /** How many an audience may have in {@link KeptShare#FEW_ADDITIONS}. */
+    /** A campaign's clicks, its conversions, or an audience's additions. */
+    private record Source(Notice.Kind kind, int shard, long number) {
+        static Source of(Notice event) {
+            long number = event.kind() == Notice.Kind.ADDITION
+                    ? Addition.of(event).audience()
+                    : event.bid().campaign();
+            return new Source(event.kind(), event.bid().shard(), number);
+        }
+    }
+
+    /** How many each source may have in {@link KeptShare#RESERVE}. */
     static final int FEW = 2_000;
 
     private static final long TELL_LOSSES_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -45,7 +56,8 @@ public final class KeptNotices implements Keeper, KeptFiles.Owner {
     private final Supplier<Settings> latestSettings;
     private final Meters meters;
     private final Runnable wakeWriter;
-    private final Map<Long, Integer> fewByAudience = new ConcurrentHashMap<>();
+    private final Map<Source, Integer> reservedBySource = new ConcurrentHashMap<>();
+    private final OpenEvents open = new OpenEvents();
 
     /** Only a signed pixel names one, so they are few. */
     private final Set<Long> lackingAudiences = ConcurrentHashMap.newKeySet();
@@ -72,20 +84,12 @@ public final class KeptNotices implements Keeper, KeptFiles.Owner {
 
     @Override
     public void submit(Notice event, Sender sender, int ticket) {
-        KeptFiles.Ending kept = add(event);
-        wakeWriter.run();
-        committers.submit(
-                event,
-                (_, outcome) -> {
-                    boolean isOwed = outcome == NoticeOutcome.UNSAVED;
-                    if (kept != null) {
-                        kept.end(!isOwed);
-                    } else if (isOwed) {
-                        noteLoss(event);
-                    }
-                    sender.answer(ticket, isOwed && kept != null ? NoticeOutcome.SPOOLED : outcome);
-                },
-                ticket);
+        if (event.kind() == Notice.Kind.ADDITION) {
+            send(event, add(event), false, outcome -> sender.answer(ticket, outcome));
+        } else if (open.await(event, outcome -> sender.answer(ticket, outcome))) {
+            boolean wasKept = open.isKept(event);
+            send(event, wasKept ? null : add(event), wasKept, outcome -> open.answer(event, outcome));
+        }
     }
 
     @Override
@@ -101,9 +105,6 @@ public final class KeptNotices implements Keeper, KeptFiles.Owner {
             keepLosses();
         }
         files.offerDue(this, nowNanos);
-        if (files.bytes(KeptShare.FEW_ADDITIONS) == 0) {
-            fewByAudience.clear();
-        }
     }
 
     /** Adds the word of each audience that has lost an addition since the last call. */
@@ -119,14 +120,15 @@ public final class KeptNotices implements Keeper, KeptFiles.Owner {
 
     @Override
     public void offer(KeptShare share, byte[] payload, KeptFiles.Ending ending) {
+        Unverified.Reading reading =
+                isUnverified(share) ? read(Unverified.of(payload)) : Unverified.Reading.of(noticeIn(payload));
         Sender ender = (_, outcome) -> {
             if (outcome != NoticeOutcome.UNSAVED) {
                 meters.countKept(share, outcome);
+                forget(share, reading.notice());
             }
             ending.end(outcome != NoticeOutcome.UNSAVED);
         };
-        Unverified.Reading reading =
-                isUnverified(share) ? read(Unverified.of(payload)) : Unverified.Reading.of(noticeIn(payload));
         if (reading.notice() == null) {
             ender.answer(0, reading.otherwise());
         } else {
@@ -137,12 +139,41 @@ public final class KeptNotices implements Keeper, KeptFiles.Owner {
     @Override
     public void lose(KeptShare share, int count, Collection<byte[]> beside) {
         meters.countLostKept(share, count);
+        open.forgetKept();
+        reservedBySource.clear();
         if (!isUnverified(share)) {
             for (byte[] payload : beside) {
                 Notice event = noticeIn(payload);
                 if (event != null) {
                     noteLoss(event);
                 }
+            }
+        }
+    }
+
+    /** @param wasKept an earlier call with the same event waits on disk */
+    private void send(Notice event, KeptFiles.@Nullable Ending kept, boolean wasKept, Consumer<NoticeOutcome> waiter) {
+        wakeWriter.run();
+        Sender ender = (_, outcome) -> {
+            boolean isOwed = outcome == NoticeOutcome.UNSAVED;
+            if (kept != null) {
+                if (isOwed && event.kind().isEvent()) {
+                    open.noteKept(event);
+                }
+                kept.end(!isOwed);
+            } else if (isOwed) {
+                noteLoss(event);
+            }
+            waiter.accept(isOwed && (wasKept || kept != null) ? NoticeOutcome.SPOOLED : outcome);
+        };
+        committers.submit(event, ender, 0);
+    }
+
+    private void forget(KeptShare share, @Nullable Notice forwarded) {
+        if (forwarded != null) {
+            open.noteForwarded(forwarded);
+            if (share == KeptShare.RESERVE) {
+                leaveReserve(forwarded);
             }
         }
     }
@@ -168,10 +199,27 @@ public final class KeptNotices implements Keeper, KeptFiles.Owner {
         };
         byte[] payload = bytesOf(event);
         KeptFiles.Ending kept = files.add(share, event.bid().shard(), payload);
-        boolean isOneOfFew = kept == null
-                && share == KeptShare.ADDITIONS
-                && fewByAudience.merge(Addition.of(event).audience(), 1, (had, _) -> Math.min(had, FEW) + 1) <= FEW;
-        return isOneOfFew ? files.add(KeptShare.FEW_ADDITIONS, 0, payload) : kept;
+        return kept != null ? kept : addToReserve(event, payload);
+    }
+
+    private KeptFiles.@Nullable Ending addToReserve(Notice event, byte[] payload) {
+        KeptFiles.Ending kept = reservedBySource.merge(Source.of(event), 1, Integer::sum) > FEW
+                ? null
+                : files.add(KeptShare.RESERVE, event.bid().shard(), payload);
+        if (kept == null) {
+            leaveReserve(event);
+            return null;
+        }
+        return isSettled -> {
+            if (isSettled) {
+                leaveReserve(event);
+            }
+            kept.end(isSettled);
+        };
+    }
+
+    private void leaveReserve(Notice event) {
+        reservedBySource.computeIfPresent(Source.of(event), (_, count) -> count == 1 ? null : count - 1);
     }
 
     private boolean addForLater(KeptShare share, byte[] payload) {

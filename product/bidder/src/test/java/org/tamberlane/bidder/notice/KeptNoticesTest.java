@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,7 @@ import org.tamberlane.escrow.message.Addition;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.message.ShownBid;
+import org.tamberlane.escrow.notice.NoticeCommitter;
 import org.tamberlane.escrow.notice.NoticeOutcome;
 import org.tamberlane.escrow.spool.KeptFiles;
 import org.tamberlane.escrow.token.Token;
@@ -138,6 +140,46 @@ class KeptNoticesTest {
         run(2);
         assertThat(saved).containsAll(others);
         assertThat(markedAudiences()).containsExactly(AUDIENCE);
+    }
+
+    @Test
+    void repeatsTakeNoPlaceAndNoRoomAndEachGetsTheFirstsAnswer() {
+        List<NoticeCommitter.Sender> underWay = new ArrayList<>();
+        kept = new KeptNotices(
+                files,
+                (_, sender, _) -> underWay.add(sender),
+                () -> settings,
+                new Meters(new PrometheusRegistry()),
+                () -> {});
+        List<Notice> events = List.of(
+                shown(0, 1).click(), shown(0, 1).conversion(5, 20), shown(0, 1).conversion(6, 20));
+        events.forEach(this::submit);
+        long bytes = files.bytes();
+
+        for (NoticeOutcome answer : List.of(NoticeOutcome.UNSAVED, NoticeOutcome.SAVED, NoticeOutcome.GONE)) {
+            IntStream.range(0, 100).forEach(_ -> events.forEach(this::submit));
+            assertThat(underWay).hasSize(3);
+            assertThat(files.bytes()).isEqualTo(bytes);
+            outcomes.clear();
+            underWay.forEach(sender -> sender.answer(0, answer));
+            underWay.clear();
+            assertThat(outcomes)
+                    .hasSizeBetween(300, 303)
+                    .containsOnly(answer == NoticeOutcome.UNSAVED ? NoticeOutcome.SPOOLED : answer);
+        }
+    }
+
+    @Test
+    void oneCampaignsFloodOfConversionsLeavesRoomForAnothers() {
+        for (long ref = 0; !outcomes.contains(NoticeOutcome.UNSAVED); ) {
+            outcomes.clear();
+            for (int i = 0; i < 20_000; i++) {
+                submit(shown(0, 1).conversion(ref++, 0));
+            }
+            files.write(true);
+        }
+        submit(new ShownBid(0, 8, 3, 9, 0, 2, 1_000, "plain", 11, false).conversion(1, 20));
+        assertThat(outcomes.getLast()).isEqualTo(NoticeOutcome.SPOOLED);
     }
 
     @Test

@@ -19,17 +19,15 @@ final class EventPlaces {
     /** Of each kind. With receipts that take half a second, that is 4,000 a second. */
     static final int PLACES = 2_000;
 
-    /** More for additions, which only an audience with under {@link #FEW} waiting may take, so one's flood drops no other's. */
+    /** More of each, which only a campaign or audience with under {@link #FEW} waiting may take, so one's flood holds up no other's. */
     private static final int RESERVED_PLACES = 1_000;
 
     private static final int FEW = 200;
 
-    private final Semaphore clicks = new Semaphore(PLACES);
-    private final Semaphore conversions = new Semaphore(PLACES);
-    private final Semaphore additions = new Semaphore(PLACES);
-    private final Semaphore lostAdditions = new Semaphore(PLACES);
-    private final Semaphore reserve = new Semaphore(RESERVED_PLACES);
-    private final Map<Long, Integer> waitingByAudience = new ConcurrentHashMap<>();
+    private final Pool clicks = new Pool();
+    private final Pool conversions = new Pool();
+    private final Pool additions = new Pool();
+    private final Pool lostAdditions = new Pool();
 
     /** Until the shard is known to have their format, a node on the way might not read them. */
     private volatile boolean isOpen;
@@ -49,35 +47,32 @@ final class EventPlaces {
         if (notice.kind() == Notice.Kind.ADDITION) {
             Addition addition = Addition.of(notice);
             if (addition.isLost()) {
-                return takesLostAdditions ? take(lostAdditions, sender) : null;
+                return takesLostAdditions ? lostAdditions.take(addition.audience(), sender) : null;
             }
-            return takesAdditions ? takeForAudience(addition.audience(), sender) : null;
+            return takesAdditions ? additions.take(addition.audience(), sender) : null;
         }
-        return isOpen ? take(notice.kind() == Notice.Kind.CLICK ? clicks : conversions, sender) : null;
+        return isOpen
+                ? (notice.kind() == Notice.Kind.CLICK ? clicks : conversions).take(notice.campaign(), sender)
+                : null;
     }
 
-    private @Nullable Sender takeForAudience(long audience, Sender sender) {
-        Sender counted = (ticket, outcome) -> {
-            waitingByAudience.computeIfPresent(audience, (_, waiting) -> waiting == 1 ? null : waiting - 1);
-            sender.answer(ticket, outcome);
-        };
-        Sender placed = take(additions, counted);
-        if (placed == null && waitingByAudience.getOrDefault(audience, 0) < FEW) {
-            placed = take(reserve, counted);
-        }
-        if (placed != null) {
-            waitingByAudience.merge(audience, 1, Integer::sum);
-        }
-        return placed;
-    }
+    private static final class Pool {
+        private final Semaphore shared = new Semaphore(PLACES);
+        private final Semaphore reserve = new Semaphore(RESERVED_PLACES);
+        private final Map<Long, Integer> waitingByOwner = new ConcurrentHashMap<>();
 
-    private static @Nullable Sender take(Semaphore places, Sender sender) {
-        if (!places.tryAcquire()) {
-            return null;
+        @Nullable
+        Sender take(long owner, Sender sender) {
+            boolean isShared = shared.tryAcquire();
+            if (!isShared && !(waitingByOwner.getOrDefault(owner, 0) < FEW && reserve.tryAcquire())) {
+                return null;
+            }
+            waitingByOwner.merge(owner, 1, Integer::sum);
+            return (ticket, outcome) -> {
+                (isShared ? shared : reserve).release();
+                waitingByOwner.computeIfPresent(owner, (_, waiting) -> waiting == 1 ? null : waiting - 1);
+                sender.answer(ticket, outcome);
+            };
         }
-        return (ticket, outcome) -> {
-            places.release();
-            sender.answer(ticket, outcome);
-        };
     }
 }

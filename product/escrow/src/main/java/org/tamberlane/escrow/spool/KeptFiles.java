@@ -121,10 +121,6 @@ public final class KeptFiles {
         }
     }
 
-    public synchronized long bytes(KeptShare share) {
-        return bytesByShare[share.ordinal()];
-    }
-
     public synchronized long bytes() {
         return Arrays.stream(bytesByShare).sum();
     }

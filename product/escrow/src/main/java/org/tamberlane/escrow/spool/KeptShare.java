@@ -5,8 +5,8 @@ public enum KeptShare {
     CLICKS(16),
     CONVERSIONS(16),
     ADDITIONS(48),
-    /** For audiences that have few here, once {@link #ADDITIONS} is full. */
-    FEW_ADDITIONS(7),
+    /** For the campaigns and audiences that have few here, once one of those three is full. */
+    RESERVE(7),
     /** Word of the audiences that have lost an addition. */
     LOST_ADDITIONS(1),
     UNVERIFIED_WINS(32),
