@@ -133,6 +133,16 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} holds wins that the ledger does not have. Keep its disk."
+      - alert: RefusedWinsOnDisk
+        expr: tamberlane_bidder_refused_win_bytes > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} holds wins whose bids the ledger does not know. Keep its disk."
+      - alert: BidderDiskFailing
+        expr: increase(tamberlane_bidder_first_write_failures_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write or sync wins as they come, so a crash could lose some."
       - alert: MoneyReturningLate
         expr: max by (shard) (tamberlane_ledger_closing_delay_seconds) > 0
         for: 2m

@@ -177,3 +177,16 @@ tests:
           - {labels: '{alertname="NodeUnready", instance="c", check="bids"}', value: 1}
           - {labels: '{alertname="RegionNotBidding", region="broken"}', value: 1}
           - {labels: '{alertname="ExchangeSendsNoPrices", exchange="vague"}', value: 1}
+  # A bidder's disk that has refused wins, one that fails, and one that failed long ago.
+  - interval: 1m
+    input_series:
+      - {series: 'tamberlane_bidder_refused_win_bytes{instance="refused"}', values: 0x10 600x20}
+      - {series: 'tamberlane_bidder_first_write_failures_total{instance="failing"}', values: 0x10 0+1x20}
+      - {series: 'tamberlane_bidder_refused_win_bytes{instance="well"}', values: 0x30}
+      - {series: 'tamberlane_bidder_first_write_failures_total{instance="well"}', values: 5x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="RefusedWinsOnDisk", instance="refused"}', value: 1}
+          - {labels: '{alertname="BidderDiskFailing", instance="failing"}', value: 1}
