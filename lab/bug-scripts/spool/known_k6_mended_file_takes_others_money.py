@@ -1,4 +1,3 @@
-# Expected to fail: timely wins are written off, and
 """A bidder's timely wins must be charged, whatever another bidder's disk does (R13, W12, K6).
 
 Two bidders spool ten timely wins each, of a campaign that is cut to zero, and restart. Neither can read its spool files

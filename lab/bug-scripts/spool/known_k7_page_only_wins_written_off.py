@@ -1,4 +1,3 @@
-# Expected to fail: timely wins are written off, and all were on record
 """Timely wins that only a page holds must be charged if their bidder is back within the win window and 15 s (M4, W12,
 K7).
 

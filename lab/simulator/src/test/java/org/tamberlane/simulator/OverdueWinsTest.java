@@ -159,6 +159,42 @@ class OverdueWinsTest {
         assertThat(spend().heldNanoUsd()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itIsChargedThoughItsBidderDiesWithItOnlyInAPage(boolean withBroker) {
+        world.network().addFilter(NOTICES);
+        bidder.take(new Notice(Notice.Kind.WIN, won, DOLLAR, 0), _ -> {});
+        run(Duration.ofMillis(600));
+        bidder.crash();
+        if (withBroker) {
+            itsBroker.crash();
+            itsBroker.start();
+        }
+        world.network().removeFilter(NOTICES);
+        run(ofSeconds(30));
+        bidder.start();
+        run(ofSeconds(3));
+        assertItIsCharged();
+
+        run(ofSeconds(4));
+        assertThat(spend().heldNanoUsd()).isZero();
+    }
+
+    /** Its bidders move to the other, and nobody is missing. */
+    @Test
+    void olderLostBidsDoNotWaitForTheBiddersOfADeadBroker() {
+        setBudget(100);
+        run(ofSeconds(30));
+        long lapsed = shard.books().state().campaignsById().get(ID).today().lapsedNanoUsd();
+        assertThat(bidder.bid(ID)).isNotNull();
+        run(ofSeconds(16));
+        itsBroker.crash();
+        run(ofSeconds(25));
+
+        assertThat(shard.books().state().campaignsById().get(ID).today().lapsedNanoUsd())
+                .isEqualTo(lapsed + DOLLAR);
+    }
+
     @Test
     void itIsChargedThoughItsBiddersLinkAndThenItsBrokersAreSilentForNearlyALease() {
         Filter bidderIsCut = (from, to, _) -> from.equals(bidder) || to.equals(bidder);

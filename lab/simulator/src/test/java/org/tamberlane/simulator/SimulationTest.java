@@ -60,6 +60,7 @@ class SimulationTest {
         "GAPS, 200, FAULTS",
         "RESTORES, 50, WINS_REFUSED",
         "SPOOLS, 100, BAD_SECTORS",
+        "AWAY, 20, WINS_LEFT_IN_PAGES",
         "LOST_ARCHIVE, 6, WINS_PAST_HORIZON",
         "MALFORMED, 100, FAULTS",
         "WRONG_DATE, 50, WINS",

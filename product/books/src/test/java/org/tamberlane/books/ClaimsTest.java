@@ -28,11 +28,14 @@ import org.tamberlane.escrow.message.ClaimGroup;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
+import org.tamberlane.escrow.message.RollCall;
 import org.tamberlane.escrow.message.TakenBy;
+import org.tamberlane.escrow.wire.Format;
 
 /** Three bids are sent, and the budget is cut to nothing. The win of one waits at a bidder until its period has closed. */
 class ClaimsTest {
     private static final long TAKER = 7;
+    private static final int BIDDER = RollCall.hashOf("bidder");
     private static final long WINDOW_MILLIS = 300_000;
 
     private final Story story = new Story(3);
@@ -156,13 +159,136 @@ class ClaimsTest {
         assertThat(story.held()).isEqualTo(1);
     }
 
-    /** Expected to fail. */
     @Test
     void aTimelyWinIsChargedThoughItsBidderDiedBeforeItCouldClaim() {
-        story.pass(Story.UNTIL_CLOSED, holder);
-        win(waiting, inTime);
+        story.pass(WINDOW_MILLIS - 4_000, holder);
+        TakenBy justInTime = loseBidder(holder);
+        story.pass(28_000, holder);
+        story.restart();
+        win(other, new TakenBy(TAKER, stampMillis(), true));
+        win(waiting, justInTime);
+        assertThat(story.wins).extracting(WinRow::chargedNanoUsd).containsExactly(0L, DOLLAR);
+
+        story.pass(1_000, holder);
+        assertThat(story.held()).as("the window and 35 s after the cut").isZero();
+    }
+
+    /** Expected to fail: the cut's money is due back first. */
+    @Test
+    void soItIsIfItsBidderIsBackAWindowLater() {
+        story.pass(WINDOW_MILLIS - 4_000, holder);
+        TakenBy justInTime = loseBidder(holder);
+        story.pass(WINDOW_MILLIS, holder);
+        win(waiting, justInTime);
 
         expectToFail(() -> assertThat(story.charged()).isEqualTo(1));
+    }
+
+    /** The bids are another broker's, and their campaign would spend their money again. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void allOpenMoneyWaitsForALostBidderOrBroker(boolean isBroker) {
+        Story.Holder busy = bidUnderRaisedBudget();
+        Bid won = busy.bid();
+        holder.rollCall = new RollCall(BIDDER, false, 0);
+        story.pass(WINDOW_MILLIS - 4_000, busy, holder);
+        TakenBy justInTime = new TakenBy(TAKER, stampMillis(), true);
+        holder.rollCall = new RollCall(0, false, stampMillis());
+        story.pass(11_000, isBroker ? busy : holder, busy);
+        story.restart();
+        story.pass(WINDOW_MILLIS + 13_000, isBroker ? busy : holder, busy);
+        win(won, justInTime);
+        assertThat(List.of(story.charged(), story.held())).containsExactly(1.0, 1.0);
+
+        story.pass(1_000, busy);
+        assertThat(story.held()).isZero();
+    }
+
+    @Test
+    void theWaitEndsOnceThatBidderIsBackAtAnyBrokerWithNothingToForward() {
+        Story.Holder busy = bidUnderRaisedBudget();
+        story.pass(WINDOW_MILLIS - 4_000, busy, holder);
+        loseBidder(busy);
+        holder.rollCall = new RollCall(RollCall.hashOf("another"), false, 0);
+        story.pass(60_000, busy, holder);
+        holder.rollCall = new RollCall(BIDDER, true, 0);
+        story.pass(5_000, busy, holder);
+        story.restart();
+        assertThat(story.held()).as("the lost bid, and a dollar in hand").isEqualTo(2);
+
+        holder.rollCall = new RollCall(BIDDER, false, 0);
+        story.pass(2_000, busy, holder);
+        assertThat(story.held()).isEqualTo(1);
+    }
+
+    @Test
+    void itGoesOnIfAnotherBidderFellSilentAtTheSameTime() {
+        Story.Holder busy = bidUnderRaisedBudget();
+        holder.rollCall = new RollCall(BIDDER, false, 0);
+        story.pass(WINDOW_MILLIS - 4_000, busy, holder);
+        long lastStampMillis = stampMillis();
+        story.pass(10_000, busy, holder);
+        busy.rollCall = new RollCall(0, false, lastStampMillis);
+        story.pass(2_000, busy, holder);
+        holder.rollCall = new RollCall(0, false, lastStampMillis);
+        story.pass(60_000, busy, holder);
+
+        assertThat(story.held()).as("the lost bid, and a dollar in hand").isEqualTo(2);
+    }
+
+    @Test
+    void aLaterLossDoesNotDelayTheMoneyOfAnEarlierOne() {
+        Story.Holder busy = bidUnderRaisedBudget();
+        busy.bid();
+        loseBidder(busy);
+        story.pass(WINDOW_MILLIS - 10_000, busy, holder);
+        loseBidder(busy);
+        story.pass(14_000, busy, holder);
+        assertThat(story.held()).isEqualTo(5);
+
+        for (int second = 0; second < 60; second++) {
+            story.pass(1_000, busy, holder);
+            assertThat(story.held()).isZero();
+        }
+    }
+
+    @Test
+    void noMoneyWaitsForALostBidderBeforeTheUpgrade() {
+        var older = new Story(3, Format.SILENT_MONEY - 1);
+        Story.Holder broker = older.holder().want(1);
+        broker.bid();
+        broker.rollCall = new RollCall(BIDDER, false, 0);
+        older.pass(60_000, broker);
+        broker.rollCall = new RollCall(0, false, broker.stampMillis);
+        older.pass(Story.UNTIL_CLOSED - 60_000, broker);
+
+        assertThat(older.held()).isZero();
+    }
+
+    /** The first taker has one win that it could not read for too long, and one that it could. */
+    @Test
+    void aWinThatPartialClaimsLeftOutTakesNoOtherTakersMoney() {
+        Story.Holder busy = bidUnderRaisedBudget();
+        Bid readable = busy.bid();
+        Bid mended = busy.want(4).bid();
+        Bid neighbours = busy.bid();
+        var one = new Claim(AccountId.of(readable), DOLLAR);
+        var both = new Claim(one.account(), 2 * DOLLAR);
+        for (long millis = 0; millis < 2 * Story.UNTIL_RETURNED; millis += 1_000) {
+            story.pass(1_000, busy);
+            var own = new Claims(0, TAKER, stampMillis(), List.of(millis < 5_000 ? both : one), new BitSet(), 0);
+            story.apply(new NoticeCommand.Keep(millis < 5_000 ? own : own.asPartial()));
+            story.apply(new NoticeCommand.Keep(new Claims(0, TAKER + 1, stampMillis(), List.of(one), new BitSet(), 0)));
+        }
+        story.put(Story.campaign(0));
+
+        win(readable, inTime);
+        story.restart();
+        story.apply(new NoticeCommand.Keep(new Claims(0, TAKER, stampMillis() + 1, List.of(one), new BitSet(), 0)));
+        win(mended, inTime);
+        win(neighbours, new TakenBy(TAKER + 1, neighbours.stampMillis(), true));
+
+        assertThat(story.wins).extracting(WinRow::chargedNanoUsd).containsExactly(DOLLAR, 0L, DOLLAR);
     }
 
     @Test
@@ -264,6 +390,25 @@ class ClaimsTest {
         assertThat(story.spend().totals().wins()).isOne();
         assertThat(story.spend().totals().chargedNanoUsd()).isZero();
         assertThat(story.held()).isEqualTo(2);
+    }
+
+    /** A new broker has two dollars, and has bid one. */
+    private Story.Holder bidUnderRaisedBudget() {
+        story.put(Story.campaign(7));
+        Story.Holder busy = story.holder().want(2);
+        busy.bid();
+        return busy;
+    }
+
+    /** The broker says so a lease later. Returns how that bidder took its last win. */
+    private TakenBy loseBidder(Story.Holder broker) {
+        broker.rollCall = new RollCall(BIDDER, false, 0);
+        broker.renew();
+        long lastStampMillis = stampMillis();
+        story.pass(Terms.LEASE_MILLIS - 1_000, broker, holder);
+        broker.rollCall = new RollCall(0, false, lastStampMillis);
+        story.pass(1_000, broker, holder);
+        return new TakenBy(TAKER, lastStampMillis, true);
     }
 
     private void claimUntilClosingPauses(Claim repeated) {

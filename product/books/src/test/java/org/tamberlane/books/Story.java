@@ -52,6 +52,7 @@ import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.NoticeMessage.Receipts;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.message.RollCall;
 import org.tamberlane.escrow.wire.Format;
 
 /** Books with one-dollar bids, driven a command at a time. Amounts are in whole dollars. */
@@ -273,6 +274,7 @@ final class Story {
         long returned;
         long wanted;
         BooksTime counted = BooksTime.UNKNOWN;
+        RollCall rollCall = RollCall.NONE;
 
         /** Whether replies are lost on their way. */
         boolean deaf;
@@ -305,7 +307,8 @@ final class Story {
                     false,
                     Windows.stampMillis(generation, stampMillis));
             var renewal = new Renewal(0, lease, ++sequence, lastReply, listingsSeen, false, List.of(report))
-                    .withTimes(0, counted);
+                    .withTimes(0, counted)
+                    .with(rollCall);
             // Totals wrap around, so this is far above any that was granted.
             long plenty = wanted * DOLLAR + Long.MAX_VALUE / 2;
             var all = new Allotment(listing.campaign(), generation, plenty, Long.MAX_VALUE);

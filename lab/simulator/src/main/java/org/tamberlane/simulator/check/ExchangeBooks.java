@@ -94,7 +94,7 @@ public final class ExchangeBooks implements Observer {
     public void committed(int shard, List<Command> entry, List<Result> results, List<WinRow> wins, Books books) {
         long now = world.scheduler().millis();
         bids.onCommit(shard);
-        taken.excuseDisconnected();
+        taken.excuseOverdue(shard, entry, books.state());
         // Before the wins, since clock reports come first in an entry.
         applyDailyBudgets(shard, books, now);
         Deque<WinRow> rows = new ArrayDeque<>(wins);
@@ -150,7 +150,7 @@ public final class ExchangeBooks implements Observer {
         if (message instanceof NoticeMessage.Claims claims && from instanceof BidderNode bidder) {
             taken.claimed(bidder, claims);
         } else if (message instanceof NoticeMessage.Notices batch && from instanceof BidderNode bidder) {
-            batch.notices().stream().filter(ExchangeBooks::isWin).forEach(win -> taken.stillHeld(bidder, win));
+            batch.notices().stream().filter(ExchangeBooks::isWin).forEach(win -> taken.sent(bidder, win));
         }
     }
 

@@ -1,17 +1,18 @@
 package org.tamberlane.simulator.check;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import org.tamberlane.books.Books;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.state.ShardState;
 import org.tamberlane.books.wins.RecordedWin;
-import org.tamberlane.escrow.message.AccountId;
+import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
@@ -24,14 +25,14 @@ import org.tamberlane.simulator.world.World;
 
 /**
  * Follows each win notice from the bidder that took it to the ledger, throwing a {@link Violation}. One that came in time
- * to a connected bidder must be charged, and one that was spooled, or that it had time to write to a page, must end up on record.
+ * to a connected bidder must be charged, even if that dies and is back in time, and one that was spooled, or that it had time to write to a page, must end up on record.
  */
 final class TakenWins {
     /** A bidder is connected while the newest stamp that it has heard was given less than this much ledger time ago. */
     private static final long CONNECTED_MILLIS = 10_000;
 
     /** What a stamp is ahead of the ledger time at which it is given. */
-    private static final long STAMP_LEAD_MILLIS = 1_500;
+    static final long STAMP_LEAD_MILLIS = 1_500;
 
     /** After a bidder was last heard, its claims have no longer than its money would: this and the win window. */
     private static final long CLAIMABLE_MILLIS = ReturnChecks.LEASE_MILLIS + ReturnChecks.RETURN_MILLIS;
@@ -56,6 +57,13 @@ final class TakenWins {
         boolean onDisk;
         boolean inPage;
         boolean keptInMemory;
+
+        /** Nothing says that a claim of it stands, as its bidder is away, has yet to read it, or can't. */
+        boolean isUnclaimed;
+
+        /** Its bidder's newest stamp, if that died with a permit before the win's window had ended. */
+        long diedUnderStampMillis;
+
         long claimableUntilMillis;
         /** For how many looks in a row only memory has had it although the disk was sound. */
         int looksUnsaved;
@@ -81,9 +89,7 @@ final class TakenWins {
     private final Set<Copy> unanswered = new LinkedHashSet<>();
     private final Set<Copy> refused = new LinkedHashSet<>();
 
-    /** The wins that their bidder could not claim for a while, and those whose money such a win has taken. */
-    private final Set<SentBid> withoutKeptMoney = new HashSet<>();
-
+    private final List<Losses> lossesByShard;
     private final Map<BidderNode, long[]> newestStamps = new HashMap<>();
     private final Map<Node, Long> frozenAtMillis = new HashMap<>();
 
@@ -91,6 +97,9 @@ final class TakenWins {
         this.world = world;
         this.bids = bids;
         this.tally = tally;
+        lossesByShard = world.shards().stream()
+                .map(_ -> new Losses(world.layout().settings().winWindowMillis()))
+                .toList();
         world.scheduler().every(0, 1_000, () -> world.bidders().forEach(this::lookAtDisks));
         world.scheduler().every(0, 1_000, () -> refused.removeIf(this::hasLeftMemory));
     }
@@ -156,9 +165,12 @@ final class TakenWins {
         return false;
     }
 
-    /** The bidder is still trying to get this win committed. */
-    void stillHeld(BidderNode bidder, Notice notice) {
-        copies(bidder, notice).forEach(this::stillHeld);
+    /** The bidder is still trying to get this win committed. If it has read it in time, it can claim it as any other. */
+    void sent(BidderNode bidder, Notice notice) {
+        for (Copy copy : copies(bidder, notice)) {
+            stillHeld(copy);
+            copy.isUnclaimed &= !(copy.timely && isYoung(copy) && isConnected(copy));
+        }
     }
 
     /** A bidder may claim for the wins on its disks, and for those that it has yet to answer. */
@@ -175,20 +187,53 @@ final class TakenWins {
         unanswered.removeIf(copy -> copy.bidder.equals(bidder));
         for (List<Copy> copies : copiesByBid.values()) {
             for (Copy copy : copies) {
-                if (copy.bidder.equals(bidder) && !copy.onDisk) {
-                    tally.add(Figure.WINS_LEFT_IN_PAGES, copy.inPage && copy.sent.recorded == null ? 1 : 0);
-                    copy.keptInMemory = false;
-                    excuse(copy);
+                if (copy.bidder.equals(bidder)) {
+                    outliveProcess(copy);
                 }
             }
         }
     }
 
-    /** Call before an entry's notices are looked at, as its step of ledger time comes first. */
-    void excuseDisconnected() {
-        if (!timely.isEmpty()) {
-            timely.stream().filter(copy -> !isConnected(copy)).toList().forEach(this::excuse);
+    private void outliveProcess(Copy copy) {
+        int shard = copy.sent.bid.shard();
+        if (copy.timely && copy.diedUnderStampMillis == 0 && isYoung(copy) && copy.bidder.hasPermit(shard)) {
+            copy.diedUnderStampMillis = newestStampMillis(copy.bidder, shard);
         }
+        if (!copy.onDisk) {
+            tally.add(Figure.WINS_LEFT_IN_PAGES, copy.inPage && copy.sent.recorded == null ? 1 : 0);
+            copy.keptInMemory = false;
+            copy.isUnclaimed = true;
+            if (!copy.inPage) {
+                excuse(copy);
+            }
+        }
+    }
+
+    /** Call before an entry's notices are looked at, as its step of ledger time comes first. */
+    void excuseOverdue(int shard, List<Command> entry, ShardState state) {
+        lossesByShard.get(shard).committed(entry, state);
+        for (Copy copy : List.copyOf(timely)) {
+            copy.isUnclaimed |= !isConnected(copy);
+            if (copy.isUnclaimed && !isAwaited(copy)) {
+                excuse(copy);
+            }
+        }
+    }
+
+    /** Whether a win's money must be held though nobody claims it. A recall and a long window have deadlines of their own. */
+    private boolean isAwaited(Copy copy) {
+        Bid bid = copy.sent.bid;
+        Books books = world.shards().get(bid.shard()).books();
+        return copy.sent.isInWindow()
+                || (copy.diedUnderStampMillis > 0
+                        && !Windows.isLong(bid.generation())
+                        && copy.sent.campaign.book(books).listing().isCurrent(bid.generation())
+                        && books.state().timeline().ledgerMillis()
+                                < lossesByShard.get(bid.shard()).awaitedUntilMillis(copy.diedUnderStampMillis));
+    }
+
+    private static boolean isYoung(Copy copy) {
+        return copy.sent.ageMillis() <= copy.sent.windowMillis;
     }
 
     /** However long a notice has waited, its age counts from when its bidder took it, if that had heard a stamp by then. */
@@ -269,8 +314,8 @@ final class TakenWins {
             newestStampMillis(bidder, shard);
             if (!bidder.disks().get(shard).isEmpty()) {
                 VirtualDisk disk = bidder.disks().get(shard);
-                disk.wins().forEach(win -> stillHeld(bidder, win));
-                disk.unclaimableWins().forEach(win -> copies(bidder, win).forEach(this::loseClaim));
+                disk.wins().forEach(win -> copies(bidder, win).forEach(this::stillHeld));
+                disk.unclaimableWins().forEach(win -> copies(bidder, win).forEach(copy -> copy.isUnclaimed = true));
             }
         }
     }
@@ -289,35 +334,6 @@ final class TakenWins {
 
     private long sureHorizonMillis() {
         return world.layout().settings().horizonMillis() - WinChecks.HORIZON_MARGIN_MILLIS;
-    }
-
-    private void loseClaim(Copy copy) {
-        withoutKeptMoney.add(copy.sent);
-        excuse(copy);
-    }
-
-    /**
-     * An account's kept money is pooled, so a win for which none was kept takes that of others. Only as many of those as it
-     * takes are excused. Each that is paid from the pool all the same passes the loss on, so it ends with the last to come.
-     */
-    void paidFromHeldMoney(SentBid paid) {
-        if (paid.isInWindow() || !withoutKeptMoney.remove(paid)) {
-            return;
-        }
-        List<SentBid> others = timely.stream()
-                .map(copy -> copy.sent)
-                .filter(sent -> !sent.equals(paid) && sent.bid.shard() == paid.bid.shard())
-                .filter(sent -> AccountId.of(sent.bid).equals(AccountId.of(paid.bid)))
-                .filter(sent -> !sent.isInWindow() && !sent.isChargedInFull() && !sent.lost)
-                .distinct()
-                .sorted(Comparator.comparing(sent -> sent.bid.day() != paid.bid.day()))
-                .toList();
-        long takenNanoUsd = paid.bid.reservedNanoUsd();
-        for (var each = others.iterator(); takenNanoUsd > 0 && each.hasNext(); ) {
-            SentBid sent = each.next();
-            takenNanoUsd -= sent.bid.reservedNanoUsd();
-            copiesByBid.getOrDefault(sent, List.of()).forEach(this::loseClaim);
-        }
     }
 
     private void excuse(Copy copy) {

@@ -342,9 +342,6 @@ final class WinChecks {
         long doubtedNanoUsd = doubtedNanoUsd(sent, row.recorded()) - doubtedNanoUsd(sent, row.corrected());
         if (row.recorded().day() == sent.bid.day()) {
             sent.campaign.charge(day, row.chargedNanoUsd());
-            if (row.isCorrection() ? lateNanoUsd < 0 : row.timing() == WinRow.Timing.IN_WINDOW) {
-                taken.paidFromHeldMoney(sent);
-            }
             day.lateWriteOffsNanoUsd += lateNanoUsd + doubtedNanoUsd;
         } else {
             sent.campaign.chargeFinal(sent.day, day, row.chargedNanoUsd());

@@ -32,6 +32,7 @@ public enum Scenario {
     MANY_DAYS(2, ManyDaysScript::new),
     SILENT_EXCHANGE(1, SilentExchangeScript::new),
     /** Runs only by name, so that each seed keeps its scenario. */
+    AWAY(0, AwayScript::new),
     MULTIPLIERS(0, setup -> new RatesScript(setup, true)),
     /** The same. */
     CLICKS(0, EventsScript::new),

@@ -56,6 +56,27 @@ final class NoticeMutants {
                                         "true"))
                         .under(Fault.TURN_AWAY_NOTICES, Fault.SPOOL_DISK),
                 new Mutant(
+                                "a taker is held to its partial claims",
+                                new Edit("books/state/Claimants", "!claimant.bound.allows(notice)", "false"))
+                        .in(Scenario.AWAY),
+                new Mutant(
+                                "a broker tells the ledger of a lost bidder",
+                                new Edit("escrow/broker/BidderLease", "pools.noteLost(heardStampMillis);", ""))
+                        .in(Scenario.AWAY),
+                new Mutant(
+                                "a lost broker's bidders are awaited",
+                                new Edit("books/state/SilentLeases", "lost.add(lease.renewedMillis);", ""))
+                        .in(Scenario.AWAY),
+                new Mutant(
+                                "a bidder is not back while it may have wins to forward",
+                                new Edit("escrow/bidder/BidderShard", "committer.hasKeptWins()", "false"))
+                        .in(Scenario.AWAY),
+                new Mutant(
+                                "the wait for a lost bidder ends",
+                                new Edit("books/state/LostBidders", "allMatch(this::mayWait)", "allMatch(_ -> true)"),
+                                new Edit("books/state/LostBidders", "!mayWait(loss) && hasReturned(loss)", "false"))
+                        .under(Fault.CRASH),
+                new Mutant(
                                 "a claim keeps nothing for a win that is on record",
                                 new Edit("books/leader/NeededClaims", "state.isSettled(bid) ||", ""))
                         .in(Scenario.WINDOWS),

@@ -53,6 +53,9 @@ final class Charges {
     }
 
     private void resolve(int account, NoticeFields notice, long chargedNanoUsd) {
+        if (!periods.isOpen(notice)) {
+            claimants.notePayment(notice);
+        }
         periods.resolve(account, notice.stampMillis(), notice.reservedNanoUsd());
         accounts.resolve(account, notice.day(), notice.reservedNanoUsd(), chargedNanoUsd);
     }

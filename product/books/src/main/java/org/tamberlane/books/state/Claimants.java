@@ -32,9 +32,8 @@ final class Claimants {
     /** How long past the horizon a claim may cover a win. Final losses must be remembered for as long. */
     private static final long PAST_HORIZON_MILLIS = 3_600_000;
 
-    private static final long SILENCE_REVIEW_MILLIS = 500;
-
     private static final int EARLIER_TAG = 1;
+    private static final int BOUND_TAG = 2;
 
     private static final class Claimant {
         /** Its claims have stood without a break since this period was the first open one. */
@@ -53,6 +52,10 @@ final class Claimants {
         /** The last before its claims became {@link Claims#partial}, which stand beside those until they expire. */
         @Nullable
         Claims earlier;
+
+        /** Set once money has lapsed under partial claims alone. */
+        @Nullable
+        ClaimBound bound;
 
         Claimant(long sincePeriod, Claims claims) {
             this.sincePeriod = sincePeriod;
@@ -113,22 +116,30 @@ final class Claimants {
         for (Claimant claimant : byTaker.values()) {
             if (claimant.earlier != null && hasExpired(claimant.earlier, claimant.windowMillis)) {
                 claimant.earlier = null;
+                bindIfPartial(claimant);
                 expired = true;
             }
         }
         if (expired) {
             sums = null;
         }
-        // Each recalled account of a silent lease is due at a time of its own.
-        return silent.forgetExpired()
-                || (silent.any() && timeline.ledgerMillis() % SILENCE_REVIEW_MILLIS < stepMillis)
-                || (expired && timeline.format() >= Format.LONG_CLAIMS);
+        return silent.forgetExpired(stepMillis) || (expired && timeline.format() >= Format.LONG_CLAIMS);
+    }
+
+    private void bindIfPartial(Claimant claimant) {
+        if (claimant.claims.partial() && claimant.earlier == null && timeline.format() >= Format.OWN_CLAIMS) {
+            if (claimant.bound == null || claimant.bound.claims.stampMillis() != claimant.claims.stampMillis()) {
+                claimant.bound = new ClaimBound(claimant.claims);
+            }
+            claimant.bound.endPeriod = timeline.firstOpenPeriod();
+        }
     }
 
     /** Notes that a run of periods, which ends before this one, is closing under the present claims. */
     void noteClosing(long endPeriod) {
         for (Claimant claimant : byTaker.values()) {
             claimant.stampByClosing.put(endPeriod, claimant.claims.stampMillis());
+            bindIfPartial(claimant);
             if (timeline.format() >= Format.UNCOUNTED_MEMORY) {
                 claimant.stampByClosing
                         .headMap(Timeline.periodOf(timeline.oldestStampMillis() - PAST_HORIZON_MILLIS))
@@ -199,12 +210,21 @@ final class Claimants {
         return silent.cover(notice) || wasClaimed(notice);
     }
 
+    /** Must come before a win of a closed period is paid from its account. */
+    void notePayment(NoticeFields notice) {
+        Claimant claimant = byTaker.get(notice.taker());
+        if (claimant != null && claimant.bound != null && !silent.cover(notice)) {
+            claimant.bound.take(notice);
+        }
+    }
+
     /** Whether this win was among the claims that stood at its period's closing. */
     private boolean wasClaimed(NoticeFields notice) {
         Claimant claimant = byTaker.get(notice.taker());
         long period = Timeline.periodOf(notice.stampMillis());
         if (claimant == null
                 || period < claimant.sincePeriod
+                || (claimant.bound != null && !claimant.bound.allows(notice))
                 || notice.stampMillis() < timeline.oldestStampMillis() - PAST_HORIZON_MILLIS) {
             return false;
         }
@@ -259,6 +279,9 @@ final class Claimants {
                 item.tagged(
                         EARLIER_TAG, true, claimant.earlier, (fields, claims) -> claims.write(fields, fields.format()));
             }
+            if (claimant.bound != null) {
+                item.tagged(BOUND_TAG, true, claimant.bound, ClaimBound::write);
+            }
         });
     }
 
@@ -277,6 +300,8 @@ final class Claimants {
         }
         WireReader earlier = in.tagged(EARLIER_TAG);
         claimant.earlier = earlier == null ? null : Claims.read(earlier, shard);
+        WireReader bound = in.tagged(BOUND_TAG);
+        claimant.bound = bound == null ? null : ClaimBound.read(bound, shard);
         return claimant;
     }
 

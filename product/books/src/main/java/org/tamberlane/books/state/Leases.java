@@ -17,6 +17,7 @@ import org.tamberlane.escrow.message.LeaseMessage.Reply;
 import org.tamberlane.escrow.message.Listing;
 import org.tamberlane.escrow.message.Message;
 import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.message.RollCall;
 import org.tamberlane.escrow.message.Stops;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
@@ -30,10 +31,12 @@ final class Leases {
     private final CampaignTable campaigns;
     private final Accounts accounts;
     private final Periods periods;
+    private final SilentLeases silent;
     private final int[] loading = new int[Accounts.MOST_LOADED];
     private long nextId = 1;
 
-    Leases(Timeline timeline, CampaignTable campaigns, Periods periods) {
+    Leases(Timeline timeline, CampaignTable campaigns, Periods periods, SilentLeases silent) {
+        this.silent = silent;
         this.timeline = timeline;
         this.campaigns = campaigns;
         this.accounts = campaigns.accounts;
@@ -76,6 +79,7 @@ final class Leases {
         lease.acknowledge(Math.min(renewal.lastReply(), lease.sequence));
         lease.sequence = renewal.sequence();
         lease.renewedMillis = timeline.ledgerMillis();
+        silent.lost.hear(lease.id(), renewal.rollCall());
         boolean sound = merge(lease, renewal.reports());
         if (!sound || renewal.closing()) {
             end(lease, !sound);
@@ -101,7 +105,7 @@ final class Leases {
     }
 
     /** Expires the leases that are overdue, and forgets those that have ended and settled. */
-    void expireOverdue(SilentLeases silent) {
+    void expireOverdue() {
         for (var each = byId.values().iterator(); each.hasNext(); ) {
             BrokerLease lease = each.next();
             if (!lease.ended) {
@@ -215,7 +219,7 @@ final class Leases {
     /** @param restIsUsed it ends without the holder's word, so all that it still had counts as used */
     private void end(BrokerLease lease, boolean restIsUsed) {
         lease.ended = true;
-
+        silent.lost.hear(lease.id(), RollCall.NONE);
         lease.acknowledge(lease.sequence);
         for (int account : lease.rows().toIntArray()) {
             long rest = accounts.unspentNanoUsd(account);

@@ -81,7 +81,7 @@ public final class ShardState {
         claimants = new Claimants(timeline, new SilentLeases(timeline, this::generationOf));
         campaigns = new CampaignTable(timeline, history, claimants);
         periods = new Periods(timeline, claimants, campaigns.accounts);
-        leases = new Leases(timeline, campaigns, periods);
+        leases = new Leases(timeline, campaigns, periods, claimants.silent);
         kept = new KeptMoney(timeline, claimants, campaigns);
         outcomes = new Outcomes(
                 timeline,

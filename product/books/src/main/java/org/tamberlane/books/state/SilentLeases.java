@@ -14,8 +14,8 @@ import org.tamberlane.escrow.wire.WireWriter;
 
 /**
  * The leases whose brokers can't be heard, and so can't pass claims on. None of such a lease's money lapses while it may
- * yet be renewed. Once it has expired, only its last bids' money waits, until it is {@link Timeline#returnDueMillis due
- * back}: campaigns live on what their older lost bids free.
+ * yet be renewed. Once it has expired, its last bids' money waits until it is {@link Timeline#returnDueMillis due back}.
+ * Its bidders are then {@link LostBidders lost}, and for those the money of every lease waits.
  */
 final class SilentLeases {
     /** Less than is left of a period's grace after a bidder's link has been silent for a lease. */
@@ -23,6 +23,9 @@ final class SilentLeases {
 
     /** For the wins to commit once their broker is heard again. */
     private static final long CATCH_UP_MILLIS = 5_000;
+
+    /** Each recalled account is due at a time of its own, so kept money is looked at this often. */
+    private static final long REVIEW_MILLIS = 500;
 
     private static final long EXPIRED = Long.MAX_VALUE;
 
@@ -33,6 +36,7 @@ final class SilentLeases {
      */
     private record Silence(long sincePeriod, long windowMillis, long heardMillis, long caughtUpMillis) {}
 
+    final LostBidders lost;
     private final Long2ObjectLinkedOpenHashMap<Silence> byLease = new Long2ObjectLinkedOpenHashMap<>();
 
     /** When each generation ended whose money is not yet due back. Oldest first. */
@@ -43,6 +47,7 @@ final class SilentLeases {
 
     SilentLeases(Timeline timeline, IntUnaryOperator generationOfCampaign) {
         this.timeline = timeline;
+        this.lost = new LostBidders(timeline);
         this.generationOfCampaign = generationOfCampaign;
     }
 
@@ -56,6 +61,9 @@ final class SilentLeases {
         if (silentMillis >= Terms.LEASE_MILLIS) {
             long lastPeriod = Timeline.periodOf(Math.max(lease.renewedMillis, timeline.windowFromMillis()));
             byLease.put(lease.id(), new Silence(lastPeriod, windowMillis, lease.renewedMillis, EXPIRED));
+            if (lease.wasRenewed()) {
+                lost.add(lease.renewedMillis);
+            }
             return;
         }
         Silence known = byLease.get(lease.id());
@@ -73,25 +81,32 @@ final class SilentLeases {
         }
     }
 
-    /** Says whether any silence has ended. */
-    boolean forgetExpired() {
+    /** Follows a step of ledger time, and says whether money that was kept may be due back now. */
+    boolean forgetExpired(long stepMillis) {
+        boolean waitEnded = lost.review();
+        boolean recallIsDue = lost.keeps()
+                && !recalledMillis.isEmpty()
+                && isDue(recalledMillis.get(recalledMillis.firstLongKey()) - REVIEW_MILLIS, lost.windowMillis());
         while (!recalledMillis.isEmpty()
                 && isDue(
                         recalledMillis.get(recalledMillis.firstLongKey()),
                         timeline.settings().winWindowMillis())) {
             recalledMillis.removeFirstLong();
         }
-        return byLease.values()
+        boolean silenceEnded = byLease.values()
                 .removeIf(each ->
                         timeline.ledgerMillis() >= each.caughtUpMillis || isDue(each.heardMillis, each.windowMillis));
+        boolean isTimeToLook = timeline.ledgerMillis() % REVIEW_MILLIS < stepMillis;
+        return waitEnded || silenceEnded || (isTimeToLook && (recallIsDue || !byLease.isEmpty()));
     }
 
     void clear() {
         byLease.clear();
+        lost.clear();
     }
 
     boolean any() {
-        return !byLease.isEmpty();
+        return !byLease.isEmpty() || lost.keeps();
     }
 
     /** Whether a broker that still counts as connected is silent or catching up. Its bidders may have any lease's wins. */
@@ -102,35 +117,29 @@ final class SilentLeases {
                 return true;
             }
         }
-        return any() && byLease.values().stream().anyMatch(each -> each.caughtUpMillis != EXPIRED);
+        return !byLease.isEmpty() && byLease.values().stream().anyMatch(each -> each.caughtUpMillis != EXPIRED);
     }
 
     boolean keeps(AccountId account) {
-        Silence silence = byLease.get(account.brokerLease());
-        if (silence == null || (silence.caughtUpMillis == EXPIRED && timeline.isOpen(silence.sincePeriod))) {
-            return false;
-        }
-        if (Windows.isLong(account.generation())) {
-            // Its wins come long after any recall.
-            return true;
-        }
-        long key = key(account.campaign(), account.generation());
-        return recalledMillis.containsKey(key)
-                ? !isDue(recalledMillis.get(key), silence.windowMillis)
-                : generationOfCampaign.applyAsInt(account.campaign()) == account.generation();
+        return isKeptForItsBroker(account) || isKeptForLostBidders(account);
     }
 
     /** Whether this notice was taken in time, and a silence has kept its money since its period closed. */
     boolean cover(NoticeFields notice) {
+        if (!any()) {
+            return false;
+        }
+        var account = new AccountId(notice.brokerLease(), notice.campaign(), notice.generation());
         Silence silence = byLease.get(notice.brokerLease());
-        return silence != null
-                && wasTimelyIn(silence, notice)
-                && keeps(new AccountId(notice.brokerLease(), notice.campaign(), notice.generation()));
+        return (silence != null && wasTimelyIn(silence, notice) && isKeptForItsBroker(account))
+                || (isKeptForLostBidders(account)
+                        && Timeline.periodOf(notice.stampMillis()) >= lost.sincePeriod()
+                        && wasTakenWithin(lost.windowMillis(), notice));
     }
 
     /** The oldest period that is open, or whose wins a silence may cover. */
     long oldestPeriod() {
-        long oldest = timeline.firstOpenPeriod();
+        long oldest = Math.min(timeline.firstOpenPeriod(), lost.keeps() ? lost.sincePeriod() : Long.MAX_VALUE);
         for (Silence silence : byLease.values()) {
             oldest = Math.min(oldest, silence.sincePeriod);
         }
@@ -146,6 +155,7 @@ final class SilentLeases {
         out.list(
                 recalledMillis.long2LongEntrySet(),
                 (pair, each) -> pair.number(each.getLongKey()).number(each.getLongValue()));
+        lost.write(out);
     }
 
     void read(WireReader in) {
@@ -156,6 +166,35 @@ final class SilentLeases {
         for (int left = in.index(); left > 0; left--) {
             recalledMillis.put(in.number(), in.amount());
         }
+        lost.read(in);
+    }
+
+    private boolean isKeptForItsBroker(AccountId account) {
+        Silence silence = byLease.get(account.brokerLease());
+        if (silence == null || (silence.caughtUpMillis == EXPIRED && timeline.isOpen(silence.sincePeriod))) {
+            return false;
+        }
+        // A long window's wins come long after any recall.
+        return Windows.isLong(account.generation()) || mayWait(account, silence.windowMillis, 0);
+    }
+
+    /** A long window's money may be that of a node whose loss has long been forgotten, and is then due. */
+    private boolean isKeptForLostBidders(AccountId account) {
+        return lost.keeps()
+                && !Windows.isLong(account.generation())
+                && mayWait(account, lost.windowMillis(), REVIEW_MILLIS);
+    }
+
+    /** Whether no recall makes the account's money due within so long. */
+    private boolean mayWait(AccountId account, long windowMillis, long withinMillis) {
+        long key = key(account.campaign(), account.generation());
+        return recalledMillis.containsKey(key)
+                ? !isDue(recalledMillis.get(key) - withinMillis, windowMillis)
+                : generationOfCampaign.applyAsInt(account.campaign()) == account.generation();
+    }
+
+    private static boolean wasTakenWithin(long windowMillis, NoticeFields notice) {
+        return notice.takenStampMillis() - notice.stampMillis() <= windowMillis + Timeline.GRACE_MILLIS;
     }
 
     private boolean wasTimelyIn(Silence silence, NoticeFields notice) {
@@ -164,8 +203,7 @@ final class SilentLeases {
         boolean closedInIt = period >= silence.sincePeriod
                 || (silence.caughtUpMillis != EXPIRED && secondClosingMillis >= silence.heardMillis + SILENCE_MILLIS);
         return closedInIt
-                && (notice.takenStampMillis() - notice.stampMillis() <= silence.windowMillis + Timeline.GRACE_MILLIS
-                        || notice.takenStampMillis() < secondClosingMillis);
+                && (wasTakenWithin(silence.windowMillis, notice) || notice.takenStampMillis() < secondClosingMillis);
     }
 
     private boolean isDue(long heardMillis, long windowMillis) {

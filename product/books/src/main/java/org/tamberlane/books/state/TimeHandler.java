@@ -192,7 +192,7 @@ final class TimeHandler {
         long period = Timeline.periodOf(timeline.ledgerMillis());
         long secondClosedMillis = timeline.secondClosedMillis();
         timeline.advance(millis, leases.watermarks, awaitsBroker);
-        leases.expireOverdue(claimants.silent);
+        leases.expireOverdue();
         boolean claimsMayHaveEnded = claimants.forgetExpired(millis);
         timeline.restoreWait.review(claimants);
         LongList closings = timeline.closedPeriods().endsOfRunsSince(before);

@@ -55,6 +55,7 @@ public final class BidderShard {
         String stamping = wallet.newestStampBroker();
         committer.sendClaims(isConnected.test(stamping) ? stamping : broker, wallet.newestStampMillis(), nowNanos);
         wallet.setBidShare(committer.bidShare());
+        wallet.setHasKeptWins(committer.hasKeptWins());
         searching = searching || isConnected.test(wallet.broker()) || nowNanos - startedNanos >= BEST_BROKER_WAIT_NANOS;
         if (searching) {
             wallet.tick(nowNanos);

@@ -16,6 +16,7 @@ import org.tamberlane.escrow.message.LargeWant;
 import org.tamberlane.escrow.message.LeaseMessage.Renewal;
 import org.tamberlane.escrow.message.LeaseMessage.Reply;
 import org.tamberlane.escrow.message.Report;
+import org.tamberlane.escrow.message.RollCall;
 import org.tamberlane.escrow.message.Totals;
 import org.tamberlane.escrow.table.RowSet;
 import org.tamberlane.escrow.table.Rows;
@@ -39,6 +40,9 @@ final class BidderLease {
     final long id;
     final long key;
 
+    /** {@link RollCall#hashOf} its bidder. */
+    final int name;
+
     /** Kept by the broker: whether its bidder has had a last page of listings, here or from another broker. */
     boolean isListed;
 
@@ -47,6 +51,12 @@ final class BidderLease {
 
     /** By the bidder's clock, at its last renewal. */
     long wallMillis;
+
+    /** As its last renewal said. */
+    boolean hasKeptWins;
+
+    /** Kept by the broker: the log's stamp at its last renewal. */
+    long heardStampMillis;
 
     private final RegionLease pools;
     private final BulkWork bulk;
@@ -75,7 +85,8 @@ final class BidderLease {
     /** It has had all of that money that the ledger gave. */
     private boolean isFilled;
 
-    BidderLease(long id, long key, RegionLease pools, BulkWork bulk, long nowNanos) {
+    BidderLease(long id, long key, String bidder, RegionLease pools, BulkWork bulk, long nowNanos) {
+        this.name = RollCall.hashOf(bidder);
         this.bulk = bulk;
         this.id = id;
         this.key = key;
@@ -113,6 +124,7 @@ final class BidderLease {
         sequence = renewal.sequence();
         wallMillis = renewal.wallMillis();
         isCounted = renewal.wantsStanding();
+        hasKeptWins = renewal.rollCall().hasKeptWins();
         renewedNanos = nowNanos;
         for (Report report : renewal.reports()) {
             if (!merge(report, nowNanos)) {
@@ -176,6 +188,9 @@ final class BidderLease {
 
     /** Ends the lease without the bidder's word, so all that it still had counts as used. Returns the rows visited. */
     int expire(long nowNanos) {
+        if (isCounted) {
+            pools.noteLost(heardStampMillis);
+        }
         return end(true, nowNanos);
     }
 

@@ -89,8 +89,11 @@ public sealed interface LeaseMessage extends Message {
             boolean wantsStanding,
             int fleetBidders,
             long wallMillis,
-            BooksTime counted)
+            BooksTime counted,
+            RollCall rollCall)
             implements LeaseMessage {
+        private static final Tag<RollCall> ROLL_CALL = new Tag<>(1, RollCall.NONE, RollCall::write, RollCall::read);
+
         /** Fits no lease. */
         public static final long NO_KEY = 0;
         /** No win is overdue. */
@@ -134,7 +137,8 @@ public sealed interface LeaseMessage extends Message {
                     wantsStanding,
                     fleetBidders,
                     0,
-                    BooksTime.UNKNOWN);
+                    BooksTime.UNKNOWN,
+                    RollCall.NONE);
         }
 
         /** A broker's. */
@@ -170,6 +174,14 @@ public sealed interface LeaseMessage extends Message {
         }
 
         public Renewal withTimes(long newWallMillis, BooksTime newCounted) {
+            return with(newWallMillis, newCounted, rollCall);
+        }
+
+        public Renewal with(RollCall newRollCall) {
+            return with(wallMillis, counted, newRollCall);
+        }
+
+        private Renewal with(long newWallMillis, BooksTime newCounted, RollCall newRollCall) {
             return new Renewal(
                     shard,
                     lease,
@@ -184,7 +196,8 @@ public sealed interface LeaseMessage extends Message {
                     wantsStanding,
                     fleetBidders,
                     newWallMillis,
-                    newCounted);
+                    newCounted,
+                    newRollCall);
         }
 
         public boolean hasKey(long leaseKey) {
@@ -217,6 +230,7 @@ public sealed interface LeaseMessage extends Message {
             out.number(wallMillis);
             out.number(counted.millis());
             out.number(counted.confirmations());
+            out.tagged(ROLL_CALL, rollCall);
         }
 
         static Renewal read(WireReader in, int shard, int format) {
@@ -234,7 +248,8 @@ public sealed interface LeaseMessage extends Message {
                     in.more() && in.flag(),
                     in.more() ? in.index() : 0,
                     in.more() ? in.amount() : 0,
-                    new BooksTime(in.more() ? in.amount() : 0, in.more() ? in.index() : 0));
+                    new BooksTime(in.more() ? in.amount() : 0, in.more() ? in.index() : 0),
+                    in.tagged(ROLL_CALL));
         }
     }
 

@@ -261,6 +261,11 @@ public final class NoticeCommitter {
         return wins.size() > 0 || !pending.isEmpty();
     }
 
+    /** Whether it keeps wins that had no receipt in time or that an earlier process left, or may do so in a file that it can't read. */
+    public boolean hasKeptWins() {
+        return pending.needsClaims() || pending.hasUncounted();
+    }
+
     public int noticesInMemory() {
         return inMemory.get();
     }

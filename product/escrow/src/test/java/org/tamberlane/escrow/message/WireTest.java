@@ -40,7 +40,8 @@ class WireTest {
                         true,
                         15,
                         16,
-                        new BooksTime(0, 7)),
+                        new BooksTime(0, 7),
+                        new RollCall(-17, true, 18)),
                 new LeaseMessage.Reply(
                         1,
                         2,
