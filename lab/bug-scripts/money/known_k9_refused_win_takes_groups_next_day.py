@@ -1,4 +1,3 @@
-# Expected to fail: the order's new day shows refused
 """A refused win of a final day must take what that day left of its order's budget, and not today's (W22, K9).
 
 An order has $20 a day in a ledger of two shards. Its only member bids all of it and is paused, and no win comes that

@@ -1,4 +1,3 @@
-# Expected to fail: after ten zeros were corrected, the campaign made
 """A zero price counts for its whole bid only until a believable price corrects it (W6).
 
 A campaign and an order each have a total budget of 20 bids. Each wins ten at a price of zero, and the true prices, a

@@ -19,6 +19,7 @@ import org.tamberlane.books.command.GroupCommand;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.report.DaySpend;
+import org.tamberlane.books.report.Refused;
 import org.tamberlane.books.report.Totals;
 import org.tamberlane.books.shares.ShareRound;
 import org.tamberlane.campaign.Campaign;
@@ -61,6 +62,44 @@ class FinalDaysTest {
         passDays(days + 1, days + 1);
         assertThat(story.spend(DAY.plusDays(days).toString()).chargedEarlierNanoUsd())
                 .isEqualTo(2 * DOLLAR);
+    }
+
+    /** A zero counts for its whole bid. So does a late win without a price that its day had no money for. */
+    @ParameterizedTest
+    @CsvSource({"true, 1", "true, 20", "false, 1"})
+    void whatACorrectionTakesOffADoubtOrAWriteOffGoesBackToTheTotalBudgets(boolean isZero, int days) {
+        Group group = Group.unlimited(ACME, "acme").withLimits(Campaign.Status.ACTIVE, null, new Money(3 * DOLLAR));
+        story.apply(new GroupCommand.Write(group, Merge.Part.ALL, CampaignWrite.ANY_VERSION, false));
+        story.put(Story.campaign(Story.ID, 0, 3L, "UTC", null, null));
+        story.pass(isZero ? 0 : 2 * Story.UNTIL_CLOSED);
+        bids.forEach(bid -> story.notify(new Notice(Notice.Kind.UNPRICED_WIN, bid, isZero ? 0 : DOLLAR, 0)));
+        passDays(1, days);
+        story.put(Story.campaign(Story.ID, 9, 3L, "UTC", null, null));
+        assertThat(story.book().budget().grantableNanoUsd()).isZero();
+
+        for (int round = 0; round < 2; round++) {
+            bids.forEach(bid -> story.notify(spooled(WIN, bid, DOLLAR / 10)));
+            story.restart();
+            assertThat(story.book().budget().grantableNanoUsd()).isEqualTo(27 * DOLLAR / 10);
+        }
+    }
+
+    @Test
+    void refusedWinsTakeWhatAllShardsLeftOfTheirGroupsDay() {
+        setGroupBudget(3);
+        holdRound();
+        passDays(1, 1);
+        holdRound();
+
+        for (Bid bid : bids) {
+            if (story.win(bid, 1) == Receipt.DEFERRED) {
+                shards.forEach(Story::restart);
+                holdRound();
+            }
+            assertThat(story.win(bid, 1)).isEqualTo(Receipt.GONE);
+        }
+
+        assertThat(story.book().today().refused()).isEqualTo(new Refused(0, 3 * DOLLAR));
     }
 
     @Test

@@ -39,7 +39,9 @@ import org.tamberlane.books.wins.WinRow.Timing;
 import org.tamberlane.escrow.message.AccountId;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Claim;
+import org.tamberlane.campaign.Fees;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.message.Receipt;
 import org.tamberlane.escrow.message.TakenBy;
@@ -242,6 +244,29 @@ class OpenBidsAtRestoreTest {
         assertThat(story.wins.stream().map(WinRow::totals).reduce(Totals.NONE, Totals::plus))
                 .isEqualTo(totals(15, 0, 15));
         assertThat(story.holder().want(20).granted).isEqualTo(20);
+    }
+
+    /** Each win has a price of zero, and pays a quarter for its impression. */
+    @Test
+    void aDayThatLacksOnlyFeesAwaitsItsStatementToo() throws IOException {
+        story.put(Story.campaign(1));
+        byte[] backup = backUp();
+        story.put(Story.campaign(20));
+        List<Bid> open = bids(story.holder().want(8), 8);
+        restore(backup, NOON + 1_000);
+        for (Bid bid : open) {
+            var zero = new NoticeFields().set(new Notice(Notice.Kind.UNPRICED_WIN, bid, 0, 0));
+            zero.setFees(new Fees(0, 2_500_000).packed()).setOutcome(Notice.Kind.UNPRICED_WIN, 0, 0, 0);
+            story.notify(zero.notice());
+        }
+        reload();
+        assertThat(story.charged()).isEqualTo(1);
+        assertThat(story.books.reports().unsettledDays(Story.ID)).hasSize(1);
+
+        settle(20, null);
+
+        assertThat(story.spend().totals().feesNanoUsd()).isEqualTo(2 * DOLLAR);
+        assertThat(story.books.reports().unsettledDays(Story.ID)).isEmpty();
     }
 
     @Test

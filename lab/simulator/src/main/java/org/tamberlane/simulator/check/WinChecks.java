@@ -92,9 +92,9 @@ final class WinChecks {
             sent.campaign.open(row.recorded().day(), nowMillis);
             book(sent, row);
             if (row.recorded().day() == before.day()) {
+                // Its own line is relieved, and so not only the total budget.
                 sent.campaign.day(before.day()).lateWriteOffsNanoUsd -= row.chargedNanoUsd() - row.feesNanoUsd();
-            } else {
-                sent.campaign.repaidNanoUsd += row.chargedNanoUsd() - row.feesNanoUsd();
+                sent.campaign.repaidNanoUsd -= row.chargedNanoUsd() - row.feesNanoUsd();
             }
         }
     }
@@ -349,6 +349,7 @@ final class WinChecks {
                 roomSinceMillis.put(sent, Long.MAX_VALUE);
             }
             day.lateWriteOffsNanoUsd += Math.max(0, lateNanoUsd) + Math.max(0, doubtedNanoUsd);
+            sent.campaign.repaidNanoUsd += Math.max(0, -lateNanoUsd) + Math.max(0, -doubtedNanoUsd);
         }
         day.writtenOffNanoUsd += row.costNanoUsd() - row.chargedNanoUsd() + row.feesNanoUsd();
         day.feesNanoUsd += row.feesNanoUsd();

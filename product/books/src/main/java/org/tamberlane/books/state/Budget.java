@@ -21,7 +21,7 @@ public final class Budget {
     /** Of the days that have moved to the history since write-offs began to count. */
     long finalLateWriteOffsNanoUsd;
 
-    /** The late write-offs that still count against their own line's day, though a later line has charged them. */
+    /** The late write-offs that still count against their own line's day, though a later line has charged or lowered them. */
     long repaidWriteOffsNanoUsd;
 
     final UnspentBudgets unspent = new UnspentBudgets();
@@ -159,6 +159,13 @@ public final class Budget {
         return true;
     }
 
+    /** Whether a final day is known to have left this much of the campaign's own budget. */
+    boolean hasOwnUnspent(int epochDay, long nanoUsd) {
+        book.beforeChange();
+        noteUnspent(book.day(epochDay));
+        return unspent.has(epochDay, nanoUsd);
+    }
+
     void giveBackUnspent(int epochDay, long nanoUsd) {
         noteUnspent(book.day(epochDay));
         unspent.giveBack(epochDay, nanoUsd);
@@ -186,7 +193,8 @@ public final class Budget {
             ofLine = line.addChargedEarlier(nanoUsd);
             move(line, ofLine, 0);
             if (book.changeableDay(epochDay) == null) {
-                billFinal(epochDay, nanoUsd);
+                later = later.plus(epochDay, nanoUsd);
+                addToFinalBill(epochDay, nanoUsd);
             }
         }
         sums.rows.add(row, Sums.LIFETIME_CHARGED, nanoUsd - ofLine);
@@ -199,8 +207,8 @@ public final class Budget {
         copyToSums();
     }
 
-    private void billFinal(int epochDay, long nanoUsd) {
-        later = later.plus(epochDay, nanoUsd);
+    /** Changes what a final day has left of its budget and its groups'. */
+    void addToFinalBill(int epochDay, long nanoUsd) {
         noteUnspent(book.day(epochDay));
         unspent.giveBack(epochDay, -nanoUsd);
         for (GroupBook group : book.groups()) {

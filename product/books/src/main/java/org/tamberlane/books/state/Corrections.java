@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.books.wins.WinSink;
 import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.wire.Format;
 
 /** Changes a win that is on record, when a further notice says more of it. */
 final class Corrections {
@@ -82,8 +83,24 @@ final class Corrections {
         if (!after.equals(before)) {
             known.replace(notice, WinState.of(after, keeps, state.doubtful()));
             totals.logCorrection(notice, before, after, unpaid, book, day, winLog);
+            if (unpaid && timeline.format() >= Format.RELEASED_DOUBTS) {
+                release(notice, before, after, book);
+            }
             if (after.isWrittenOffAsLate()) {
                 timeline.restoreWait.noteUnpaid(notice);
+            }
+        }
+    }
+
+    /** The line that counts the win's doubt and write-off can't be relieved of them, but the budgets over it can. */
+    private void release(NoticeFields notice, RecordedWin before, RecordedWin after, CampaignBook book) {
+        int format = timeline.format();
+        long nanoUsd = Math.max(0, before.doubtedNanoUsd(notice, format) - after.doubtedNanoUsd(notice, format))
+                + Math.max(0, before.uncoveredNanoUsd() - after.uncoveredNanoUsd());
+        if (nanoUsd > 0) {
+            book.budget.repayWriteOff(nanoUsd);
+            if (before.day() == notice.day() && book.changeableDay(notice.day()) == null) {
+                book.budget.addToFinalBill(notice.day(), -nanoUsd);
             }
         }
     }

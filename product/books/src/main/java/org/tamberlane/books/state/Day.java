@@ -314,7 +314,7 @@ public final class Day {
     void sumLateWriteOffs() {
         Totals all = totals.toMap().values().stream().reduce(Totals.NONE, Totals::plus);
         BigInteger late = all.uncoveredNanoUsd().add(BigInteger.valueOf(refused.nanoUsd() + unheldDoubtedNanoUsd()));
-        if (unsettled != null && all.restoreNanoUsd().signum() == 0) {
+        if (unsettled != null && all.restoreNanoUsd().signum() == 0 && unsettled.bareFeesNanoUsd() == 0) {
             unsettled = unsettled.oncePaid();
         }
         sums.rows.set(

@@ -135,13 +135,7 @@ final class Outcomes {
     /** Whether the notice has joined the {@link DeferredWins}, as it would add to a bill that the other shards don't allow for. */
     private boolean defers(NoticeFields notice, CampaignBook book, @Nullable Day ofBid, boolean isRefused) {
         Day line = ofBid == null ? book.today() : ofBid;
-        boolean finalDayMayPay = ofBid == null
-                && !isRefused
-                && finalDays.ownBudgetsCover(
-                        book,
-                        notice.day(),
-                        line,
-                        Math.min(unheldNanoUsd(notice, null, false), RecordedWin.grossNanoUsd(notice)));
+        boolean finalDayMayPay = ofBid == null && finalDayMayPay(notice, book, line, isRefused);
         long counted = DeferredWins.countedNanoUsd(notice);
         if (book.membership.sharesCover(line.epochDay(), counted)
                 && (!finalDayMayPay || book.membership.sharesCover(notice.day(), counted))) {
@@ -154,6 +148,17 @@ final class Outcomes {
                         .groups
                         .deferred()
                         .defer(notice, book, days, Math.min(unheld, RecordedWin.grossNanoUsd(notice)));
+    }
+
+    /** Whether the campaign's own budgets let a notice count against its final day. */
+    private boolean finalDayMayPay(NoticeFields notice, CampaignBook book, Day line, boolean isRefused) {
+        if (isRefused) {
+            return timeline.format() >= Format.DEFERRED_REFUSALS
+                    && refusedBills.isNews(notice)
+                    && book.budget.hasOwnUnspent(notice.day(), RecordedWin.priceNanoUsd(notice));
+        }
+        long nanoUsd = Math.min(unheldNanoUsd(notice, null, false), RecordedWin.grossNanoUsd(notice));
+        return finalDays.ownBudgetsCover(book, notice.day(), line, nanoUsd);
     }
 
     /** What a notice adds to the bill that no held money pays for. */

@@ -17,6 +17,7 @@ import org.tamberlane.books.wins.RecordedWin;
 import org.tamberlane.books.wins.WinSink;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.escrow.message.NoticeFields;
+import org.tamberlane.escrow.wire.Format;
 
 /**
  * Charges the wins that a restore left unpaid. The books can't know which budgets the lost ledger had, so an operator
@@ -50,7 +51,7 @@ final class RestoreWriteOffs {
             book.beforeChange();
             if (!command.closes()) {
                 day.unsettled =
-                        new Unsettled(Stage.STATED, before.fromRow(), statement.budgets(), before.groupsStated());
+                        before.statedAs(statement.budgets());
                 record(command.actor(), statement, book);
             } else if (before.mayClose(book, day)) {
                 day.unsettled = before.at(Stage.CLOSED);
@@ -143,7 +144,9 @@ final class RestoreWriteOffs {
     private @Nullable RecordedWin writtenOff(NoticeFields notice, Day day) {
         WinState state = known.get(notice);
         RecordedWin win = state == null || state.doubtful() ? null : state.win();
-        return win != null && win.isWrittenOffAsLate() && win.day() == notice.day() && totals.shows(day, win, notice)
+        boolean isUnpaid = win != null
+                && (win.isWrittenOffAsLate() || (win.isWrittenOffByRestore() && timeline.format() >= Format.RESTORED_FEES));
+        return win != null && isUnpaid && win.day() == notice.day() && totals.shows(day, win, notice)
                 ? win
                 : null;
     }

@@ -8,6 +8,7 @@ import org.tamberlane.books.command.GroupCommand.Amounts;
 import org.tamberlane.books.history.CampaignChange.Budgets;
 import org.tamberlane.campaign.GroupId;
 import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -17,8 +18,11 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param fromRow none of their rows lies before this in the win log
  * @param stated the budgets that an operator last gave for the day
  * @param groupsStated likewise its groups' budgets, as from {@link Format#KEPT_STATEMENTS}
+ * @param bareFeesNanoUsd the unpaid fees of its wins that cost no media, as from {@link Format#RESTORED_FEES}
  */
-public record Unsettled(Stage stage, long fromRow, @Nullable Budgets stated, List<Amounts> groupsStated) {
+public record Unsettled(Stage stage, long fromRow, @Nullable Budgets stated, List<Amounts> groupsStated, long bareFeesNanoUsd) {
+    private static final Tag<Long> BARE_FEES = Tag.ofLong(1);
+
     /** The order is part of the format. Only a day that is {@link #CLOSED} can become final. */
     public enum Stage {
         /** A win has been written off since any statement. */
@@ -30,7 +34,7 @@ public record Unsettled(Stage stage, long fromRow, @Nullable Budgets stated, Lis
     }
 
     Unsettled(Stage stage, long fromRow, @Nullable Budgets stated) {
-        this(stage, fromRow, stated, List.of());
+        this(stage, fromRow, stated, List.of(), 0);
     }
 
     /** What the day's budget leaves. Held money counts, since its bids may yet win. With no statement, the one in force holds. */
@@ -61,7 +65,7 @@ public record Unsettled(Stage stage, long fromRow, @Nullable Budgets stated, Lis
     /** What a day keeps once nothing is written off: its groups' figures, which bind later wins too. */
     @Nullable
     Unsettled oncePaid() {
-        return groupsStated.isEmpty() ? null : new Unsettled(Stage.CLOSED, fromRow, null, groupsStated);
+        return groupsStated.isEmpty() ? null : new Unsettled(Stage.CLOSED, fromRow, null, groupsStated, 0);
     }
 
     /** Whether it is only that. Any other closed day has a statement. */
@@ -70,7 +74,16 @@ public record Unsettled(Stage stage, long fromRow, @Nullable Budgets stated, Lis
     }
 
     Unsettled at(Stage next) {
-        return new Unsettled(next, fromRow, stated, groupsStated);
+        return new Unsettled(next, fromRow, stated, groupsStated, bareFeesNanoUsd);
+    }
+
+    Unsettled statedAs(Budgets budgets) {
+        return new Unsettled(Stage.STATED, fromRow, budgets, groupsStated, bareFeesNanoUsd);
+    }
+
+    /** A win from before its format was never added. */
+    Unsettled plusBareFees(long nanoUsd) {
+        return new Unsettled(stage, fromRow, stated, groupsStated, Math.max(0, bareFeesNanoUsd + nanoUsd));
     }
 
     /** With an operator's figure for one budget of a group, in place of any earlier one. */
@@ -81,12 +94,12 @@ public record Unsettled(Stage stage, long fromRow, @Nullable Budgets stated, Lis
         byGroup.computeIfAbsent(group, _ -> new Amounts(group, new TreeMap<>()))
                 .nanoUsdBySpan()
                 .put(span, nanoUsd);
-        return new Unsettled(stage, fromRow, stated, List.copyOf(byGroup.values()));
+        return new Unsettled(stage, fromRow, stated, List.copyOf(byGroup.values()), bareFeesNanoUsd);
     }
 
     void write(WireWriter out) {
         out.choice(stage).number(fromRow).optional(stated, (item, budgets) -> budgets.write(item));
-        out.records(groupsStated, Amounts::write);
+        out.records(groupsStated, Amounts::write).tagged(BARE_FEES, bareFeesNanoUsd);
     }
 
     static Unsettled read(WireReader in) {
@@ -94,6 +107,7 @@ public record Unsettled(Stage stage, long fromRow, @Nullable Budgets stated, Lis
                 in.choice(Stage.values()),
                 in.amount(),
                 in.optional(Budgets::read),
-                in.more() ? in.records(Amounts::read) : List.of());
+                in.more() ? in.records(Amounts::read) : List.of(),
+                in.tagged(BARE_FEES));
     }
 }

@@ -32,9 +32,13 @@ final class UnspentBudgets {
         }
     }
 
+    boolean has(int epochDay, long nanoUsd) {
+        return covers(epochDay) && nanoUsdByAge[newestDay - epochDay] >= nanoUsd;
+    }
+
     /** Returns false, and takes nothing, unless the day is known to have that much left. */
     boolean take(int epochDay, long nanoUsd) {
-        if (!covers(epochDay) || nanoUsdByAge[newestDay - epochDay] < nanoUsd) {
+        if (!has(epochDay, nanoUsd)) {
             return false;
         }
         nanoUsdByAge[newestDay - epochDay] -= nanoUsd;

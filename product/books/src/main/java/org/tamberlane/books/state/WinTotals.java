@@ -47,6 +47,7 @@ final class WinTotals {
         } else {
             count(exchange, win.totals(), book, day);
         }
+        addBareFees(win.bareFeesLostByRestoreNanoUsd(), day);
         addDoubted(win.doubtedNanoUsd(notice, timeline.format()), book, day);
         winLog.add(book.id, notAhead(notice), win, timeline.ledgerMillis());
     }
@@ -78,6 +79,20 @@ final class WinTotals {
         return bounded;
     }
 
+    private void addBareFees(long nanoUsd, Day day) {
+        if (nanoUsd != 0 && timeline.format() >= Format.RESTORED_FEES) {
+            Unsettled before = nanoUsd > 0 ? awaitingStatement(day) : day.unsettled;
+            day.unsettled = before == null ? null : before.plusBareFees(nanoUsd);
+            day.sumLateWriteOffs();
+        }
+    }
+
+    private Unsettled awaitingStatement(Day day) {
+        return day.unsettled == null
+                ? new Unsettled(Unsettled.Stage.AWAITED, timeline.epochs.firstRow(), null)
+                : day.unsettled.at(Unsettled.Stage.AWAITED);
+    }
+
     private static void addDoubted(long nanoUsd, CampaignBook book, Day day) {
         if (nanoUsd != 0) {
             day.addDoubted(nanoUsd);
@@ -97,10 +112,12 @@ final class WinTotals {
         long doubted =
                 after.doubtedNanoUsd(notice, timeline.format()) - before.doubtedNanoUsd(notice, timeline.format());
         addDoubted(unpaid ? Math.max(0, doubted) : doubted, book, day);
+        long moreBareFees = unpaid ? 0 : after.bareFeesLostByRestoreNanoUsd() - before.bareFeesLostByRestoreNanoUsd();
         // A foreign bill that was worked out from the dollars may change though they don't.
         if (after.totals().equals(before.totals())
                 && (timeline.format() < Format.DOUBTED_PRICES
                         || correction(notice, before, after, book).exchangeCostNanos() == 0)) {
+            addBareFees(moreBareFees, day);
             return;
         }
         Totals change = after.totals().minus(before.totals());
@@ -115,6 +132,7 @@ final class WinTotals {
             day.credits.add(exchange, more.minus(change));
         }
         count(exchange, more, book, day);
+        addBareFees(moreBareFees, day);
         winLog.add(correction(notice, before, after, book));
     }
 
@@ -135,9 +153,7 @@ final class WinTotals {
         rows++;
         day.totals.add(exchange, more);
         if (more.restoreNanoUsd().signum() > 0) {
-            day.unsettled = day.unsettled == null
-                    ? new Unsettled(Unsettled.Stage.AWAITED, timeline.epochs.firstRow(), null)
-                    : day.unsettled.at(Unsettled.Stage.AWAITED);
+            day.unsettled = awaitingStatement(day);
         }
         if (more.afterLossNanoUsd().signum() != 0
                 || more.afterWindowNanoUsd().signum() != 0

@@ -216,7 +216,12 @@ public record RecordedWin(
 
     /** Whether an operator's statement of its day's budget could charge more of it. */
     public boolean isWrittenOffByRestore() {
-        return timing == Timing.AFTER_RESTORE && uncoveredNanoUsd() > 0;
+        return timing == Timing.AFTER_RESTORE && unpaidNanoUsd() > 0;
+    }
+
+    /** What a restore left unpaid of a win with no media cost, which no write-off shows. */
+    public long bareFeesLostByRestoreNanoUsd() {
+        return timing == Timing.AFTER_RESTORE && priceNanoUsd() == 0 ? unpaidNanoUsd() : 0;
     }
 
     public RecordedWin chargedInFull() {

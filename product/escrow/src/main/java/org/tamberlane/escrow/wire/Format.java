@@ -343,6 +343,15 @@ public final class Format {
     /** Money that one taker claimed pays for no other's wins. */
     public static final int OWN_CLAIMS = 10;
 
+    /** What a correction takes off a final day's doubt or write-off goes back to that day and the total budgets. */
+    public static final int RELEASED_DOUBTS = 10;
+
+    /** A day awaits its statement even if a restore left only fees unpaid. */
+    public static final int RESTORED_FEES = 10;
+
+    /** A refused win of a final day waits for a round, if other shards may have what its groups left of that day. */
+    public static final int DEFERRED_REFUSALS = 10;
+
     // Format 10: clicks, conversions and additions
 
     /** Events and additions may be forwarded from a disk, with when they were taken, and a bidder may report lost ones. */
