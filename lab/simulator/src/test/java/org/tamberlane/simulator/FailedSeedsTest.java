@@ -43,7 +43,6 @@ class FailedSeedsTest {
         "149010226578426, the model made an edit that had been queued in a frozen node",
         "55096601847673, the model wrote such an edit though it had changed nothing",
         "55096601834056, a plan fell below zero and its entry could not be read",
-        "55096601852034, a plan fell below zero and its snapshot could not be read",
         "222086104885678, reports from before a second outage ended a doubt of the date",
         "222086104900612, reports from before a second outage ended a doubt of the date",
         "222086104891481, leased money entered the next day past a group's waiting cut",
@@ -52,7 +51,6 @@ class FailedSeedsTest {
         "222086104896693, a loss of power brought back a deleted file whose sector had not been mended",
         "222086104902146, a bidder took a page that skipped a listing",
         "222086104894223, the model missed that an unreadable page's wins took the money of others",
-        "31001179, the check gave no time to make up for a slow clock that a majority had needed",
         "47015733, a replica counted from reports that a second outage had made old"
     })
     void keepsThePromises(long seed, String fault) {
@@ -73,6 +71,8 @@ class FailedSeedsTest {
     /** These seeds would now draw another scenario. */
     @ParameterizedTest(name = "{0}: {1}")
     @CsvSource({
+        "55096601852034, a plan fell below zero and its snapshot could not be read",
+        "31001179, the check gave no time to make up for a slow clock that a majority had needed",
         "187642779753886, a bid left 3.8 s after a stop",
         "201044821797924, the check saw only the wins on a claimant's disks",
         "830170331864, short claims named no bids"

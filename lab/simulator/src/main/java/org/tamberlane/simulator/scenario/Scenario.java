@@ -4,7 +4,19 @@ import java.util.function.Function;
 
 /** The kinds of run, each with its share of the seeds. */
 public enum Scenario {
-    FAULTS(600, FaultScript::new),
+    // A new scenario goes just after this one, and takes its share from it, so that the others keep their seeds.
+    FAULTS(540, FaultScript::new),
+    AWAY(2, AwayScript::new),
+    MULTIPLIERS(1, setup -> new RatesScript(setup, true)),
+    CLICKS(4, EventsScript::new),
+    /** This and the next six are each another scenario, in which campaigns have fees. */
+    FEES(30, setup -> new FaultScript(setup.chargingFees())),
+    FEES_IN_LONG_WINDOWS(6, setup -> FaultScript.withMixedWindows(setup.chargingFees())),
+    FEES_IN_GROUPS(8, setup -> new GroupScript(setup.chargingFees(), false)),
+    FEES_BILLED_LATE(2, setup -> new GroupScript(setup.chargingFees(), true)),
+    FEES_OF_FINAL_DAYS(2, setup -> new FinalDaysScript(setup.chargingFees())),
+    FEES_RESTORED(4, setup -> new RestoreScript(setup.chargingFees(), 0)),
+    FEES_MULTIPLIED(1, setup -> new RatesScript(setup.chargingFees(), true)),
     FINAL_DAYS(4, FinalDaysScript::new),
     SPOOLS(8, SpoolScript::new),
     CHANGED_LONG_WINDOWS(4, FaultScript::withChangesUnderLongBids),
@@ -30,20 +42,7 @@ public enum Scenario {
     WINDOWS(8, FaultScript::withLongWindow),
     HUGE_TOTALS(2, HugeTotalsScript::new),
     MANY_DAYS(2, ManyDaysScript::new),
-    SILENT_EXCHANGE(1, SilentExchangeScript::new),
-    /** Runs only by name, so that each seed keeps its scenario. */
-    AWAY(0, AwayScript::new),
-    MULTIPLIERS(0, setup -> new RatesScript(setup, true)),
-    /** The same. */
-    CLICKS(0, EventsScript::new),
-    /** This and the rest are the same. Each is an earlier scenario in which campaigns have fees. */
-    FEES(0, setup -> new FaultScript(setup.chargingFees())),
-    FEES_IN_LONG_WINDOWS(0, setup -> FaultScript.withMixedWindows(setup.chargingFees())),
-    FEES_IN_GROUPS(0, setup -> new GroupScript(setup.chargingFees(), false)),
-    FEES_BILLED_LATE(0, setup -> new GroupScript(setup.chargingFees(), true)),
-    FEES_OF_FINAL_DAYS(0, setup -> new FinalDaysScript(setup.chargingFees())),
-    FEES_RESTORED(0, setup -> new RestoreScript(setup.chargingFees(), 0)),
-    FEES_MULTIPLIED(0, setup -> new RatesScript(setup.chargingFees(), true));
+    SILENT_EXCHANGE(1, SilentExchangeScript::new);
 
     private final int perThousand;
 
