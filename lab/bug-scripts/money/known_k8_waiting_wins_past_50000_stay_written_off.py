@@ -1,4 +1,3 @@
-# Expected to fail: wins stay written off, and both days have over
 """A late win must be charged if its day's free money covers it, however many wait (R14, K8).
 
 A bidder spools 52,000 wins, and is down until their day is final. It returns on a day whose budget is cut to zero, and

@@ -7,8 +7,10 @@ import static org.tamberlane.escrow.message.Notice.Kind.UNPRICED_WIN;
 import static org.tamberlane.escrow.message.Notice.Kind.WIN;
 
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -155,6 +157,32 @@ class FinalDaysTest {
         story.notify(spooled(WIN, bids.get(0), DOLLAR));
         passDays(3, 3);
         assertThat(story.wins).hasSize(rows);
+    }
+
+    /** The second campaign's come while the first's fill the shard's memory, and are charged while those still wait. */
+    @Test
+    void moreWaitThanMemoryHolds() {
+        List<String> ids = List.of("large", "small");
+        List<Notice> wins = new ArrayList<>();
+        for (String id : ids) {
+            story.put(Story.campaign(id, 60_000, null, "UTC", null, null));
+            int count = id.equals("large") ? 50_300 : 5;
+            Story.Holder broker = story.holder(id, 0).want(count);
+            IntStream.range(0, count).forEach(_ -> wins.add(spooled(WIN, broker.bid(), DOLLAR)));
+        }
+        passDays(1, 1);
+        ids.forEach(id -> story.put(Story.campaign(id, 0, null, "UTC", null, null)));
+        wins.stream()
+                .gather(Gatherers.windowFixed(1_000))
+                .forEach(some -> new Spool(story).forward(some.toArray(Notice[]::new)));
+        story.restart();
+
+        for (String id : ids.reversed()) {
+            story.put(Story.campaign(id, 60_000, null, "UTC", null, null));
+            story.pass(1_200_000);
+            Totals totals = story.books.reports().today(id).orElseThrow().totals();
+            assertThat(totals.chargedNanoUsd()).isPositive().isEqualTo(totals.wins() * DOLLAR);
+        }
     }
 
     @Test

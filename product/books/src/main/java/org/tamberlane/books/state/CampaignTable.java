@@ -74,7 +74,7 @@ final class CampaignTable {
     CampaignTable(Timeline timeline, History history, Claimants claimants) {
         this.accounts = new Accounts(new Sums(timeline, byNumber));
         this.history = history;
-        this.unpaid = new UnpaidWins(timeline);
+        this.unpaid = new UnpaidWins(timeline, history);
         this.groups = new GroupTable(timeline, zones, byNumber, byId);
         this.timeline = timeline;
         this.silentLeases = claimants.silent;

@@ -53,8 +53,12 @@ final class FinalDayPayments {
                 continue;
             }
             queue.startPassIfDue(book.today().epochDay(), timeline.ledgerMillis());
-            UnpaidWins.Win win;
-            for (int looks = 0; looks < MOST_TRIES && tries < MOST_TRIES && (win = queue.next()) != null; looks++) {
+            for (int looks = 0; looks < MOST_TRIES && tries < MOST_TRIES; looks++) {
+                tries += unpaid.refill(queue) ? 1 : 0;
+                UnpaidWins.Win win = queue.next();
+                if (win == null) {
+                    break;
+                }
                 if (win.notice().bid().day()
                         < book.today().epochDay() - timeline.settings().historyDays()) {
                     unpaid.remove(queue.campaign, win.key());

@@ -50,8 +50,7 @@ final class RestoreWriteOffs {
             }
             book.beforeChange();
             if (!command.closes()) {
-                day.unsettled =
-                        before.statedAs(statement.budgets());
+                day.unsettled = before.statedAs(statement.budgets());
                 record(command.actor(), statement, book);
             } else if (before.mayClose(book, day)) {
                 day.unsettled = before.at(Stage.CLOSED);
@@ -145,10 +144,9 @@ final class RestoreWriteOffs {
         WinState state = known.get(notice);
         RecordedWin win = state == null || state.doubtful() ? null : state.win();
         boolean isUnpaid = win != null
-                && (win.isWrittenOffAsLate() || (win.isWrittenOffByRestore() && timeline.format() >= Format.RESTORED_FEES));
-        return win != null && isUnpaid && win.day() == notice.day() && totals.shows(day, win, notice)
-                ? win
-                : null;
+                && (win.isWrittenOffAsLate()
+                        || (win.isWrittenOffByRestore() && timeline.format() >= Format.RESTORED_FEES));
+        return win != null && isUnpaid && win.day() == notice.day() && totals.shows(day, win, notice) ? win : null;
     }
 
     private void chargeInFull(NoticeFields notice, RecordedWin before, CampaignBook book, Day day, WinSink winLog) {

@@ -8,17 +8,20 @@ import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.books.history.History;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.SnapshotPart;
 import org.tamberlane.books.snapshot.SnapshotReader;
 import org.tamberlane.books.wins.BidKey;
 import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.wire.Format;
+import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
 /** The written-off wins whose final day left the money, and that wait for a line with room. {@link FinalDayPayments} charges them. */
 final class UnpaidWins implements SnapshotPart {
-    /** About 20 MB. Any further win stays written off. */
+    /** About 20 MB. Further wins wait in the history, apart from one for each campaign. */
     static final int MOST_WINS = 50_000;
 
     /** How often a campaign's wins are gone through, apart from at the start of its day. */
@@ -27,9 +30,20 @@ final class UnpaidWins implements SnapshotPart {
     /** For so long a new day grants nothing, or its bids could take the room first, day after day. */
     private static final long HEAD_START_MILLIS = 5_000;
 
+    private static final long NO_ADDRESS = -1;
+    private static final Tag<Long> LAST_STORED = new Tag<>(1, NO_ADDRESS, WireWriter::number, WireReader::amount);
+
     record Win(Notice notice, long nanoUsd) {
         BidKey key() {
             return BidKey.of(notice.bid());
+        }
+
+        private static void write(WireWriter out, Win win) {
+            out.record(win.notice, Notice::write).number(win.nanoUsd);
+        }
+
+        private static Win read(WireReader in) {
+            return new Win(in.record(Notice::read), in.amount());
         }
     }
 
@@ -41,6 +55,9 @@ final class UnpaidWins implements SnapshotPart {
         private int leftInPass;
         private long nextPassMillis;
         private long grantsFromMillis;
+
+        /** The newest of its wins in the history, each of which names the one before. */
+        private long lastStoredAddress = NO_ADDRESS;
 
         private Queue(int campaign) {
             this.campaign = campaign;
@@ -69,6 +86,10 @@ final class UnpaidWins implements SnapshotPart {
             return first;
         }
 
+        private boolean isEmpty() {
+            return wins.isEmpty() && lastStoredAddress == NO_ADDRESS;
+        }
+
         void endPass() {
             beforeChange();
             leftInPass = 0;
@@ -83,9 +104,7 @@ final class UnpaidWins implements SnapshotPart {
         protected void write(WireWriter out) {
             out.number(campaign).number(passDay).number(leftInPass);
             out.number(nextPassMillis).number(grantsFromMillis);
-            out.records(
-                    wins.values(),
-                    (item, win) -> item.record(win.notice, Notice::write).number(win.nanoUsd));
+            out.records(wins.values(), Win::write).tagged(LAST_STORED, lastStoredAddress);
         }
 
         private static Queue read(WireReader in) {
@@ -94,17 +113,19 @@ final class UnpaidWins implements SnapshotPart {
             queue.leftInPass = in.index();
             queue.nextPassMillis = in.amount();
             queue.grantsFromMillis = in.amount();
-            in.records(item -> new Win(item.record(Notice::read), item.amount()))
-                    .forEach(win -> queue.wins.put(win.key(), win));
+            in.records(Win::read).forEach(win -> queue.wins.put(win.key(), win));
+            queue.lastStoredAddress = in.tagged(LAST_STORED);
             return queue;
         }
     }
 
     private final SortedMap<Integer, Queue> byCampaign = new TreeMap<>();
     private final Timeline timeline;
+    private final History history;
     private int count;
 
-    UnpaidWins(Timeline timeline) {
+    UnpaidWins(Timeline timeline, History history) {
+        this.history = history;
         this.timeline = timeline;
     }
 
@@ -126,19 +147,51 @@ final class UnpaidWins implements SnapshotPart {
     }
 
     boolean isEmpty() {
-        return count == 0;
+        return byCampaign.isEmpty();
     }
 
     void add(CampaignBook book, Win win) {
         remove(book.number(), win.key());
-        if (count < MOST_WINS) {
-            Queue queue = byCampaign.computeIfAbsent(book.number(), Queue::new);
-            queue.beforeChange();
-            // Its write-off keeps today's grants off the room that it needs.
-            queue.passDay = queue.wins.isEmpty() ? book.today().epochDay() : queue.passDay;
+        if (count >= MOST_WINS && timeline.format() < Format.STORED_UNPAID_WINS) {
+            return;
+        }
+        Queue queue = byCampaign.computeIfAbsent(book.number(), Queue::new);
+        queue.beforeChange();
+        // Its write-off keeps today's grants off the room that it needs.
+        queue.passDay = queue.isEmpty() ? book.today().epochDay() : queue.passDay;
+        if (hasRoomIn(queue)) {
             queue.wins.put(win.key(), win);
             count++;
+        } else {
+            WireWriter out = new WireWriter().forRows().header(timeline.format());
+            queue.lastStoredAddress = history.append(
+                    out.number(queue.lastStoredAddress).record(win, Win::write).toBytes());
         }
+    }
+
+    /**
+     * Brings one win back from the history into the present pass, if memory has room, and says whether it read one. A later notice
+     * may have changed that win, which shows when its turn comes.
+     */
+    boolean refill(Queue queue) {
+        if (queue.lastStoredAddress == NO_ADDRESS || !hasRoomIn(queue)) {
+            return false;
+        }
+        queue.beforeChange();
+        if (queue.lastStoredAddress < history.firstShown()) {
+            queue.lastStoredAddress = NO_ADDRESS;
+            dropIfEmpty(queue);
+            return false;
+        }
+        var in = new WireReader(history.recall(queue.lastStoredAddress));
+        in.header("history record");
+        queue.lastStoredAddress = in.number();
+        Win win = in.record(Win::read);
+        if (queue.wins.putIfAbsent(win.key(), win) == null) {
+            count++;
+            queue.leftInPass++;
+        }
+        return true;
     }
 
     void remove(int campaign, BidKey key) {
@@ -147,9 +200,18 @@ final class UnpaidWins implements SnapshotPart {
             queue.beforeChange();
             queue.wins.remove(key);
             count--;
-            if (queue.wins.isEmpty()) {
-                byCampaign.remove(campaign);
-            }
+            dropIfEmpty(queue);
+        }
+    }
+
+    /** So no campaign's wins wait for another's. */
+    private boolean hasRoomIn(Queue queue) {
+        return count < MOST_WINS || queue.wins.isEmpty();
+    }
+
+    private void dropIfEmpty(Queue queue) {
+        if (queue.isEmpty()) {
+            byCampaign.remove(queue.campaign);
         }
     }
 

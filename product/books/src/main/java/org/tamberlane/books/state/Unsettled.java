@@ -20,7 +20,8 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param groupsStated likewise its groups' budgets, as from {@link Format#KEPT_STATEMENTS}
  * @param bareFeesNanoUsd the unpaid fees of its wins that cost no media, as from {@link Format#RESTORED_FEES}
  */
-public record Unsettled(Stage stage, long fromRow, @Nullable Budgets stated, List<Amounts> groupsStated, long bareFeesNanoUsd) {
+public record Unsettled(
+        Stage stage, long fromRow, @Nullable Budgets stated, List<Amounts> groupsStated, long bareFeesNanoUsd) {
     private static final Tag<Long> BARE_FEES = Tag.ofLong(1);
 
     /** The order is part of the format. Only a day that is {@link #CLOSED} can become final. */

@@ -352,6 +352,9 @@ public final class Format {
     /** A refused win of a final day waits for a round, if other shards may have what its groups left of that day. */
     public static final int DEFERRED_REFUSALS = 10;
 
+    /** The wins of final days that memory has no room for wait in the history. */
+    public static final int STORED_UNPAID_WINS = 10;
+
     // Format 10: clicks, conversions and additions
 
     /** Events and additions may be forwarded from a disk, with when they were taken, and a bidder may report lost ones. */
