@@ -10,6 +10,6 @@
 
 The simulator's `TakenWins` no longer excuses a win because only a page has it, or because its file is unreadable. Its money must be held for its whole window, and beyond that until its dead bidder's time has passed, which `Losses` works out from the log. The scenario `AWAY` aims at this, and four mutants each remove one part of the rule.
 
-**Wrong guess.** We first took a loss for over once the names matched. But a second bidder that fell silent in the same step is still counted for a moment, and its loss then looks like a repeat. So a loss is settled only when it is 30 s old.
+**Wrong guesses.** Seed 21 of `WINDOWS` found that a later wait also kept what claims had been holding of a broker that had died long before. So an ended lease's money has its own deadline. We also first took a loss for over once the names matched. But a second bidder that fell silent in the same step is still counted for a moment, and its loss then looks like a repeat. So a loss is settled only when it is 30 s old.
 
 **Not fixed.** `record_timely_win_written_off` starts its bidder 45 s after a cut, under a window of 20 s. The cut's money is due back at 55 s, so it passes only if the bidder starts within 10 s.

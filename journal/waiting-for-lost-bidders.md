@@ -39,7 +39,7 @@ The lost bidder's matches were lost with it in the last two rows. So a restart o
 Kept money is pooled in its account, and some of it may be due back for another reason. Three deadlines come first.
 
 - **A recall's money** is back the window and 35 s after it. `audit` and the checks of real processes time promise 4 on paused campaigns, since nothing shows whose money a campaign holds. So a win that comes at the end of its window, for a campaign that was cut just after its bid, leaves its bidder about 35 s.
-- **An earlier loss's money.** `dead_bidder_waits_for_broker` kills a bidder, and its broker a window later. So the first loss ends the wait, and the second gets the rest of its time only after that money is back.
+- **An earlier loss's money,** or an ended lease's. `dead_bidder_waits_for_broker` kills a bidder, and its broker a window later. So the first loss ends the wait, and the second gets the rest of its time only after that money is back.
 - **A long window's money** may belong to a node that died hours ago, so it does not wait.
 
 The wait is the window and 25 s, and not 35, because another bidder may have died a lease before a broker that never said so.

@@ -78,7 +78,7 @@ public final class ShardState {
 
     public ShardState(HistoryLog historyLog) {
         history = new History(historyLog);
-        claimants = new Claimants(timeline, new SilentLeases(timeline, this::generationOf));
+        claimants = new Claimants(timeline, new SilentLeases(timeline, this::generationOf, this::lease));
         campaigns = new CampaignTable(timeline, history, claimants);
         periods = new Periods(timeline, claimants, campaigns.accounts);
         leases = new Leases(timeline, campaigns, periods, claimants.silent);

@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.AccountId;
@@ -44,8 +46,10 @@ final class SilentLeases {
 
     private final Timeline timeline;
     private final IntUnaryOperator generationOfCampaign;
+    private final LongFunction<@Nullable BrokerLease> leases;
 
-    SilentLeases(Timeline timeline, IntUnaryOperator generationOfCampaign) {
+    SilentLeases(Timeline timeline, IntUnaryOperator generationOfCampaign, LongFunction<@Nullable BrokerLease> leases) {
+        this.leases = leases;
         this.timeline = timeline;
         this.lost = new LostBidders(timeline);
         this.generationOfCampaign = generationOfCampaign;
@@ -182,7 +186,16 @@ final class SilentLeases {
     private boolean isKeptForLostBidders(AccountId account) {
         return lost.keeps()
                 && !Windows.isLong(account.generation())
+                && mayWait(leases.apply(account.brokerLease()))
                 && mayWait(account, lost.windowMillis(), REVIEW_MILLIS);
+    }
+
+    /** An ended lease's money is due too, even if it was handed back or claims have kept it. That is seen within a period. */
+    private boolean mayWait(@Nullable BrokerLease lease) {
+        return lease != null
+                && (!lease.ended
+                        || (Timeline.periodOf(lease.newestStampMillis) >= lost.sincePeriod()
+                                && !isDue(lease.renewedMillis - Timeline.PERIOD_MILLIS, lost.windowMillis())));
     }
 
     /** Whether no recall makes the account's money due within so long. */
