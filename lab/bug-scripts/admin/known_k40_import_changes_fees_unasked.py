@@ -1,4 +1,3 @@
-# Expected to fail: replace removed the fees, and said only
 """An import must ask before it raises a fee a hundredfold, as it does for a price (K40).
 
 A sheet has a `fee_cpm` of 75 for 0.75. Then a limited token's export, which has no fees, is imported with --replace;

@@ -1,4 +1,3 @@
-# Expected to fail: of \d+ hold; not
 """A sheet's campaign for `Acme`, or for `acme` with a character that can't be seen, must not escape acme's balance in
 silence.
 

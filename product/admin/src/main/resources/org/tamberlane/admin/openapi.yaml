@@ -860,7 +860,7 @@ components:
     refuse_steep_raises:
       name: refuse_steep_raises
       in: query
-      description: Answer 409, and change nothing, if a budget, bid_cpm or fee would rise more than tenfold, or a total_budget would go
+      description: Answer 409, and change nothing, if a budget, bid_cpm or fee would rise more than tenfold, or a total_budget or fee would go
       schema: {type: boolean}
     progress:
       name: progress

@@ -355,16 +355,19 @@ class ConsoleFormsTest extends BrowserTest {
     }
 
     @Test
-    void anAdvertiserThatNoCampaignHasIsAskedAboutAndMarked() {
+    void anAdvertiserThatNoCampaignHasIsMarkedAndALookalikeRefused() {
         api.put(campaign("shoes")).expect(201);
         open("write", "new/advertisers");
         type("id", "Acme", "daily_budget", "5");
         click("#save");
-        accept("No campaign has the advertiser “Acme”, so this record limits nothing yet. Some have “acme”."
-                + " It can't be deleted. Create it?");
+        awaitText("#outcome", "differs only in letter case from the advertiser 'acme'");
+        api.get("/v1/advertisers/Acme").expect(404);
+
+        type("id", "zenith");
+        click("#save");
 
         awaitText("main", "Charged on all days");
-        awaitText("main", "No campaign has the advertiser “Acme”");
+        awaitText("main", "No campaign has the advertiser “zenith”");
     }
 
     /** Agrees to these questions, and returns what the form then says. */

@@ -40,13 +40,13 @@ class ConsoleGuidanceTest extends BrowserTest {
     }
 
     @Test
-    void anOrderForAnAdvertiserInAnotherCaseIsAskedAbout() {
+    void anOrderForAnAdvertiserInAnotherCaseIsRefused() {
         api.put(campaign("shoes").put("advertiser", "zen")).expect(201);
         open("write", "new/orders");
         type("id", "spring", "advertiser", "Zen");
         click("#save");
 
-        assertThat(decline()).contains("“Zen”", "Some have “zen”");
+        awaitText("#outcome", "differs only in letter case from the advertiser 'zen'");
         api.get(ORDER).expect(404);
     }
 

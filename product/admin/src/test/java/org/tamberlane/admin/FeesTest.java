@@ -57,8 +57,20 @@ class FeesTest extends ApiTest {
                         "fee_cpm rises from 0.00 to 75.00");
         assertThat(api.get(PATH).text("fee_cpm")).isEqualTo("0.4321");
 
-        api.bulk("PATCH", guard, "id,fee_percent,fee_cpm\nacme,173.5,0").expect(200);
+        api.bulk("PATCH", guard, "id,fee_percent,fee_cpm\nacme,173.5,0.01").expect(200);
         api.bulk("PATCH", "", file).expect(200);
+    }
+
+    @Test
+    void soIsAFileThatRemovesOne() {
+        var refusal = api.bulk(
+                "POST",
+                "?refuse_steep_raises=true",
+                campaign("acme").put("order", "acme").toString());
+
+        assertThat(refusal.expect(409).json().get("errors").findValuesAsText("detail"))
+                .containsExactly("fee_percent of 17.35 is removed", "fee_cpm of 0.4321 is removed");
+        assertThat(api.get(PATH).text("fee_cpm")).isEqualTo("0.4321");
     }
 
     @Test

@@ -106,6 +106,7 @@ record BulkPlan(
                         case Fault fault -> faults.add(fault);
                     }
                 });
+        refuseLookalikes(planned, faults);
         if (faults.count > 0) {
             throw faults.refusal(consequence);
         }
@@ -114,6 +115,22 @@ record BulkPlan(
         growth.forEach(Editor::requireRoom);
         bidders.require(planned.stream().map(Planned::growthAtBidders).reduce(Usage.NONE, Usage::plus));
         return planned;
+    }
+
+    private void refuseLookalikes(List<Planned> planned, Faults faults) {
+        List<Planned> created =
+                planned.stream().filter(row -> row.before() == null).toList();
+        Map<String, String> reasons = new AdvertiserNames(shards)
+                .faultsOf(created.stream()
+                        .map(row -> row.after().advertiser())
+                        .distinct()
+                        .toList());
+        for (Planned row : created) {
+            String reason = reasons.get(row.after().advertiser());
+            if (reason != null) {
+                faults.add(new Fault(row.row(), row.after().id(), Problem.invalid("advertiser", reason)));
+            }
+        }
     }
 
     private static long heapBytes(List<Checked> rows) {

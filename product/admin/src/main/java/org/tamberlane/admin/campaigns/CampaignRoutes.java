@@ -160,8 +160,11 @@ public record CampaignRoutes(Shards shards, Map<Shard, BulkGate> gates, BidderRo
                                 unpacks ? Lane.UPLOAD : Lane.LARGE_EDIT,
                                 (unpacks ? Lane.EXPANSION : COPIES_TO_COMMIT) * bytes);
             }
-            return ModelRoutes.requireModel(
-                    shards, expected.require(edit.against(stored, shards, format(call.id()))), false);
+            Change change = expected.require(edit.against(stored, shards, format(call.id())));
+            if (stored == null) {
+                new AdvertiserNames(shards).require(change.after().outline().advertiser(), "advertiser");
+            }
+            return ModelRoutes.requireModel(shards, change, false);
         };
     }
 

@@ -26,7 +26,7 @@ final class SteepRaises {
         if (count > 0) {
             ArrayNode listed = Json.MAPPER.createArrayNode();
             plan.stream().flatMap(SteepRaises::of).limit(MAX_LISTED).forEach(raise -> listed.add(raise.json()));
-            String detail = "%d %s would rise more than tenfold, so %s"
+            String detail = "%d %s would rise more than tenfold or be removed, so %s"
                     .formatted(count, count == 1 ? "amount" : "amounts", consequence);
             throw new Problem(Problem.Status.CONFLICT, detail)
                     .with("error_count", count)
@@ -50,9 +50,16 @@ final class SteepRaises {
                                 "bid_cpm",
                                 before.offer().bidCpm(),
                                 after.offer().bidCpm()),
-                        of(planned, FeesJson.PERCENT, FeesJson.percent(oldFees), FeesJson.percent(newFees)),
-                        of(planned, FeesJson.CPM, FeesJson.cpm(oldFees), FeesJson.cpm(newFees)))
+                        ofFee(planned, FeesJson.PERCENT, FeesJson.percent(oldFees), FeesJson.percent(newFees)),
+                        ofFee(planned, FeesJson.CPM, FeesJson.cpm(oldFees), FeesJson.cpm(newFees)))
                 .filter(Objects::nonNull);
+    }
+
+    /** A file that replaces campaigns removes the fees that it lacks, as a limited token's export does. */
+    private static @Nullable Fault ofFee(Planned planned, String field, Money from, Money to) {
+        return from.nanoUsd() > 0 && to.nanoUsd() == 0
+                ? new Fault(planned.row(), planned.after().id(), Problem.invalid(field, "of " + from + " is removed"))
+                : of(planned, field, from, to);
     }
 
     private static @Nullable Fault of(Planned planned, String field, @Nullable Money from, @Nullable Money to) {

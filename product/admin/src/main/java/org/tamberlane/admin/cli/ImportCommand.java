@@ -53,7 +53,7 @@ final class ImportCommand extends AdminCommand {
     @Option(
             names = {"-y", "--yes"},
             description =
-                    "Raise a budget, a price or a fee more than tenfold, or remove a total budget, without asking, as a script must.")
+                    "Raise a budget, a price or a fee more than tenfold, or remove a total budget or a fee, without asking, as a script must.")
     private boolean yes;
 
     /** Read once, so that it also covers the time in which the user is asked about steep raises. */

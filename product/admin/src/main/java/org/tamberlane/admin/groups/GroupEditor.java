@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tamberlane.admin.campaigns.AdvertiserNames;
 import org.tamberlane.admin.campaigns.CapLengths;
 import org.tamberlane.admin.campaigns.Difference;
 import org.tamberlane.admin.http.Attempt;
@@ -132,6 +133,10 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
                         stored == null ? List.of() : stored.caps(),
                         write.group().caps(),
                         shards);
+                if (stored == null) {
+                    new AdvertiserNames(shards)
+                            .require(write.group().advertiser(), id.kind() == GroupId.Kind.ORDER ? "advertiser" : "id");
+                }
                 requireRoom(stored, write.group(), wasRefused);
                 requireMembersInZone(stored, write, wasRefused);
                 return write;

@@ -20,12 +20,12 @@ export function effectsOfSave(before, entered, saved) {
 /** @type {(zone: string) => string} */
 export const moveTo = (zone) => `It moves to ${zone} when its current day ends.`;
 
-/** @type {(id: string) => Promise<{warning?: string, lookalike?: string}>} */
-export async function checkAdvertiser(id) {
+/** @type {(id: string) => Promise<string | undefined>} */
+export async function warningOfAdvertiser(id) {
   const { matched, campaigns } = await call(`campaign-search?${new URLSearchParams({ q: id, limit: 1 })}`);
   const found = matched === "advertiser" ? campaigns[0].advertiser : undefined;
   const warning = `No campaign has the advertiser “${id}”, so this record limits nothing yet.`;
-  return found === id ? {} : { warning: found ? `${warning} Some have “${found}”.` : warning, lookalike: found };
+  return found === id ? undefined : found ? `${warning} Some have “${found}”.` : warning;
 }
 
 /** What a campaign has spent counts against the order that it joins. @type {(id: string, orderId: string) => Promise<string[]>} */

@@ -1,7 +1,7 @@
 /** The lists of orders and of advertisers, and the page of one. */
 import { call, isReader } from "./api.js";
 import { campaignTable } from "./campaigns.js";
-import { checkAdvertiser, warningOfCaps } from "./consequences.js";
+import { warningOfAdvertiser, warningOfCaps } from "./consequences.js";
 import { el, figure, fill, link, statusPill, table } from "./dom.js";
 import { button } from "./editors.js";
 import { count, dollars } from "./format.js";
@@ -102,7 +102,7 @@ export function groupPage(root, collection, id) {
       call(`campaign-search?${new URLSearchParams({ [collection.slice(0, -1)]: group.id, limit: PAGE_ROWS })}`),
       pastChanges(`${collection}/${group.id}`, group.time_zone),
       warningOfCaps(group),
-      collection === "advertisers" && checkAdvertiser(group.id).then((found) => found.warning),
+      collection === "advertisers" && warningOfAdvertiser(group.id),
     ]);
     fill(
       part,

@@ -1,6 +1,6 @@
 /** Creates a campaign, order or advertiser, or edits all of one. */
 import { call, callLines, isReader, Refusal } from "./api.js";
-import { checkAdvertiser, effectsOfSave, questionsAboutJoining, warningOfCaps } from "./consequences.js";
+import { effectsOfSave, questionsAboutJoining, warningOfCaps } from "./consequences.js";
 import { el, fill, link } from "./dom.js";
 import { faultIn } from "./faults.js";
 import { formOf } from "./fields.js";
@@ -153,16 +153,6 @@ export function settingsPage(root, collection, id) {
     }
   }
 
-  /** @type {(entered: any) => Promise<string[]>} */
-  async function questionsAboutNew(entered) {
-    if (!entered?.id) {
-      throw new Error("it needs an id.");
-    }
-    const advertiser = { advertisers: entered.id, orders: entered.advertiser }[collection];
-    const found = advertiser ? await checkAdvertiser(advertiser) : {};
-    return found.lookalike ? [`${found.warning} It can't be deleted. Create it?`] : [];
-  }
-
   /** @type {(error: any) => never} */
   function pointAtFault(error) {
     if (error.status !== 400) {
@@ -179,8 +169,11 @@ export function settingsPage(root, collection, id) {
       return;
     }
     const entered = editor.read();
+    if (!id && !entered?.id) {
+      throw new Error("it needs an id.");
+    }
     const patch = patchOf(stored, entered);
-    const questions = id ? questionsAbout(stored, patch) : await questionsAboutNew(entered);
+    const questions = id ? questionsAbout(stored, patch) : [];
     if (id && patch.order) {
       questions.push(...(await questionsAboutJoining(id, patch.order)));
     }

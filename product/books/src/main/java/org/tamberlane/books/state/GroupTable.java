@@ -10,9 +10,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Zone;
@@ -37,6 +39,10 @@ public final class GroupTable {
 
     /** For the advertisers that have no record yet. */
     private final Map<String, List<CampaignBook>> campaignsByAdvertiser = new HashMap<>();
+
+    /** Of all campaigns and groups. Spellings of one name are next to each other. */
+    private final NavigableSet<String> advertisers =
+            new TreeSet<>(String.CASE_INSENSITIVE_ORDER.thenComparing(Comparator.naturalOrder()));
 
     private final Timeline timeline;
     private final Zones zones;
@@ -75,6 +81,13 @@ public final class GroupTable {
         return id.kind() == GroupId.Kind.ORDER
                 ? List.of()
                 : Collections.unmodifiableList(campaignsByAdvertiser.getOrDefault(id.name(), List.of()));
+    }
+
+    /** This name if a campaign or a group here has it as its advertiser's, or else one that differs only in letter case. */
+    public Optional<String> spellingOf(String advertiser) {
+        return Stream.of(advertisers.floor(advertiser), advertisers.ceiling(advertiser))
+                .filter(advertiser::equalsIgnoreCase)
+                .findFirst();
     }
 
     public DeferredWins deferred() {
@@ -198,6 +211,7 @@ public final class GroupTable {
 
     /** Takes a campaign that is new to the shard. */
     void add(CampaignBook campaign) {
+        advertisers.add(campaign.terms.advertiser());
         if (!byId.containsKey(GroupId.advertiser(campaign.terms.advertiser()))) {
             campaignsByAdvertiser
                     .computeIfAbsent(campaign.terms.advertiser(), _ -> new ArrayList<>())
@@ -296,6 +310,7 @@ public final class GroupTable {
         List<CampaignBook> members = membersOf(id);
         byNumber.add(book);
         byId.put(id, book);
+        advertisers.add(book.group().advertiser());
         isShared |= book.isShared();
         digest += digestOf(book.group());
         namingBytes += book.group().naming().bytes();

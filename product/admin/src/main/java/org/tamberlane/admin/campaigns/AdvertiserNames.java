@@ -1,0 +1,79 @@
+package org.tamberlane.admin.campaigns;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.tamberlane.admin.shard.Shard;
+import org.tamberlane.admin.shard.Shards;
+import org.tamberlane.campaign.json.InvalidFieldException;
+
+/**
+ * Refuses a new advertiser's name that could be taken for another, since its campaigns would spend outside that one's budgets and
+ * invoices. A name that any campaign, order or record has is not new.
+ */
+public record AdvertiserNames(Shards shards) {
+    /** All but letters, marks, numbers, punctuation, symbols and the plain space, and those of them that are drawn as nothing. */
+    private static final Pattern UNSEEN = Pattern.compile("[^\\p{L}\\p{M}\\p{N}\\p{P}\\p{S} ]"
+            + "|[\\x{34F}\\x{115F}\\x{1160}\\x{17B4}\\x{17B5}\\x{180B}-\\x{180F}\\x{2800}\\x{3164}\\x{FE00}-\\x{FE0F}\\x{FFA0}"
+            + "\\x{E0100}-\\x{E01EF}]");
+
+    /** For a single write. A shard that this node can't catch up with is taken as it stands, so that it holds no other up. */
+    public void require(String name, String field) {
+        if (shards.all().stream().anyMatch(shard -> name.equals(spellingIn(shard, name)))) {
+            return;
+        }
+        shards.onEach(shard -> {
+            if (shard.hearsLeader()) {
+                shard.catchUpOrRefuse();
+            }
+            return shard;
+        });
+        String fault = faultsOf(List.of(name)).get(name);
+        if (fault != null) {
+            throw new InvalidFieldException(field, fault);
+        }
+    }
+
+    /** Why each of these distinct names is refused, if it is. Of two new spellings, the first counts as stored. */
+    Map<String, String> faultsOf(List<String> names) {
+        Map<String, String> stored = new HashMap<>();
+        for (Shard shard : shards.all()) {
+            Shards.readEach(
+                    shard,
+                    names.iterator(),
+                    (books, name) -> books.state()
+                            .groups()
+                            .spellingOf(name)
+                            .ifPresent(found ->
+                                    stored.merge(name, found, (one, other) -> one.equals(name) ? one : other)));
+        }
+        Map<String, String> firstSpellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Map<String, String> faults = new HashMap<>();
+        for (String name : names) {
+            if (!name.equals(stored.get(name))) {
+                String spelling = stored.getOrDefault(name, firstSpellings.computeIfAbsent(name, _ -> name));
+                whyRefused(name, spelling).ifPresent(reason -> faults.put(name, reason));
+            }
+        }
+        return faults;
+    }
+
+    private static Optional<String> whyRefused(String name, String spelling) {
+        Matcher unseen = UNSEEN.matcher(name);
+        if (unseen.find()) {
+            return Optional.of("has a character that can't be seen, U+%04X"
+                    .formatted(unseen.group().codePointAt(0)));
+        }
+        return name.equals(spelling)
+                ? Optional.empty()
+                : Optional.of("differs only in letter case from the advertiser '" + spelling + "'");
+    }
+
+    private static String spellingIn(Shard shard, String name) {
+        return shard.read(books -> books.state().groups().spellingOf(name)).orElse("");
+    }
+}
