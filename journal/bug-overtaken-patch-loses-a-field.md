@@ -11,7 +11,7 @@
 | Have the books compare only the fields that were named | Exact, but a new replicated rule, and so a new revision |
 | **Only a pause, a cut or an earlier end stops naming the rest** | Chosen. Any other write is planned again until it fits, or gets 409 |
 
-**What is left.** A cut that also names a setting at its present value, and is overtaken twice by changes to the rest, is still made without that setting. The manual now says so.
+**What was left.** A cut that also named a setting at its present value, and was overtaken twice by changes to the rest, was still made without that setting. [Format 10 ends that](what-a-plan-relies-on.md).
 
 **Test.** `OvertakenWritesTest` has a rival move the time zone back and forth. It failed first for a campaign and for an order.
 

@@ -1,4 +1,3 @@
-# Expected to fail: the import ended with
 """Under refuse_overtaken=true a row gets 412 if anything that it names was set since the fence (A25).
 
 A file gives 20,000 campaigns a new end and name. Once its progress has begun, a colleague extends one of its last

@@ -1,4 +1,3 @@
-# Expected to fail: confirmed rejections were gone after the PUT, and
 """A write that has not read a rejection can't end it, so a rejected ad never bids at that exchange (T22, T24, A3).
 
 Two regions are 100 ms apart, and nothing fails. At a node that does not lead, one client records an exchange's

@@ -1,4 +1,3 @@
-# Expected to fail: confirmed edits were undone by a write whose condition was false
 """A write that names a stale version must get 412, or change nothing (A12, A13).
 
 Two regions are 100 ms apart, and nothing fails. One client changes a campaign's end or name and gets 200. Straight

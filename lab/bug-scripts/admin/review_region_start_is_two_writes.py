@@ -1,4 +1,3 @@
-# Expected to fail: of \d+ hold; not
 """A start of a region must be one write: a repeat under its key changes nothing, and a 412 starts nothing (A10, A37,
 A40).
 

@@ -1,4 +1,3 @@
-# Expected to fail: of \d+ hold; not
 """The prepaid balance and the pause that the platform set on an advertiser must hold against that advertiser's own
 token.
 

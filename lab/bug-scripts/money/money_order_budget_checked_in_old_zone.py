@@ -1,4 +1,3 @@
-# Expected to fail: orders in Tokyo took a daily budget over a member in UTC, and
 """A daily budget is refused while a member has another time zone than its order (G8).
 
 Two regions are 100 ms apart, there are two shards, and nothing fails. An order whose member is in UTC moves to Tokyo,
