@@ -49,7 +49,8 @@ public record NamedFields(List<String> paths) {
         }
         ObjectNode outer = Json.MAPPER.createObjectNode();
         paths.forEach(path -> outer.putNull(path.split("\\.", 2)[0]));
-        return CampaignJson.needsDetails(outer) && !CampaignCodec.sameDetails(one.offer(), other.offer())
+        boolean unpacks = CampaignJson.needsDetails(outer) && !CampaignCodec.sameDetails(one.offer(), other.offer());
+        return unpacks
                 ? agreeIn(CampaignJson.write(one.unpack()), CampaignJson.write(other.unpack()))
                 : agreeIn(CampaignJson.write(one.outline()), CampaignJson.write(other.outline()));
     }
