@@ -9,9 +9,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tamberlane.books.command.CampaignWrite;
-import org.tamberlane.books.command.EditCommand;
-import org.tamberlane.campaign.json.CampaignJson;
 
 /** A name that looks like another's would spend outside that advertiser's balance. */
 class AdvertiserNamesTest extends ApiTest {
@@ -62,11 +59,7 @@ class AdvertiserNamesTest extends ApiTest {
     @Test
     void storedNamesKeepWorking() {
         List<String> names = List.of("acme", "Acme", "acme\u200b");
-        for (String name : names) {
-            var old = CampaignJson.read(campaign("old" + nextNumber++).put("advertiser", name));
-            api.shardOf(old.id())
-                    .commit(new EditCommand.Edit("earlier", List.of(new CampaignWrite(old, CampaignWrite.ABSENT))));
-        }
+        names.forEach(name -> api.storeUnchecked(campaign("old" + nextNumber++).put("advertiser", name)));
 
         names.forEach(name ->
                 api.put(campaign("new" + nextNumber++).put("advertiser", name)).expect(201));

@@ -263,7 +263,7 @@ class DeliveryTest extends ApiTest {
                 .put("daily_budget", 20)
                 .put("status", "paused"));
         api.put(campaign("brand13").put("advertiser", "other").put("daily_budget", 300));
-        api.put(campaign("y").put("advertiser", "Brand13").put("daily_budget", 4_000));
+        api.storeUnchecked(campaign("y").put("advertiser", "Brand13").put("daily_budget", 4_000));
         assertThat(Stream.of("brand13", "BRAND13", "brand13&match=part", "brand13&status=paused", "brand1", "X")
                         .map(query -> api.get("/v1/campaign-search?q=" + query).expect(200))
                         .map(found -> found.text("matched") + " " + found.text("budget") + " " + found.text("others")))

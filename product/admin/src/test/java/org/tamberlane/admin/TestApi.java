@@ -30,8 +30,11 @@ import org.tamberlane.admin.http.Admission;
 import org.tamberlane.admin.http.Stalls;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.UnavailableException;
+import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.wire.Format;
@@ -237,6 +240,12 @@ final class TestApi implements AutoCloseable {
 
     void commit(Command command) {
         shards.forEach(shard -> shard.commit(command));
+    }
+
+    /** As an earlier release may have stored it. */
+    void storeUnchecked(ObjectNode campaign) {
+        var write = new CampaignWrite(CampaignJson.read(campaign), CampaignWrite.ABSENT);
+        shardOf(write.campaign().id()).commit(new EditCommand.Edit("earlier", List.of(write)));
     }
 
     void setWallTime(Instant time) {
