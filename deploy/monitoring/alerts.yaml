@@ -100,6 +100,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Over 85% of the heap of {{ $labels.instance }} stays in use, and a node whose heap is full exits."
+      - alert: CampaignsSkipped
+        expr: tamberlane_bidder_skipped > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Some campaigns or models do not fit the heap of {{ $labels.instance }}, and do not bid there."
       - alert: SlowAnswers
         # A request is dated from the earliest that it can have come, which is up to a nap of 10 ms too early.
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(tamberlane_bidder_request_seconds_bucket[2m]))) > 0.025

@@ -1,4 +1,3 @@
-# Expected to fail: campaigns with
 """An import that the check of bidders' heaps accepts must not end a bidder.
 
 160 campaigns have 36 ads of 60 KB each. By docs/sizing.md they need a heap of 512 MiB, and the bidder has 614.

@@ -1,4 +1,3 @@
-# Expected to fail: its next start failed too
 """An import that the check of bidders' heaps accepts must not end a bidder.
 
 2,800 campaigns each target 5,000 sites. By docs/sizing.md they need a heap of about 400 MiB, and the bidder has 614.

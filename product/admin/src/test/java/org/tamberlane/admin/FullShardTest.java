@@ -18,6 +18,7 @@ import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.node.config.Role;
+import org.tamberlane.status.Heap;
 import org.tamberlane.status.NodeReport;
 import org.tamberlane.status.StatusFrame;
 import org.tamberlane.status.Traffic;
@@ -88,7 +89,8 @@ class FullShardTest extends ApiTest {
         assertThat(api.bulk("POST", "", file).expect(507).text("detail")).contains("bidder-256 has 256 MiB");
         api.bulk("PATCH", "", "{\"id\": \"sale\", \"status\": \"paused\"}\n").expect(200);
 
-        var restarted = new NodeReport("bidder-256", Role.BIDDER, "east", List.of(), Traffic.NONE).withHeap(614 << 20);
+        var restarted = new NodeReport("bidder-256", Role.BIDDER, "east", List.of(), Traffic.NONE)
+                .withHeap(new Heap(614 << 20, 0, 0));
         api.api.hear(new StatusFrame(List.of(restarted), List.of()));
         api.bulk("POST", "", file).expect(200);
     }
@@ -102,6 +104,26 @@ class FullShardTest extends ApiTest {
         assertThat(api.put(TestApi.campaign("more")).expect(507).text("detail")).contains("bidder-256 has 256 MiB");
         api.patch("sale", "{\"name\": \"Sale\"}").expect(507);
         api.patch("sale", "{\"name\": \"Paused\", \"status\": \"paused\"}").expect(200);
+    }
+
+    /** Long lists take several times their stored size. */
+    @Test
+    void aBiddersOwnCountRefusesWhatTheEstimateWouldTake() {
+        api.put(TestApi.campaign("sale")).expect(201);
+        api.shards.forEach(shard -> fill(shard, 100 / api.shards.size(), new byte[1 << 20]));
+        hearCount(new Heap(614 << 20, 500 << 20, 100 << 20));
+        api.put(TestApi.campaign("fits")).expect(201);
+
+        hearCount(new Heap(614 << 20, 500 << 20, 50 << 20));
+        api.put(TestApi.campaign("behind")).expect(507);
+        hearCount(new Heap(614 << 20, 620 << 20, 100 << 20));
+        assertThat(api.put(TestApi.campaign("more")).expect(507).text("detail")).contains("about 621 MiB");
+        api.patch("sale", "{\"status\": \"paused\"}").expect(200);
+    }
+
+    private void hearCount(Heap heap) {
+        var report = new NodeReport("bidder", Role.BIDDER, "east", List.of(), Traffic.NONE).withHeap(heap);
+        api.api.hear(StatusFrame.decode(new StatusFrame(List.of(report), List.of()).encode()));
     }
 
     @Test
@@ -159,7 +181,7 @@ class FullShardTest extends ApiTest {
     private void hearBidders(long... heapsMib) {
         List<NodeReport> bidders = LongStream.of(heapsMib)
                 .mapToObj(mib -> new NodeReport("bidder-" + mib, Role.BIDDER, "east", List.of(), Traffic.NONE)
-                        .withHeap(mib << 20))
+                        .withHeap(new Heap(mib << 20, 0, 0)))
                 .toList();
         api.api.hear(StatusFrame.decode(new StatusFrame(bidders, List.of()).encode()));
     }

@@ -104,7 +104,11 @@ final class Bidder implements Service {
                 () -> store.isSound() ? 1 : 0);
         meters.watchFingerprints(() -> node.fleet().signing().keys());
         Reporter.startForBidder(
-                node, matches, () -> uplink.wallets().getFirst().newestTerms().format(), uplink::sendStatus);
+                node,
+                matches,
+                () -> uplink.wallets().getFirst().newestTerms().format(),
+                campaigns::heap,
+                uplink::sendStatus);
         warmUp.goOnUntil(this::isLoaded, campaigns::tidy);
         LOG.info(
                 "Taking bid requests on {}; deadlines are enforced by {}",
@@ -178,6 +182,12 @@ final class Bidder implements Service {
                 listener::unfinishedHandshakes);
         meters.gauge(
                 "campaigns", "Campaigns in the index.", () -> campaigns.index().size());
+        meters.gauge(
+                "skipped",
+                "Campaigns and models that do not fit the heap, and so do not bid here.",
+                campaigns::skipped);
+        meters.gauge("needed_heap_bytes", "The heap in which all the campaigns and models would fit.", () ->
+                (double) campaigns.heap().neededBytes());
         meters.gauge("shards_with_permit", "Shards that this bidder may bid for now.", uplink::shardsWithPermit);
         meters.flagByShard(
                 "permit",

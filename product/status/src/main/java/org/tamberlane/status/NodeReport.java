@@ -16,7 +16,6 @@ import org.tamberlane.node.config.Role;
  * @param problems why it is not ready; empty if it is
  * @param newestFormat the newest {@link Format} that its build knows
  * @param version empty if its build is too old to say
- * @param heapBytes the most that a bidder's heap may take, or zero if it does not say
  */
 public record NodeReport(
         String name,
@@ -26,7 +25,7 @@ public record NodeReport(
         Traffic traffic,
         int newestFormat,
         String version,
-        long heapBytes) {
+        Heap heap) {
     public static final String REGION_IS_DRAINED = "its region is drained";
 
     /** Of a node of this build. */
@@ -39,7 +38,7 @@ public record NodeReport(
                 traffic,
                 Format.NEWEST,
                 Build.VERSION,
-                0);
+                Heap.UNKNOWN);
     }
 
     public static NodeReport of(Node<?> node, Traffic traffic) {
@@ -58,8 +57,8 @@ public record NodeReport(
         return problems.stream().anyMatch(problem -> problem.endsWith(": " + Readiness.DRAINING));
     }
 
-    public NodeReport withHeap(long bytes) {
-        return new NodeReport(name, role, region, problems, traffic, newestFormat, version, bytes);
+    public NodeReport withHeap(Heap own) {
+        return new NodeReport(name, role, region, problems, traffic, newestFormat, version, own);
     }
 
     void write(WireWriter out) {
@@ -67,9 +66,7 @@ public record NodeReport(
         out.record(traffic, (item, each) -> each.write(item))
                 .number(newestFormat)
                 .text(version);
-        if (heapBytes > 0) {
-            out.number(heapBytes);
-        }
+        heap.write(out);
     }
 
     static NodeReport read(WireReader in) {
@@ -81,6 +78,6 @@ public record NodeReport(
                 in.record(Traffic::read),
                 in.index(),
                 in.more() ? in.text() : "",
-                in.more() ? in.amount() : 0);
+                Heap.read(in));
     }
 }

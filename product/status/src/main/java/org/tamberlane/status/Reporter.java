@@ -33,13 +33,10 @@ public final class Reporter implements Consumer<StatusFrame> {
 
     /** @param format the one that the ledger is at */
     public static void startForBidder(
-            Node<?> node, MatchCounts matches, IntSupplier format, Consumer<byte[]> toBroker) {
+            Node<?> node, MatchCounts matches, IntSupplier format, Supplier<Heap> heap, Consumer<byte[]> toBroker) {
         var meter = new TrafficMeter(node.metrics());
         Supplier<NodeReport> self = () -> NodeReport.of(node, meter.get())
-                .withHeap(
-                        format.getAsInt() >= Format.REPORTED_HEAPS
-                                ? Runtime.getRuntime().maxMemory()
-                                : 0);
+                .withHeap(format.getAsInt() >= Format.REPORTED_HEAPS ? heap.get() : Heap.UNKNOWN);
         new Reporter(self, matches, toBroker).start(node);
     }
 

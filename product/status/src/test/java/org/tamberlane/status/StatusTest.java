@@ -53,8 +53,8 @@ class StatusTest {
 
     @Test
     void aBidderCanNeitherSpeakForABrokerNorSpoilWhatItPassesOn() {
-        var longWinded =
-                new NodeReport("b", Role.BIDDER, "east", List.of("x".repeat(1 << 20)), Traffic.NONE, 5, "1", 0);
+        var longWinded = new NodeReport(
+                "b", Role.BIDDER, "east", List.of("x".repeat(1 << 20)), Traffic.NONE, 5, "1", Heap.UNKNOWN);
         var impostor = new NodeReport("another-broker", Role.BROKER, "east", List.of("down"), Traffic.NONE);
         var huge = new Matches(0, 1, Long.MAX_VALUE, 0, 0);
         var sound = new Matches(0, 1, 5, 0, 0);

@@ -11,11 +11,12 @@ import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.report.Usage;
 import org.tamberlane.books.state.ModelTable;
+import org.tamberlane.status.Heap;
 import org.tamberlane.status.NodeReport;
 
 /**
- * Refuses an edit that a running bidder's heap can't hold. Every bidder holds every campaign and model, so it would end all that
- * are as small, and end them again at each start. The figures are measured in journal/default-heaps.md.
+ * Refuses an edit that a running bidder's heap can't hold. Every bidder holds every campaign and model, and skips those that
+ * don't fit. The need is the greater of an estimate, which journal/default-heaps.md measures, and the bidder's own count.
  */
 public record BidderRoom(Shards shards, Supplier<List<NodeReport>> liveBidders) {
     private static final long MIB = 1 << 20;
@@ -28,10 +29,21 @@ public record BidderRoom(Shards shards, Supplier<List<NodeReport>> liveBidders) 
     /** In a model's table, and for its key while that is built. */
     private static final long BYTES_A_MODEL_ROW = 32;
 
+    /** A bidder's count is taken to hold for up to so many times as much again. */
+    private static final double MOST_ALIKE = 4;
+
+    private record Held(Usage usage, long modelBytes) {
+        static final Held NOTHING = new Held(Usage.NONE, 0);
+
+        Held plus(Held more) {
+            return new Held(usage.plus(more.usage), modelBytes + more.modelBytes);
+        }
+    }
+
     /** What does not grow is never refused. */
     void require(Usage growth) {
         if (heapBytesFor(growth) > 0) {
-            requireMore(heapBytesFor(growth));
+            requireMore(heapBytesFor(growth), growth.bytes());
         }
     }
 
@@ -39,24 +51,35 @@ public record BidderRoom(Shards shards, Supplier<List<NodeReport>> liveBidders) 
     void requireModel(ModelTable.@Nullable Stored replaced, int rows, long storedBytes) {
         long bytes = heapBytesFor(rows, storedBytes);
         if (replaced == null || bytes > heapBytesFor(replaced)) {
-            requireMore(bytes);
+            requireMore(bytes, 0);
         }
     }
 
-    private void requireMore(long moreBytes) {
-        liveBidders.get().stream()
-                .filter(bidder -> bidder.heapBytes() > 0)
-                .min(Comparator.comparingLong(NodeReport::heapBytes))
-                .ifPresent(smallest -> {
-                    long neededBytes = FIXED_BYTES
-                            + moreBytes
-                            + shards.all().stream()
-                                    .mapToLong(BidderRoom::heapBytesFor)
-                                    .sum();
-                    if (neededBytes > smallest.heapBytes()) {
-                        throw full(neededBytes, smallest);
-                    }
-                });
+    private void requireMore(long moreBytes, long moreStoredBytes) {
+        List<NodeReport> bidders = liveBidders.get().stream()
+                .filter(bidder -> bidder.heap().mostBytes() > 0)
+                .sorted(Comparator.comparingLong(bidder -> bidder.heap().mostBytes()))
+                .toList();
+        if (bidders.isEmpty()) {
+            return;
+        }
+        Held held = shards.all().stream().map(BidderRoom::heldBy).reduce(Held.NOTHING, Held::plus);
+        long estimatedBytes = FIXED_BYTES + heapBytesFor(held.usage) + held.modelBytes + moreBytes;
+        for (NodeReport bidder : bidders) {
+            Heap heap = bidder.heap();
+            long countedBytes = heap.neededBytes() + Math.max(moreBytes, bytesToCome(heap, held, moreStoredBytes));
+            if (Math.max(estimatedBytes, countedBytes) > heap.mostBytes()) {
+                throw full(Math.max(estimatedBytes, countedBytes), bidder);
+            }
+        }
+    }
+
+    /** For what a bidder has yet to be given, if that is like what it has. */
+    private static long bytesToCome(Heap heap, Held held, long moreStoredBytes) {
+        long ofContents =
+                heap.neededBytes() - FIXED_BYTES - BYTES_A_CAMPAIGN * held.usage.campaigns() - held.modelBytes;
+        double toCome = (double) (held.usage.bytes() + moreStoredBytes) / (double) Math.max(1, heap.storedBytes()) - 1;
+        return (long) ((double) Math.max(0, ofContents) * Math.clamp(toCome, 0, MOST_ALIKE));
     }
 
     private static Problem full(long neededBytes, NodeReport bidder) {
@@ -64,18 +87,22 @@ public record BidderRoom(Shards shards, Supplier<List<NodeReport>> liveBidders) 
                 Problem.Status.FULL,
                 ("with this edit the campaigns and models need a heap of about %d MiB in every bidder, and %s has %d MiB."
                                 + " Restart the bidders with more memory, or delete campaigns that have ended")
-                        .formatted(Math.ceilDiv(neededBytes, MIB), bidder.name(), bidder.heapBytes() / MIB));
+                        .formatted(
+                                Math.ceilDiv(neededBytes, MIB),
+                                bidder.name(),
+                                bidder.heap().mostBytes() / MIB));
     }
 
     /** A replica that is loading counts nothing, so that it stops no edit of another shard. */
-    private static long heapBytesFor(Shard shard) {
+    private static Held heldBy(Shard shard) {
         try {
-            return shard.read(books -> heapBytesFor(books.reports().usage())
-                    + books.state().models().all().stream()
+            return shard.read(books -> new Held(
+                    books.reports().usage(),
+                    books.state().models().all().stream()
                             .mapToLong(BidderRoom::heapBytesFor)
-                            .sum());
+                            .sum()));
         } catch (UnavailableException _) {
-            return 0;
+            return Held.NOTHING;
         }
     }
 

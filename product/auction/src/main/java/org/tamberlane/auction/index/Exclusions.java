@@ -15,19 +15,24 @@ final class Exclusions {
     private static final int LEAST_CAMPAIGNS = 8;
     private static final long[] NONE = {};
 
+    // While it is built.
+    private static final long BYTES_A_KEY = 120;
+    private static final long BYTES_A_WORD = 18;
+
     final Timetable timetable;
 
     /** Sparse {@link Slots}. The keys of a block list that many campaigns share have one array between them. */
     private final Long2ObjectOpenHashMap<long[]> slotsByKey = new Long2ObjectOpenHashMap<>();
 
-    Exclusions(SlotTable table) {
+    /** It files no more once it has taken so many bytes, which only leaves more rules to be read. */
+    Exclusions(SlotTable table, long mostBytes) {
         timetable = new Timetable(table);
         var keys = new LongArrayList();
         long[] total = {1};
         forEach(table, keys, _ -> total[0] += keys.size());
 
         // Counts up to the least that is worth filing. Keys that share a count are only filed needlessly.
-        byte[] counts = new byte[(int) Math.min(total[0], 1 << 28)];
+        byte[] counts = new byte[(int) Math.min(total[0], Math.clamp(mostBytes / 4, 1, 1 << 28))];
         forEach(table, keys, _ -> {
             for (int i = 0; i < keys.size(); i++) {
                 int at = hash(keys.getLong(i), counts);
@@ -35,11 +40,15 @@ final class Exclusions {
             }
         });
         var found = new Long2ObjectOpenHashMap<LongArrayList>();
+        long[] leftBytes = {mostBytes - counts.length};
         forEach(table, keys, slot -> {
-            for (int i = 0; i < keys.size(); i++) {
+            for (int i = 0; i < keys.size() && leftBytes[0] > 0; i++) {
                 long key = keys.getLong(i);
                 if (counts[hash(key, counts)] == LEAST_CAMPAIGNS) {
-                    Slots.append(found.computeIfAbsent(key, _ -> new LongArrayList(2)), slot);
+                    LongArrayList slots = found.computeIfAbsent(key, _ -> new LongArrayList(2));
+                    int before = slots.size();
+                    Slots.append(slots, slot);
+                    leftBytes[0] -= (before == 0 ? BYTES_A_KEY : 0) + BYTES_A_WORD * (slots.size() - before);
                 }
             }
         });

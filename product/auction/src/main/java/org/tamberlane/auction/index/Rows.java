@@ -26,7 +26,13 @@ final class Rows {
     private long[][] pages = {NO_PAGE};
 
     private int[] liveWords = {0};
+
+    /** Those of rows that were removed from a page that is still there. */
+    private int[] deadWords = {0};
+
     private long allLiveWords;
+    private long allDeadWords;
+    private long allPageWords;
     private int openPage;
     private int nextPlace;
 
@@ -58,8 +64,39 @@ final class Rows {
 
     void remove(int address, int length) {
         liveWords[page(address)] -= length;
+        deadWords[page(address)] += length;
         allLiveWords -= length;
+        allDeadWords += length;
         dropIfEmpty(page(address));
+    }
+
+    /** Of the pages, but for the rows that were removed, and the open page's rest. */
+    long usedBytes() {
+        long open = Math.max(0, pages[openPage].length - (long) nextPlace * WORDS_PER_PLACE);
+        return Long.BYTES * (allPageWords - allDeadWords - open);
+    }
+
+    long deadBytes() {
+        return Long.BYTES * allDeadWords;
+    }
+
+    /** The closed page with the most dead words, or -1 if none has any. */
+    int deadestPage() {
+        int deadest = -1;
+        for (int page = 0; page < pages.length; page++) {
+            if (page != openPage && deadWords[page] > (deadest < 0 ? 0 : deadWords[deadest])) {
+                deadest = page;
+            }
+        }
+        return deadest;
+    }
+
+    /** The collector gives an array of half a region or more whole regions. */
+    private static long heapWords(long[] page) {
+        int region = PAGE_WORDS + HEADER_WORDS;
+        return page.length < region / 2
+                ? page.length
+                : (long) region * Math.ceilDiv(page.length + HEADER_WORDS, region);
     }
 
     /** Whether so much of its page is unused that the row is worth moving. */
@@ -77,13 +114,19 @@ final class Rows {
         }
         pages = Arrays.copyOf(pages, Math.max(pages.length, openPage + 1));
         liveWords = Arrays.copyOf(liveWords, pages.length);
-        pages[openPage] = new long[Math.max(leastWords, (int) Math.min(4 * allLiveWords, PAGE_WORDS))];
+        deadWords = Arrays.copyOf(deadWords, pages.length);
+        int usualWords = 4 * allLiveWords < PAGE_WORDS / 2 ? (int) (4 * allLiveWords) : PAGE_WORDS;
+        pages[openPage] = new long[Math.max(leastWords, usualWords)];
+        allPageWords += heapWords(pages[openPage]);
         nextPlace = 0;
         dropIfEmpty(closed);
     }
 
     private void dropIfEmpty(int page) {
         if (liveWords[page] == 0 && page != openPage) {
+            allPageWords -= heapWords(pages[page]);
+            allDeadWords -= deadWords[page];
+            deadWords[page] = 0;
             pages = pages.clone();
             pages[page] = NO_PAGE;
         }

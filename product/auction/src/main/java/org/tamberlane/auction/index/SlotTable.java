@@ -12,6 +12,9 @@ final class SlotTable {
     int[] addresses = {};
     int[] anchorCounts = {};
 
+    /** As the {@link Room} counts them. */
+    long[] bytesBesideRow = {};
+
     /** The campaign's {@code bid_cpm}. */
     long[] mostCpmMicroUsd = {};
 
@@ -41,6 +44,7 @@ final class SlotTable {
             rowLengths = Arrays.copyOf(rowLengths, size);
             addresses = Arrays.copyOf(addresses, size);
             anchorCounts = Arrays.copyOf(anchorCounts, size);
+            bytesBesideRow = Arrays.copyOf(bytesBesideRow, size);
             mostCpmMicroUsd = Arrays.copyOf(mostCpmMicroUsd, size);
             pacedCpmNanoUsd = Arrays.copyOf(pacedCpmNanoUsd, size);
             cpmMicroUsd = Arrays.copyOf(cpmMicroUsd, size);

@@ -20,6 +20,10 @@ final class FactorTable {
         words = new long[2 * (rows + rows / 2 + 1)];
     }
 
+    long heapBytes() {
+        return (long) Long.BYTES * words.length;
+    }
+
     void put(long key, int millionths) {
         int at = find(key);
         words[at] = key;

@@ -64,6 +64,15 @@ public final class Factors {
         return number;
     }
 
+    /** The most words that the campaign in a row can add. */
+    public static int mostWords(long[] words, int row) {
+        if (Pricer.isFixed(words, row)) {
+            return 0;
+        }
+        int modifiers = Pricer.endOfModifiers(words, row) - Pricer.firstModifier(words, row);
+        return Math.min(modifiers, Builder.MOST_MODIFIERS * (Builder.MOST_TERM_WORDS + 1));
+    }
+
     static int term(long wordOfSketch) {
         return Clauses.high(wordOfSketch & ~LAST);
     }

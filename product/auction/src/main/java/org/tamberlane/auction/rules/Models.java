@@ -15,6 +15,10 @@ public final class Models {
         byName.forEach((name, model) -> byKey.put(key(name), model));
     }
 
+    public long heapBytes() {
+        return byKey.values().stream().mapToLong(Model::heapBytes).sum();
+    }
+
     /** As a deal's id, a name keeps its letter case. The empty one has {@link Kind#NO_KEY}. */
     static long key(String name) {
         return Kind.DEAL.key(name);

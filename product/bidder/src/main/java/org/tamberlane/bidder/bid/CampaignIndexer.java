@@ -1,5 +1,6 @@
 package org.tamberlane.bidder.bid;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ import org.tamberlane.escrow.Windows;
 import org.tamberlane.escrow.message.Definition;
 import org.tamberlane.escrow.message.ModelPiece;
 import org.tamberlane.escrow.wallet.Wallet;
+import org.tamberlane.status.Heap;
 
 /** The campaigns of all shards: their index, and a hint of which have money here. Any thread may use it. */
 public final class CampaignIndexer {
@@ -69,12 +71,19 @@ public final class CampaignIndexer {
     /** No more are fetched while so many wait, or a large import would be in the heap twice. */
     private static final int MOST_WAITING = 16_384;
 
+    private static final long MOST_WAITING_BYTES = 16 << 20;
+
     private final int shards;
     private final Executor indexer;
     private final Executor afterQuiet;
     private final ModelLoader models;
     private final Executor afterGathering;
-    private final IndexWriter writer = new IndexWriter();
+    private final IndexWriter writer;
+    private final long heapBytes;
+
+    /** The length of each slot's definition. */
+    private final IntArrayList storedBytesBySlot = new IntArrayList();
+
     private ObjIntConsumer<Definition> watcher = (_, _) -> {};
     private final Digests digests = new Digests();
     private final AtomicLong finishedRuns = new AtomicLong();
@@ -90,6 +99,10 @@ public final class CampaignIndexer {
     private int largeSlot = -1;
 
     private boolean isOvertaken;
+    private long waitingBytes;
+    private long storedBytes;
+    private volatile Heap heap;
+    private volatile int skipped;
     private volatile boolean indexing;
     private volatile boolean indexingLarge;
     private volatile boolean rationed;
@@ -98,9 +111,16 @@ public final class CampaignIndexer {
 
     /** Indexes are built on {@code indexer}, so that a bulk edit holds up neither requests nor renewals. */
     public CampaignIndexer(int shards, Executor indexer) {
+        this(shards, indexer, Runtime.getRuntime().maxMemory());
+    }
+
+    CampaignIndexer(int shards, Executor indexer, long heapBytes) {
+        this.heapBytes = heapBytes;
+        writer = new IndexWriter(heapBytes);
+        heap = new Heap(heapBytes, 0, 0);
         this.shards = shards;
         this.indexer = indexer;
-        models = new ModelLoader(indexer, this::swapModels);
+        models = new ModelLoader(indexer, this::freeBytes, this::swapModels);
         afterQuiet = CompletableFuture.delayedExecutor(QUIET_MILLIS, TimeUnit.MILLISECONDS, indexer);
         afterGathering = CompletableFuture.delayedExecutor(GATHER_MILLIS, TimeUnit.MILLISECONDS, indexer);
     }
@@ -115,7 +135,7 @@ public final class CampaignIndexer {
             @Override
             public boolean takesDefinitions() {
                 synchronized (queue) {
-                    return smallBySlot.size() < MOST_WAITING;
+                    return smallBySlot.size() < MOST_WAITING && waitingBytes < MOST_WAITING_BYTES;
                 }
             }
 
@@ -159,6 +179,26 @@ public final class CampaignIndexer {
         return index;
     }
 
+    public Heap heap() {
+        return heap;
+    }
+
+    /** How many campaigns and models do not fit the heap, and so do not bid here. */
+    public int skipped() {
+        return skipped + models.skipped();
+    }
+
+    private long freeBytes() {
+        synchronized (writer) {
+            return writer.freeBytes();
+        }
+    }
+
+    private void countRoom() {
+        heap = new Heap(heapBytes, writer.neededHeapBytes(), storedBytes);
+        skipped = writer.skipped();
+    }
+
     /** Whether every definition, model and price received is in the index. */
     public boolean isIndexed() {
         return !indexing && !indexingLarge && models.isIdle();
@@ -196,12 +236,18 @@ public final class CampaignIndexer {
             for (Definition each : definitions) {
                 int slot = slot(shard, each.campaign());
                 boolean small = each.offer().length <= SMALL_BYTES;
-                (small ? largeBySlot : smallBySlot).remove(slot);
+                leaveQueue((small ? largeBySlot : smallBySlot).remove(slot));
                 isOvertaken |= small && slot == largeSlot;
-                (small ? smallBySlot : largeBySlot).put(slot, new Pending(shard, each));
+                leaveQueue((small ? smallBySlot : largeBySlot).put(slot, new Pending(shard, each)));
+                waitingBytes += each.offer().length;
             }
         }
         startIndexing();
+    }
+
+    private @Nullable Pending leaveQueue(@Nullable Pending pending) {
+        waitingBytes -= pending == null ? 0 : pending.definition().offer().length;
+        return pending;
     }
 
     private void startIndexing() {
@@ -257,7 +303,7 @@ public final class CampaignIndexer {
             indexingLarge = next != null;
             largeSlot = next == null ? -1 : next.getKey();
             isOvertaken = false;
-            return next == null ? null : next.getValue();
+            return next == null ? null : leaveQueue(next.getValue());
         }
     }
 
@@ -326,6 +372,7 @@ public final class CampaignIndexer {
     private void swapModels(Models latest) {
         synchronized (writer) {
             writer.setModels(latest);
+            countRoom();
             index = writer.publish();
         }
     }
@@ -376,26 +423,24 @@ public final class CampaignIndexer {
     private @Nullable Pending takePending() {
         synchronized (queue) {
             Map.Entry<Integer, Pending> next = smallBySlot.pollFirstEntry();
-            return next == null ? null : next.getValue();
+            return next == null ? null : leaveQueue(next.getValue());
         }
     }
 
     /** An offer that can't be read leaves the index, so that one campaign can't stop every bidder. */
     private void index(int slot, Pending pending, @Nullable Written written) {
         Definition definition = pending.definition();
+        storedBytesBySlot.size(Math.max(storedBytesBySlot.size(), slot + 1));
+        storedBytes += definition.offer().length - storedBytesBySlot.set(slot, definition.offer().length);
         try {
             Offer outline = CampaignCodec.decodeOutline(definition.offer());
             var _ = outline.zoneRules(); // Throws if this node lacks the zone.
             var price = new Money(prices.forDefinition(slot, outline.bidCpm().nanoUsd()));
             if (!digests.update(slot, outline, definition.offer())) {
                 writer.revise(slot, definition.sequence(), outline.withBidCpm(price));
-            } else if (written != null) {
-                writer.put(slot, written.offer.withBidCpm(price), written.row);
-            } else {
-                writer.put(
-                        slot,
-                        definition.sequence(),
-                        CampaignCodec.decodeOffer(definition.offer()).withBidCpm(price));
+            } else if (!put(slot, definition, price, written)) {
+                LOG.error("The campaign {} does not fit this bidder's heap, so it does not bid here", outline.id());
+                digests.forget(slot);
             }
             writer.pace(slot, pacedPrices.of(slot));
         } catch (RuntimeException e) {
@@ -403,6 +448,16 @@ public final class CampaignIndexer {
             writer.remove(slot);
             digests.forget(slot);
         }
+        countRoom();
+    }
+
+    private boolean put(int slot, Definition definition, Money price, @Nullable Written written) {
+        return written != null
+                ? writer.put(slot, written.offer.withBidCpm(price), written.row)
+                : writer.put(
+                        slot,
+                        definition.sequence(),
+                        CampaignCodec.decodeOffer(definition.offer()).withBidCpm(price));
     }
 
     private int slot(int shard, int campaign) {

@@ -73,6 +73,40 @@ class CampaignIndexerTest implements Buyer {
         fail("the second campaign was never indexed");
     }
 
+    @Test
+    void aFullBidderSkipsWhatDoesNotFitAndGoesOnBidding() {
+        indexer = new CampaignIndexer(1, Runnable::run, 16 << 20);
+        Wallet.Listener listener = indexer.listenerFor(0);
+        byte[] large = largeOffer("9", 20_000);
+        for (int slot = 20; slot > 0; slot--) {
+            listener.defined(List.of(new Definition(slot, slot, large)));
+        }
+        listener.defined(List.of(new Definition(21, 0, offer("1", "", "300x250"))));
+
+        assertThat(indexer.skipped()).as("2 MiB hold some of 160 KB").isBetween(8, 18);
+        assertThat(indexer.index().size()).isEqualTo(21 - indexer.skipped());
+        assertThat(indexer.heap().neededBytes()).isGreaterThan(indexer.heap().mostBytes());
+        assertThat(bids()).containsExactly("21 at 1000000000");
+
+        int skipped = indexer.skipped();
+        listener.defined(List.of(new Definition(22, 20, largeOffer("8", 19_999))));
+        assertThat(indexer.skipped()).as("an edit that does not grow").isEqualTo(skipped);
+        listener.defined(List.of(new Definition(23, 1, offer("2", "", "300x250"))));
+        assertThat(indexer.skipped()).isEqualTo(skipped - 1);
+        assertThat(bids()).containsExactly("23 at 2000000000", "21 at 1000000000");
+    }
+
+    @Test
+    void noMoreAreFetchedWhileManyBytesOfDefinitionsWait() {
+        List<Runnable> threads = new CopyOnWriteArrayList<>();
+        Wallet.Listener listener = new CampaignIndexer(1, threads::add).listenerFor(0);
+        listener.defined(List.of(new Definition(1, 0, new byte[9 << 20]), new Definition(2, 1, new byte[9 << 20])));
+        assertThat(listener.takesDefinitions()).isFalse();
+
+        listener.defined(List.of(new Definition(3, 0, offer("1", "", "300x250"))));
+        assertThat(listener.takesDefinitions()).isTrue();
+    }
+
     private static byte[] largeOffer(String cpm, int blocked) {
         String sites = IntStream.range(0, blocked)
                 .mapToObj("'site-%d.example'"::formatted)
