@@ -2,6 +2,7 @@ package org.tamberlane.books.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EditPosition;
@@ -137,12 +138,11 @@ record CampaignEdits(
         }
         PackedCampaign stored = book.packed();
         Merge merge = write.merge();
-        EditPosition fence = edit.fence();
+        EditPosition fence = Objects.requireNonNullElse(edit.fence(), EditPosition.UNKNOWN);
         boolean renames = !stored.outline().naming().equals(wanted.outline().naming());
         return !guard.kept().agreeIn(stored, write.campaign())
                 || (merge != null && merge.passesTheirPrice(stored, wanted))
                 || (guard.refusesOvertaken()
-                        && fence != null
                         && marks.isOvertaken(book.number(), guard.named(), renames, fence)
                         && !wanted.sameSettings(stored));
     }
