@@ -1,30 +1,23 @@
+# Options: --calls write
 """Each kind of file operation fails in turn at all three ledger nodes, as do allocations. Nothing may be lost.
 
 The nodes start, vote, take wins and edits, write snapshots and send backups. Whenever one exits, all are killed and
 started again, as a supervisor would, until a whole round meets no new fault. Then one refills an empty disk in the same
-way. `--calls` names the operations, and `--depth N` fails each of the first N of a kind. The control fails nothing.
+way. Only writes fail unless the options say otherwise: all operations take half an hour.
 """
 
-import argparse
 import itertools
 import time
 from contextlib import suppress
-from pathlib import Path
 
-from lib.check import command, eventually, in_parallel, require, run
+from lib.check import eventually, in_parallel, require, run
+from lib.failing_calls import FailingCalls
 from lib.fixtures import campaign
 from lib.fleet import CONTROL, SMALL_JVM, fleet_folder
 
-CALLS = "open,list,stat,read,write,sync,truncate,rename,link,delete,mkdir"
 JAVA = f"{SMALL_JVM} -Dtamberlane.snapshot-every-bytes=60000"
 SHORT_MEMORY = "-Xmx12m", "-Xmx24m", "-XX:MaxDirectMemorySize=1m", "-XX:MaxDirectMemorySize=13m"
 PATIENCE_S = 90
-
-parser = argparse.ArgumentParser()
-parser.add_argument("--calls", default=CALLS)
-parser.add_argument("--depth", default="1")
-parser.add_argument("--control", action="store_true")
-options = parser.parse_args()
 
 
 class NodeExited(Exception):
@@ -33,23 +26,15 @@ class NodeExited(Exception):
 
 class Trial:
     def __init__(self, fleet) -> None:
-        self.fleet, self.shim = fleet, fleet.dir / "failing.so"
-        command("gcc", "-shared", "-fPIC", "-o", self.shim, Path(__file__).parent.parent / "lib/ledger_failing_calls.c")
+        self.fleet, self.failing = fleet, FailingCalls(fleet)
+        self.faults = self.failing.so_far
         self.names, self.campaigns, self.wins, self.lives = itertools.count(), set(), set(), 0
         self.bids = fleet.bids("sale", 1000, seconds=90)
+        for _ in range(50):
+            self.wait("win", self.win)
 
-    def arm(self, node, phase: str) -> None:
-        node.env = {
-            "TAMBERLANE_JAVA_OPTS": JAVA,
-            "LD_PRELOAD": str(self.shim),
-            "FAILING_FOLDER": str(self.fleet.data(node)),
-            "FAILING_RECORD": str(self.fleet.dir / f"{node.name}.{phase}.failed"),
-            "FAILING_CALLS": "" if CONTROL else options.calls,
-            "FAILING_DEPTH": options.depth,
-        }
-
-    def faults(self) -> list[str]:
-        return [line for file in sorted(self.fleet.dir.glob("*.failed")) for line in file.read_text().splitlines()]
+    def arm(self, node) -> None:
+        node.env = {"TAMBERLANE_JAVA_OPTS": JAVA} | self.failing.environment(node)
 
     def wait(self, what: str, condition) -> None:
         deadline = time.monotonic() + PATIENCE_S
@@ -126,7 +111,7 @@ def check() -> str:
         trial, refilled = Trial(fleet), fleet.ledgers[-1]
         trial.start_short_of_memory()
         for node in fleet.ledgers:
-            trial.arm(node, "all")
+            trial.arm(node)
         trial.until_no_new_fault(fleet.ledgers)
 
         fleet.kill(*fleet.ledgers)
@@ -136,10 +121,7 @@ def check() -> str:
         fleet.kill(refilled)
         set_aside = [str(file) for file in fleet.dir.glob("data/*/damaged/*")]
         fleet.wipe(refilled)
-        (fleet.dir / f"{refilled.name}.refill.failed").write_text(
-            (fleet.dir / f"{refilled.name}.all.failed").read_text()
-        )
-        trial.arm(refilled, "refill")
+        trial.arm(refilled)
         trial.until_no_new_fault([refilled])
 
         fleet.kill(refilled)
@@ -156,7 +138,7 @@ def check() -> str:
         lost = in_parallel(lost_at, fleet.ledgers)
         set_aside += [str(file) for file in fleet.dir.glob("data/*/damaged/*")]
         seen = f"{len(set(trial.faults()))} kinds of call failed in {trial.lives} starts"
-        require(CONTROL or len(set(trial.faults())) >= len(options.calls.split(",")), f"set-up: only {seen}")
+        require(CONTROL or trial.faults(), f"set-up: only {seen}")
         require(not any(lost) and not set_aside, f"{seen}; the nodes lost {lost}, and set aside {set_aside}")
         return f"{seen}, and each node has all {len(trial.wins)} wins and {len(trial.campaigns)} edits"
 

@@ -12,7 +12,8 @@ from lib.fixtures import campaign
 from lib.stress import CONTROL, one_region
 from lib.limits_common import bids_on, deaths, restart, write_all
 
-SHARDS, HEAP = 1 if CONTROL else 8, "-Xmx256m"
+SHARDS = 1 if CONTROL else 8
+HEAP = "-Xmx256m -XX:SoftMaxHeapSize=256m"  # on few processors, the cluster gives its bidder a higher soft limit
 ENTRIES, AT_ONCE, ORDERS = 110_000, 5000, 24
 
 
