@@ -11,14 +11,15 @@ import math
 import random
 import re
 import socket
-import subprocess
 import sys
 import tomllib
 from collections import Counter
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
+from subprocess import DEVNULL, PIPE
 from urllib.parse import urlsplit
 
 # Well within the second for which a stopping bidder still accepts connections.
@@ -84,7 +85,7 @@ class Bidder:
     passed: set[str] = field(default_factory=set)
     weight: int | None = None
     neighbours: list["Bidder"] = field(default_factory=list, repr=False, compare=False)
-    asked: asyncio.Event = field(default_factory=asyncio.Event)
+    asked: bool = False
 
 
 @dataclass(frozen=True)
@@ -170,34 +171,51 @@ def read_bidder(entry: object, settings: dict[str, object], ip_version: int, far
     return Bidder(host, read_port(settings | own, "bid_port"), read_port(settings | own, "http_port"), far)
 
 
+class Name:
+    """Looks a host up on a thread of its own, since that can take many seconds. Its last address stays meanwhile."""
+
+    def __init__(self, host: str, family: socket.AddressFamily) -> None:
+        self.host, self.family = host, family
+        self.ip = self.problem = ""
+        self.thread = ThreadPoolExecutor(1)
+        self.look_up = asyncio.wrap_future(self.thread.submit(self.resolve))
+
+    def refresh(self) -> None:
+        if self.look_up.done():
+            self.look_up = asyncio.wrap_future(self.thread.submit(self.resolve))
+
+    def resolve(self) -> None:
+        try:
+            self.ip, self.problem = str(socket.getaddrinfo(self.host, None, self.family)[0][4][0]), ""
+        except (OSError, ValueError) as problem:
+            if str(problem) != self.problem:
+                log(f"{self.host} can't be looked up: {problem}")
+            self.problem = str(problem)
+
+
 async def watch(bidder: Bidder, family: socket.AddressFamily, changed: asyncio.Event) -> None:
     gap_s, patience_s = (FAR_GAP_S, FAR_PATIENCE_S) if bidder.far else (NEAR_GAP_S, NEAR_PATIENCE_S)
     link: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+    name = Name(bidder.host, family)
+    await name.look_up
     while True:
-        ip = bidder.ip if link else await resolve(bidder, family)
+        ip = bidder.ip if link else name.ip
         try:
+            if not ip:
+                raise ConnectionError("it has no address")
             async with asyncio.timeout(patience_s):
-                link = link or await asyncio.open_connection(ip or bidder.host, bidder.http_port, family=family)
-                ip = link[1].get_extra_info("peername")[0]
+                link = link or await asyncio.open_connection(ip, bidder.http_port)
                 passed, bidder.weight = await ask(*link, advice_for(bidder))
         except (OSError, EOFError, ValueError, asyncio.LimitOverrunError):
             if link:
                 link[1].close()
             link, passed, bidder.weight = None, set(), None
-        if (ip, passed) != (bidder.ip, bidder.passed) or not bidder.asked.is_set():
-            bidder.ip, bidder.passed = ip, passed
+            name.refresh()
+        if (ip, passed) != (bidder.ip, bidder.passed) or not bidder.asked:
+            bidder.ip, bidder.passed, bidder.asked = ip, passed, True
             log(f"{bidder.host}:{bidder.bid_port} passes: {', '.join(sorted(passed)) or 'nothing'}")
             changed.set()
-        bidder.asked.set()
         await asyncio.sleep(gap_s)
-
-
-async def resolve(bidder: Bidder, family: socket.AddressFamily) -> str:
-    """The last address stays while names can't be resolved."""
-    with suppress(OSError):
-        async with asyncio.timeout(FAR_PATIENCE_S):
-            return str((await asyncio.get_running_loop().getaddrinfo(bidder.host, None, family=family))[0][4][0])
-    return bidder.ip
 
 
 def advice_for(bidder: Bidder) -> int | None:
@@ -269,10 +287,18 @@ def rules(region: Region, start: float = 0) -> str:
 
 
 async def nft(*arguments: str, text: str = "") -> bool:
-    run = await asyncio.to_thread(subprocess.run, ["nft", *arguments], input=text, text=True, capture_output=True)
+    run = await asyncio.create_subprocess_exec("nft", *arguments, stdin=PIPE, stdout=DEVNULL, stderr=PIPE)
+    _, errors = await run.communicate(text.encode())
     if run.returncode:
-        log(run.stderr.strip())
+        log(errors.decode(errors="replace").strip())
     return run.returncode == 0
+
+
+def knows_enough(region: Region) -> bool:
+    """Until then the last run's rules know better. Far bidders matter only if no near one can take everything."""
+    near = [each for each in region.bidders if not each.far]
+    needed = near if any({"bids", "ledger"} <= each.passed for each in near) else region.bidders
+    return all(each.asked for each in needed) and bool(choose(region.bidders, BID_CHOICES))
 
 
 async def steer(region: Region) -> None:
@@ -281,15 +307,14 @@ async def steer(region: Region) -> None:
     async with asyncio.TaskGroup() as watchers:
         for bidder in region.bidders:
             watchers.create_task(watch(bidder, family, changed))
-        # Until all have been asked, the last run's rules know better.
-        for bidder in region.bidders:
-            await bidder.asked.wait()
-        loaded = ""
+        loaded, has_taken_over = "", False
         while True:
             changed.clear()
             wanted = rules(region)
+            has_taken_over = has_taken_over or knows_enough(region)
             # Reloading the machine's firewall may have flushed them.
-            if wanted != loaded or not await nft("list", "chain", "inet", "tamberlane", "back"):
+            if (has_taken_over and wanted != loaded) or not await nft("list", "chain", "inet", "tamberlane", "back"):
+                has_taken_over = True
                 # A file is one transaction, so no connection meets half of it. Loading one starts the rounds again.
                 loaded = wanted if await nft("-f", "-", text=rules(region, random.random())) else ""
             with suppress(TimeoutError):

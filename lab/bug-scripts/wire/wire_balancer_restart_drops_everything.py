@@ -1,4 +1,3 @@
-# Expected to fail: with both bidders ready and the second name server up
 """Restarting steer.py must not cut a region off because the first of two name servers is down.
 
 The control restarts it with both servers up.

@@ -1,4 +1,3 @@
-# Expected to fail: new connections meanwhile got no answer
 """A draining bidder must leave steer.py's rules at once, also while other bidders' names can't be looked up.
 
 Forty far bidders are down and the name servers are silent, as when the link to another region fails. The control

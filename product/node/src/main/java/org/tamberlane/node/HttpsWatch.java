@@ -10,9 +10,10 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tamberlane.command.UserError;
 import org.tamberlane.node.config.HttpsFiles;
 
-/** Reads a listener's certificate again when its files change. A bad or half-written pair leaves the last good one in use. */
+/** Reads a listener's certificate again when its files change. A bad, half-written or expired pair leaves the last good one in use. */
 public final class HttpsWatch {
     private static final Logger LOG = LoggerFactory.getLogger(HttpsWatch.class);
 
@@ -23,34 +24,47 @@ public final class HttpsWatch {
 
     private final BiConsumer<String, Instant> showExpiry;
     private @Nullable Listener listener;
-    private List<ByteBuffer> seenContents;
+    private List<ByteBuffer> usedContents;
+    private volatile String refusal = "";
 
     HttpsWatch(@Nullable HttpsFiles first, BiConsumer<String, Instant> showExpiry) {
         this.showExpiry = showExpiry;
-        seenContents = first == null ? List.of() : contentsOf(first);
+        usedContents = first == null ? List.of() : contentsOf(first);
     }
 
     void tell(Listener next) {
         listener = next;
     }
 
-    void poll(HttpsFiles files) {
-        if (listener == null) {
-            return;
-        }
-        List<ByteBuffer> contents = contentsOf(files);
-        if (contents.equals(seenContents)) {
-            return;
-        }
-        seenContents = contents;
+    boolean isRefused() {
+        return !refusal.isEmpty();
+    }
+
+    /** A refused pair is tried at every poll, since it may have become valid. */
+    void poll(@Nullable HttpsFiles files, Instant now) {
         try {
+            if (listener != null && files != null) {
+                reloadIfChanged(listener, files, now);
+            }
+            refusal = "";
+        } catch (RuntimeException | SSLException e) {
+            String reason = e instanceof UserError ? String.valueOf(e.getMessage()) : e.toString();
+            if (!reason.equals(refusal)) {
+                LOG.error("Keeping the previous certificate: {}", reason);
+            }
+            refusal = reason;
+        }
+    }
+
+    private void reloadIfChanged(Listener user, HttpsFiles files, Instant now) throws SSLException {
+        List<ByteBuffer> contents = contentsOf(files);
+        if (!contents.equals(usedContents)) {
             List<X509Certificate> chain = files.chain();
-            Instant expiry = files.expiry();
-            listener.use(chain, files.keyOf(chain));
+            Instant expiry = files.requireAcceptable(chain, now);
+            user.use(chain, files.keyOf(chain));
+            usedContents = contents;
             showExpiry.accept(files.setting(), expiry);
             LOG.info("Reloaded {}, which expires at {}", files.certFile(), expiry);
-        } catch (RuntimeException | SSLException e) {
-            LOG.error("Keeping the previous certificate: {}", e.getMessage());
         }
     }
 

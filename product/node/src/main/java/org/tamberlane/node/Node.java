@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -66,10 +67,10 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
         readiness.watch(links.thread());
         this.http = createServer(fleet, self.role());
         StatusPages.mount(http, readiness, metrics);
-        NodeMetrics.register(metrics, self, readiness, config);
         this.https = new HttpsWatch(
                 HttpsFiles.of(fleet, self.role()).orElse(null),
                 NodeMetrics.registerExpiries(metrics, fleet, certificate));
+        NodeMetrics.register(metrics, self, readiness, () -> config.isRefused() || https.isRefused());
     }
 
     /**
@@ -199,7 +200,7 @@ public final class Node<C extends NodeConfig> implements AutoCloseable {
 
     void reload() {
         config.poll();
-        HttpsFiles.of(fleet(), self.role()).ifPresent(https::poll);
+        https.poll(HttpsFiles.of(fleet(), self.role()).orElse(null), Instant.now());
     }
 
     public NodeCertificate certificate() {

@@ -9,6 +9,7 @@ import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Instant;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.tamberlane.campaign.TimeZones;
 import org.tamberlane.node.config.FleetConfig;
 import org.tamberlane.node.config.HttpsFiles;
@@ -20,7 +21,7 @@ import org.tamberlane.node.tls.NodeCertificate;
 final class NodeMetrics {
     private NodeMetrics() {}
 
-    static void register(PrometheusRegistry registry, NodeConfig self, Readiness readiness, ConfigWatch config) {
+    static void register(PrometheusRegistry registry, NodeConfig self, Readiness readiness, BooleanSupplier isRefused) {
         ProcessMetrics.builder().register(registry);
         JvmMemoryMetrics.builder().register(registry);
         JvmGarbageCollectorMetrics.builder().register(registry);
@@ -46,8 +47,8 @@ final class NodeMetrics {
                 .register(registry);
         GaugeWithCallback.builder()
                 .name("tamberlane_config_refused")
-                .help("1 while the fleet file on disk is invalid and an earlier one is in force.")
-                .callback(gauge -> gauge.call(config.isRefused() ? 1 : 0))
+                .help("1 while the fleet file or HTTPS certificate on disk is invalid and an earlier one is in force.")
+                .callback(gauge -> gauge.call(isRefused.getAsBoolean() ? 1 : 0))
                 .register(registry);
         GaugeWithCallback.builder()
                 .name("tamberlane_job_overdue_seconds")

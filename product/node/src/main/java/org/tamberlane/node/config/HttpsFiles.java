@@ -9,6 +9,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import javax.net.ssl.SSLException;
 import org.tamberlane.command.UserError;
 
@@ -26,6 +27,27 @@ public record HttpsFiles(String setting, Path certFile, Path keyFile) {
 
     public Instant expiry() {
         return Pem.expiryOf(chain());
+    }
+
+    /** Fails if clients would refuse this chain now. Returns when it expires. */
+    public Instant requireAcceptable(List<X509Certificate> chain, Instant now) {
+        String certificate = setting + ".cert_file: " + certFile;
+        String algorithm = chain.getFirst().getPublicKey().getAlgorithm();
+        if (!Set.of("RSA", "EC").contains(algorithm)) {
+            throw new UserError(certificate + " has an " + algorithm
+                    + " key, which browsers and many other clients refuse; use RSA or ECDSA");
+        }
+        Instant expiry = Pem.expiryOf(chain);
+        if (expiry.isBefore(now)) {
+            throw new UserError(certificate + " expired at " + expiry);
+        }
+        for (X509Certificate link : chain) {
+            Instant start = link.getNotBefore().toInstant();
+            if (start.isAfter(now)) {
+                throw new UserError(certificate + " is not valid until " + start);
+            }
+        }
+        return expiry;
     }
 
     /** With BoringSSL where Netty bundles it, which leaves far less garbage than the JDK's engine. */

@@ -126,18 +126,10 @@ final class FleetCheck {
     }
 
     private void checkHttps(HttpsFiles https) {
-
-        String certificate = https.setting() + ".cert_file: " + https.certFile();
-        String algorithm = https.chain().getFirst().getPublicKey().getAlgorithm();
-        if (!Set.of("RSA", "EC").contains(algorithm)) {
-            throw new UserError(certificate + " has an " + algorithm
-                    + " key, which browsers and many other clients refuse; use RSA or ECDSA");
-        }
+        Instant expiry = https.requireAcceptable(https.chain(), Instant.now());
         https.loadForNetty();
-        if (https.expiry().isBefore(Instant.now())) {
-            throw new UserError(certificate + " expired at " + https.expiry());
-        }
-        expiryWarning(certificate, https.expiry()).ifPresent(warnings::add);
+        expiryWarning(https.setting() + ".cert_file: " + https.certFile(), expiry)
+                .ifPresent(warnings::add);
     }
 
     private void weighLayout() {
