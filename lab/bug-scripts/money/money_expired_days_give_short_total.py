@@ -1,4 +1,3 @@
-# Expected to fail: and less than the
 """A month whose days have begun to expire is shown whole or is refused, and never gives a short total (F6, F8).
 
 An advertiser spends $0.014 on each of 10 and 11 January. The reports for 5 to 11 January are asked for 93 days after

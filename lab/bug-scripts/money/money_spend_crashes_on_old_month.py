@@ -1,4 +1,3 @@
-# Expected to fail: the command for January's invoices exited
 """`spend --group-by advertiser,month` shows any month of the last 25 (F4, F6).
 
 An advertiser with a daily budget spends on two days of January. The command asks for January 130 days later. With

@@ -338,7 +338,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/spend:
     get:
-      summary: Every campaign's spend, by default on its current day; days are kept for 92 days
+      summary: Every campaign's spend, by default on its current day; days are kept for 92 days, and a `from` that reaches expired spend gets 410
       x-role: read
       parameters:
         - $ref: "#/components/parameters/from"

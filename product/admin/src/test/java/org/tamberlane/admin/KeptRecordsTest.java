@@ -95,12 +95,28 @@ class KeptRecordsTest extends ApiTest {
             assertThat(bodies(reports)).isEqualTo(closed);
         }
 
-        assertThat(api.get(JANUARY).lines()).isEmpty();
+        api.get(JANUARY).expect(410);
         assertThat(api.get("/v1/spend?from=2020-01-01&group_by=month").lines()).hasSize(26);
         for (int month = 27; month <= 32; month++) {
             passTo(30 * month);
         }
         assertThat(bodies(reports)).containsOnly("");
+    }
+
+    @Test
+    void aReportThatWouldLackExpiredDaysIsRefused() {
+        String part = "/v1/spend?from=2020-01-02&to=2020-01-30";
+        List<String> reports = List.of(part, part + "&group_by=day", part + "&group_by=advertiser,month", JANUARY);
+        passTo(30);
+        assertThat(bodies(reports)).noneMatch(String::isEmpty);
+        api.get("/v1/spend?from=2000-01-01").expect(200);
+
+        passTo(95);
+        reports.forEach(
+                path -> assertThat(api.get(path).expect(410).text("detail")).contains("2020-01-07 or later"));
+        api.get("/v1/spend?from=2020-01-07").expect(200);
+        api.get(part + "&advertiser=nobody").expect(200);
+        api.get(JANUARY + "&group_by=month").expect(200);
     }
 
     @Test

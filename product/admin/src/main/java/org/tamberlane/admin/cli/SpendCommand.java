@@ -140,10 +140,14 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
         for (String name : SHOWN.stream().filter(rows.getFirst()::has).toList()) {
             List<String> cells = new ArrayList<>(
                     rows.stream().map(row -> row.path(name).asText("")).toList());
-            if (RARE.contains(name) && cells.stream().allMatch(cell -> new BigDecimal(cell).signum() == 0)) {
+            boolean isWhole = !cells.contains("");
+            if (RARE.contains(name) && isWhole && cells.stream().allMatch(cell -> new BigDecimal(cell).signum() == 0)) {
                 continue;
             }
-            if (MONEY.contains(name)) {
+            if (!isWhole && (MONEY.contains(name) || COUNTS.contains(name))) {
+                cells.add("");
+                table.addNumbers(name, cells);
+            } else if (MONEY.contains(name)) {
                 cells.add(Money.format(sum(cells).movePointRight(9).toBigIntegerExact()));
                 table.addNumbers(name, cells);
             } else if (COUNTS.contains(name)) {

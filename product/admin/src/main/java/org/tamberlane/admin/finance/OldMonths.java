@@ -42,7 +42,7 @@ record OldMonths(YearMonth first, YearMonth last, DayRange range) {
                 .forEach(row -> groups.add(month.month(), row)));
     }
 
-    private boolean has(YearMonth month) {
+    boolean has(YearMonth month) {
         return !month.isBefore(first)
                 && !month.isAfter(last)
                 && range.contains(month.atDay(1))

@@ -4,6 +4,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.YearMonth;
+import java.time.ZoneOffset;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +82,12 @@ public record SpendRoutes(Shards shards) {
         Optional<DayRange> range = asked.isEmpty() && grouping.isMonthly()
                 ? Optional.of(DayRange.from(grouping.firstDay(OrderOfDays.earliestDateOnEarth(now))))
                 : asked;
+        if (call.query().day("from").isPresent()) {
+            Predicate<YearMonth> isTotalled =
+                    grouping.isMonthly() ? OldMonths.of(shards, range.orElseThrow(), now)::has : _ -> false;
+            new ExpiredDays(shards, isAsked)
+                    .requireNoneIn(range.orElseThrow(), LocalDate.ofInstant(now, ZoneOffset.UTC), isTotalled);
+        }
         if (grouping.by() != Grouping.By.CAMPAIGN) {
             var groups =
                     new SpendGroups(shards, grouping, range.orElse(DayRange.ALL).last(), now, heap);
