@@ -1,4 +1,3 @@
-# Expected to fail: and a blocked user then
 """A file with only the heading `madid`, which other platforms prescribe for device ids, must not lift a block.
 
 Nor may that heading count as a member. With --control the heading is `maid`.

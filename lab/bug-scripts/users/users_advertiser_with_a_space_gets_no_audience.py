@@ -1,4 +1,3 @@
-# Expected to fail: its campaign bids, but its audience gets
 """U20, U22: any advertiser that has campaigns can have a live audience, and its own token can make one.
 
 The advertiser is named "Acme Inc.". With --control it is named "acme".

@@ -1,4 +1,3 @@
-# Expected to fail: of \d+ hold; not
 """K36: what a failed export leaves in a file must not replace a block list without `force`.
 
 A refusal of the upload passes. With --control each file is empty, which the manual says is refused.

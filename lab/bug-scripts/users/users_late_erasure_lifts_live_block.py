@@ -1,4 +1,3 @@
-# Expected to fail: members, and the blocked user gets
 """R28, A14: a late erasure that carries a fence must not lift a block that was set after its sender last read.
 
 An erasure with a fence is held up on its way, as in a proxy or at a frozen node. The user is added to a live block list

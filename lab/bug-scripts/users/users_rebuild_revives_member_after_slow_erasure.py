@@ -1,4 +1,3 @@
-# Expected to fail: of those users were then in no list
 """U37: no rebuild brings an erased user back into a live audience.
 
 Erasures are under way at a ledger node when it stands still for 4 s, and the same users are added through another node

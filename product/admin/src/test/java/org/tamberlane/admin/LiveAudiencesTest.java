@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.escrow.wire.Format;
 
@@ -67,6 +68,16 @@ class LiveAudiencesTest {
     }
 
     @Test
+    void aCopyThatItsNodeSendsToANewLeaderAddsNothing() {
+        put("a", "acme", "1d").expect(200);
+        add("a", "ann").expect(200);
+        MemoryShard home = api.shards.getFirst();
+        home.restart();
+        home.commit(home.submitted.getLast());
+        assertThat(add("a", "ann").expect(200).text("additions")).isEqualTo("2");
+    }
+
+    @Test
     void aWriteLeavesOutTheUsersWhoWereErasedAfterItsFence() {
         put("a", "acme", "1d").expect(200);
         api.call("DELETE", "/v1/users/cat", "").expect(200);
@@ -83,8 +94,31 @@ class LiveAudiencesTest {
         assertThat(add("a", "bob", late).expect(200).text("members")).isEqualTo("3");
     }
 
+    @Test
+    void anErasureIsFencedByItsUsersAdditionAndByNoOthers() {
+        put("a", "acme", "1d").expect(200);
+        add("a", "ann").expect(200);
+        String[] early = fenceOfNow();
+        add("a", "bob\ntv-x1").expect(200);
+        api.shards.forEach(MemoryShard::restart);
+
+        api.call("DELETE", "/v1/users/bob", "", early).expect(412);
+        api.call("DELETE", "/v1/users/TV-X1", "", early).expect(412);
+        assertThat(api.get("/v1/audiences/a").text("members")).isEqualTo("3");
+        api.call("DELETE", "/v1/users/ann", "", early).expect(200);
+        api.call("DELETE", "/v1/users/bob", "", fenceOfNow()).expect(200);
+        assertThat(api.get("/v1/audiences/a").text("members")).isEqualTo("1");
+    }
+
     @ParameterizedTest
-    @CsvSource({"acme, 9s, member_ttl", "acme, 3651d, member_ttl", "acme, soon, member_ttl", "a b, 1d, advertiser"})
+    @ValueSource(strings = {"Acme Inc.", "Müller", "a/b"})
+    void anyAdvertiserThatCanHaveACampaignCanHaveAnAudience(String advertiser) {
+        assertThat(put("a", advertiser, "1d").expect(200).text("advertiser")).isEqualTo(advertiser);
+        target(advertiser, "a").expect(201);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"acme, 9s, member_ttl", "acme, 3651d, member_ttl", "acme, soon, member_ttl", "'', 1d, advertiser"})
     void badSettingsAreNamed(String advertiser, String ttl, String field) {
         assertThat(put("a", advertiser, ttl).expect(400).text("field")).isEqualTo(field);
         api.get("/v1/audiences/a").expect(404);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -214,47 +215,47 @@ class UsersTest {
     }
 
     @Test
-    void aHeadingThatIsNotPassedOverReplacesNoListEither() throws IOException {
+    void onlyAForcedUploadShrinksAListToAQuarter() throws IOException {
         api = TestUsers.api(dir);
-        upload("a", "ann\nbob").expect(200);
+        upload("a", ids(4)).expect(200);
         for (String file : List.of(
                 "hashed_id\n",
-                "idfv\r\n",
-                "uuid",
                 "androidId\n",
-                "USER_PSEUDO_ID\n\\N\n",
-                "advertising_identifier\n",
-                "device_id_sha256\n",
-                "email\n",
-                "_c0\n",
                 "Column1\n",
-                "f0_\n",
-                "ifa\nifa\n")) {
+                "ifa\nifa\n",
+                "ifa\ntimeout",
+                "leer\nleer\n",
+                "404",
+                "error403",
+                "Forbidden",
+                "user-7",
+                "=\"visitor\"")) {
             assertThat(uploadWith("id_type=user", file).expect(409).text("detail"))
                     .contains("force=true");
         }
-        assertThat(members()).isEqualTo("2");
-        for (String file : List.of("hashed_id\ncat\n", "david", "user_id_7", "=\"test-id\"")) {
-            upload("a", file).expect(200);
-        }
-        assertThat(uploadWith("force=true", "test-id").expect(200).text("members"))
-                .isEqualTo("1");
+        assertThat(members()).isEqualTo("4");
+
+        upload("a", ids(100)).expect(200);
+        upload("a", ids(25)).expect(409);
+        assertThat(upload("a", ids(26)).expect(200).text("members")).isEqualTo("26");
+        assertThat(uploadWith("force=true", "ann").expect(200).text("members")).isEqualTo("1");
     }
 
     @Test
-    void oneWordReplacesNoLongList() throws IOException {
+    void aShortFileDoesNotReplaceALongListThatOvertookIt() throws IOException {
         api = TestUsers.api(dir);
-        String many = IntStream.range(0, 100).mapToObj(i -> "user-" + i).collect(joining("\n"));
-        upload("a", many).expect(200);
-        for (String file : List.of("visitor\n", "Besucher\r\n", "leer\nleer\n", "ifa\ntimeout", "\"kunden_nr\"")) {
-            assertThat(uploadWith("id_type=user", file).expect(409).text("detail"))
-                    .contains("force=true");
-        }
-        assertThat(members()).isEqualTo("100");
-        for (String file : List.of("user-7", "ann\nbob", "=\"visitor\"")) {
-            upload("a", many).expect(200);
-            upload("a", file).expect(200);
-        }
+        upload("a", "ann").expect(200);
+        MemoryShard home = api.shards.getFirst();
+        var isOvertaken = new AtomicBoolean();
+        home.beforeRead = () -> {
+            boolean hasPage = home.submitted.getLast() instanceof UserCommand.AddMembers;
+            if (hasPage && !isOvertaken.getAndSet(true)) {
+                home.commit(new UserCommand.AddMembers(new Members(1, NOW_MILLIS, 0, new long[] {1, 2, 3, 4})));
+                home.commit(new UserCommand.SetAudience("a", 1, 1, 0, new UserHasher(TestUsers.KEY).fingerprint()));
+            }
+        };
+        assertThat(upload("a", "404").expect(409).text("detail")).contains("force=true");
+        assertThat(members()).isEqualTo("4");
     }
 
     @Test
@@ -276,6 +277,10 @@ class UsersTest {
         assertThat(upload("a", "ann\nbob").text("members")).isEqualTo("2");
         erase().expect(200);
         assertThat(members()).isEqualTo("1");
+    }
+
+    private static String ids(int count) {
+        return IntStream.range(0, count).mapToObj(i -> "user-" + i).collect(joining("\n"));
     }
 
     private TestApi.Answer upload(String id, String ids, String... headers) {

@@ -60,7 +60,7 @@ public final class AudiencesCommand implements Subcommand {
 
         @Option(
                 names = {"-y", "--yes"},
-                description = "Empty the audience if the file has no ids.")
+                description = "Go on even if the audience shrinks to a quarter of its size or less.")
         private boolean yes;
 
         @Override

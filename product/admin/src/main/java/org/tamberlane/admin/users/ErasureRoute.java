@@ -3,6 +3,7 @@ package org.tamberlane.admin.users;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -78,10 +79,16 @@ record ErasureRoute(UserShard home) {
                 CampaignWrite.ANY_VERSION,
                 key,
                 conditions -> new UserCommand.Erase(erasures, conditions, hidden, bidsUntilMillis));
+        // However long the commit took, the books have dated it no further ahead of their own time than a bid can be.
+        long booksLeadMillis = Math.clamp(home.nowMillis() - System.currentTimeMillis(), 0, MOST_LEAD_MILLIS);
+        Duration doubt = Collections.max(List.of(
+                Duration.ofMillis(doubtMillis).minusNanos(System.nanoTime() - readNanos),
+                Duration.ofMillis(booksLeadMillis + Profile.MOST_CLOCK_LEAD_MILLIS + MARGIN_MILLIS)));
+        long committedNanos = System.nanoTime();
         // No cut may queue behind the waits.
         call.ticket().moveTo(Lane.NONE, 0);
         awaitCopy();
-        UserShard.sleep(Duration.ofMillis(doubtMillis).minusNanos(System.nanoTime() - readNanos));
+        UserShard.sleep(doubt.minusNanos(System.nanoTime() - committedNanos));
         requireNoListOfOtherKey(hasher);
         call.reply().json(200, Json.MAPPER.createObjectNode().put("erased", true));
     }

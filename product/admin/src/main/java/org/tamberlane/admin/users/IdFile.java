@@ -26,10 +26,11 @@ final class IdFile {
     private static final Pattern HEADING = Pattern.compile(
             "(?i)((user|device|mobile|advertising|ad|buyer|cookie|customer|visitor)[ ._-]?)*(u?ids?|ifas?|idfas?|[ag]aids?|maids?)");
 
-    /** More that an export of no rows may hold: a column's name, or SQL's null. It could be an id, so it is not passed over. */
-    private static final Pattern MAY_BE_HEADING = Pattern.compile(
-            "(?i)[a-z._-]*(?:(?<![a-z])(?:[gu]?u?ids?|identifiers?|ifas?|idf[av]s?|[agmo]aids?|rida|hash(?:es)?|e?mails?)(?![a-z])"
-                    + "|(?-i:[a-z]I[dD]s?))(?:[._-](?:[a-z]+|md5|sha\\d{1,3}))*|_c\\d|_?col(?:umn)?_?\\d?|f\\d_|\\\\N");
+    /** A first line like this is a heading too, if it stands above so many ids and all of them are numbers or UUIDs. */
+    private static final Pattern WORDS = Pattern.compile("\\p{L}[\\p{L} ._-]*");
+
+    private static final int LEAST_UNDER_HEADING = 10;
+    private static final Pattern HEX = Pattern.compile("[\\p{XDigit}-]+");
 
     /** A Markdown fence or emphasis, a closing tag, or bare brackets such as those of a JSON array. */
     private static final Pattern MARKUP = Pattern.compile("(?:`|~~~|</).*|\\*\\*.+\\*\\*|<.*</\\w+>|[\\[\\]{}]+");
@@ -40,12 +41,7 @@ final class IdFile {
         USER
     }
 
-    /**
-     * @param users their hashes, sorted and each once. Ids that name nobody are left out
-     * @param seemsEmpty it has none, or only what may be a heading
-     * @param isOneWord it has one, without a digit, as a heading or a message in any language may be
-     */
-    record Ids(LongArrayList users, boolean seemsEmpty, boolean isOneWord) {}
+    private record Line(long number, String id) {}
 
     private final UserHasher hasher;
     private final @Nullable IdType type;
@@ -53,8 +49,9 @@ final class IdFile {
     private final LongArrayList users = new LongArrayList();
     private long lines;
     private boolean hasHadText;
-    private boolean seemsEmpty = true;
-    private boolean hasOnlyWords = true;
+
+    /** The first line, for as long as it may turn out to be a heading. */
+    private @Nullable Line doubted;
 
     private IdFile(UserHasher hasher, @Nullable IdType type, int mostIds) {
         this.hasher = hasher;
@@ -69,7 +66,9 @@ final class IdFile {
         }
     }
 
-    static Ids read(InputStream body, UserHasher hasher, @Nullable IdType type, int mostIds) throws IOException {
+    /** Returns their hashes, sorted and each once. Ids that name nobody are left out. */
+    static LongArrayList read(InputStream body, UserHasher hasher, @Nullable IdType type, int mostIds)
+            throws IOException {
         var file = new IdFile(hasher, type, mostIds);
         Reader text = decode(new BufferedInputStream(body));
         var line = new StringBuilder();
@@ -87,8 +86,10 @@ final class IdFile {
             }
         }
         file.add(line.toString());
-        LongArrayList users = file.sorted();
-        return new Ids(users, file.seemsEmpty, file.hasOnlyWords && users.size() == 1);
+        if (file.users.size() < LEAST_UNDER_HEADING) {
+            file.takeDoubted();
+        }
+        return file.sorted();
     }
 
     /** Windows saves "Unicode text" as UTF-16, behind a mark. */
@@ -110,11 +111,34 @@ final class IdFile {
         if (id.isEmpty()) {
             return;
         }
-        boolean isHeading = !hasHadText && HEADING.matcher(id).matches();
+        boolean isFirst = !hasHadText;
         hasHadText = true;
-        if (isHeading) {
+        if (isFirst && HEADING.matcher(id).matches()) {
             return;
         }
+        if (isFirst
+                && !isMarked
+                && WORDS.matcher(id).matches()
+                && !HEX.matcher(id).matches()) {
+            doubted = new Line(lines, id);
+        } else if (take(id) && doubted != null && !HEX.matcher(id).matches()) {
+            takeDoubted();
+        }
+    }
+
+    private void takeDoubted() {
+        Line first = doubted;
+        if (first != null) {
+            doubted = null;
+            long reached = lines;
+            lines = first.number; // A refusal names its line.
+            var _ = take(first.id);
+            lines = reached;
+        }
+    }
+
+    /** Returns false if it names nobody. */
+    private boolean take(String id) {
         if (id.length() > UserHasher.MOST_ID_BYTES) {
             throw tooLong();
         }
@@ -135,14 +159,13 @@ final class IdFile {
                     .about("id_type");
         }
         if (user == UserHasher.NO_USER) {
-            return;
+            return false;
         }
-        seemsEmpty = seemsEmpty && !isMarked && MAY_BE_HEADING.matcher(id).matches();
-        hasOnlyWords = hasOnlyWords && !isMarked && id.chars().noneMatch(Character::isDigit);
         users.add(user);
         if (users.size() > mostIds) {
             throw refusal(Problem.Status.TOO_LARGE, "is past the limit of %,d ids in a list".formatted(mostIds));
         }
+        return true;
     }
 
     /** Refuses what is far more often a damaged id, or a row, than an id. */

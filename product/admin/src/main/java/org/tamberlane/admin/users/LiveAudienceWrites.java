@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.tamberlane.admin.campaigns.CapLengths;
 import org.tamberlane.admin.http.Advertisers;
 import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.EditKeys;
 import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.shard.Shard;
@@ -52,7 +53,8 @@ record LiveAudienceWrites(Shards shards, UserShard home, AudienceView view, Addi
         home.beginWrite(call);
         requireOpen(call);
         Asked asked = new Value(json, "")
-                .object(fields -> new Asked(fields.required("advertiser").id(), ttlOf(fields.required("member_ttl"))));
+                .object(fields ->
+                        new Asked(fields.required("advertiser").line(), ttlOf(fields.required("member_ttl"))));
         call.advertisers().require(asked.advertiser);
         if (!home.read(state -> state.timeline().hasRevision(Format.LIVE_AUDIENCES_REVISION))) {
             throw new Problem(Problem.Status.CONFLICT, "live audiences need `ledger upgrade` first");
@@ -95,8 +97,7 @@ record LiveAudienceWrites(Shards shards, UserShard home, AudienceView view, Addi
         }
         long beganMillis = home.dateOfNewList();
         call.ticket().moveTo(Lane.ADDITIONS, 0);
-        LongArrayList users =
-                IdFile.read(call.body(MAX_MIB), hasher, type, MOST_IDS).users();
+        LongArrayList users = IdFile.read(call.body(MAX_MIB), hasher, type, MOST_IDS);
         if (home.read(state -> state.userEdits().erasureMark()) > 0) {
             // If it is late, it could add a user again who was erased after it was sent.
             call.write().requireWaiting();
@@ -106,16 +107,20 @@ record LiveAudienceWrites(Shards shards, UserShard home, AudienceView view, Addi
         for (int from = 0; from == 0 || from < users.size(); from += Members.MOST) {
             long[] page = users.subList(from, Math.min(from + Members.MOST, users.size()))
                     .toLongArray();
-            // The books remember each key for minutes, and an unkeyed repeat only renews.
+            // The books remember each key for minutes, which would be too long for all calls.
             long key = call.write().isKeyed()
                     ? call.write()
                             .key("additions %d %d"
                                     .formatted(
                                             audience.list(), LongStream.of(page).sum()))
                     : Command.NO_KEY;
+            long nonce = key == Command.NO_KEY ? EditKeys.fresh() : Command.NO_KEY;
             var members = new Members(audience.list(), beganMillis, 0, home.withoutErased(page, call));
             if (!home.commit(
-                    call, version, key, conditions -> new UserCommand.AddToAudience(call.id(), members, conditions))) {
+                    call,
+                    version,
+                    key,
+                    conditions -> new UserCommand.AddToAudience(call.id(), members, conditions, nonce))) {
                 home.requireVersion(call);
                 throw new UnavailableException(
                         "the audience was removed meanwhile, or the ledger awaits the time, so some ids are not added");

@@ -33,8 +33,10 @@ import org.tamberlane.node.config.FleetConfig;
 /** Reads and writes audiences. Ids are hashed as they arrive. */
 public final class UserRoutes {
     private static final int MAX_MIB = 2_000;
-    private static final int LONG_LIST = 100;
     private static final int PAGES_UNDER_WAY = 16;
+
+    /** A list that shrinks this many times is taken for what a failed export has left. */
+    private static final long SUSPECT_SHRINKAGE = 4;
 
     private final Shard shard;
     private final UserShard home;
@@ -118,7 +120,7 @@ public final class UserRoutes {
                 .orElse(Duration.ZERO);
         IdFile.IdType type =
                 call.query().choice("id_type", IdFile.IdType.values()).orElse(null);
-        boolean mayEmpty = call.query().flag("force");
+        boolean mayShrink = call.query().flag("force");
         IdFile.requireText(call);
         home.beginWrite(call);
         if (home.read(state -> state.users().liveListOf(id).isPresent())) {
@@ -131,8 +133,7 @@ public final class UserRoutes {
         long beganMillis = home.dateOfNewList();
         long erasureMark = home.read(state -> state.userEdits().erasureMark());
         call.ticket().moveTo(Lane.AUDIENCE, 0);
-        IdFile.Ids ids = IdFile.read(call.body(MAX_MIB), hasher, type, IdFile.MOST_IDS);
-        LongArrayList users = ids.users();
+        LongArrayList users = IdFile.read(call.body(MAX_MIB), hasher, type, IdFile.MOST_IDS);
         long key = call.write()
                 .key(TextNode.valueOf("audience %s %s %d"
                         .formatted(id, ttl, users.longStream().sum())));
@@ -143,22 +144,21 @@ public final class UserRoutes {
                 // If it is late, it could list a user again who was erased after it was sent.
                 call.write().requireWaiting();
             }
-            boolean seemsFailed = ids.seemsEmpty() || (ids.isOneWord() && membersOf(id) >= LONG_LIST);
-            long version = seemsFailed && !mayEmpty ? versionWithNoMembers(call) : basedOnVersion(call);
+            long version = basedOnVersion(call);
+            if (!mayShrink) {
+                requireNoCollapse(call, users.size());
+            }
             long list = Profile.keyOf(UUID.randomUUID().toString());
             int pages = addPages(call, id, list, beganMillis, users);
-            boolean isDone = home.commit(
-                    call,
-                    version,
-                    key,
-                    conditions -> new UserCommand.SetAudience(
-                            id,
-                            list,
-                            pages,
-                            ttl.toMillis(),
-                            hasher.fingerprint(),
-                            conditions,
-                            System.currentTimeMillis()));
+            boolean isDone = home.commit(call, version, key, conditions -> {
+                if (!mayShrink) {
+                    // Each attempt looks again, and its fence keeps a longer list from slipping in after that.
+                    Shards.catchUp(shard, call.seen());
+                    requireNoCollapse(call, users.size());
+                }
+                return new UserCommand.SetAudience(
+                        id, list, pages, ttl.toMillis(), hasher.fingerprint(), conditions, System.currentTimeMillis());
+            });
             if (!isDone) {
                 home.requireVersion(call);
                 throw new Problem(
@@ -205,17 +205,18 @@ public final class UserRoutes {
         return call.write().version().basedOn(version);
     }
 
-    /** A failed export leaves an empty file. The books hold the write to this version, so no list slips in before it. */
-    private long versionWithNoMembers(Call call) {
-        long version = home.read(state -> state.users().versionOf(call.id()));
-        home.requireVersion(call);
+    /** A failed export leaves nothing, a message or its first few rows, and any of those would lift a block. */
+    private void requireNoCollapse(Call call, int ids) {
         long members = membersOf(call.id());
-        if (members > 0) {
-            throw Problem.wouldEmpty(
-                    "the upload has no usable id, or only a heading or one word, and the audience has %,d"
-                            .formatted(members));
+        if (members > 0 && ids * SUSPECT_SHRINKAGE <= members) {
+            home.requireVersion(call);
+            throw new Problem(
+                            Problem.Status.CONFLICT,
+                            ("the upload would shrink the audience from %,d members to %,d, so nothing was changed; "
+                                            + "if that is meant, add force=true (--yes in a command)")
+                                    .formatted(members, ids))
+                    .about("force");
         }
-        return version;
     }
 
     private long membersOf(String id) {

@@ -1,6 +1,7 @@
 package org.tamberlane.admin.users;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.escrow.token.UserHasher;
@@ -42,7 +45,7 @@ class IdFileTest {
                                     .startsWith("line 3 ")
                                     .doesNotContain("secret"));
         }
-        assertThatThrownBy(() -> read("a\nb\nc\nd\ne".getBytes(UTF_8)))
+        assertThatThrownBy(() -> read("a\nb\nc\nd\ne".getBytes(UTF_8), 3))
                 .hasMessageContaining("line 4 is past the limit");
     }
 
@@ -105,6 +108,22 @@ class IdFileTest {
     }
 
     @Test
+    void wordsAboveDevicesAreAHeadingAndNoIdIsTakenForOne() throws IOException {
+        String devices =
+                IntStream.range(0, 10).mapToObj(i -> "\n" + new UUID(7, i)).collect(joining());
+        for (String heading : List.of("madid", "MADID", "Mobile Advertiser ID", "hashed_id", "\"Geräte-Kennung\"")) {
+            assertThat(read((heading + "\nnull" + devices).getBytes(UTF_8)))
+                    .as(heading)
+                    .hasSize(10);
+        }
+        for (String id : List.of("=\"ann\"", "Kx7Qa", "deadbeef")) {
+            assertThat(read((id + devices).getBytes(UTF_8))).as(id).hasSize(11);
+        }
+        assertThat(read(("ann" + devices + "\nbob").getBytes(UTF_8))).hasSize(12);
+        assertThatThrownBy(() -> read("\nMy users\nann".getBytes(UTF_8))).hasMessageContaining("line 2 ");
+    }
+
+    @Test
     void barsSeparateColumnsUnlessTheIdIsMarkedAsText() throws IOException {
         for (String line : List.of("ann|2026-01-01", "\"ann|1\"", "\"ann\"|\"1\"", "'ann'|'1'")) {
             assertThatThrownBy(() -> read(("a\n" + line).getBytes(UTF_8))).hasMessageContaining("line 2 ");
@@ -113,8 +132,11 @@ class IdFileTest {
     }
 
     private long[] read(byte[] file) throws IOException {
-        return IdFile.read(new ByteArrayInputStream(file), hasher, IdFile.IdType.USER, 3)
-                .users()
+        return read(file, 100);
+    }
+
+    private long[] read(byte[] file, int mostIds) throws IOException {
+        return IdFile.read(new ByteArrayInputStream(file), hasher, IdFile.IdType.USER, mostIds)
                 .toLongArray();
     }
 }

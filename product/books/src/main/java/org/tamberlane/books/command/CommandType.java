@@ -55,7 +55,7 @@ public enum CommandType {
             case SET_AUDIENCE -> UserCommand.SetAudience.read(in);
             case REMOVE_AUDIENCE -> new UserCommand.RemoveAudience(in.text(), in.number(), Conditions.read(in));
             case SET_LIVE_AUDIENCE -> UserCommand.SetLiveAudience.read(in);
-            case ADD_TO_AUDIENCE -> new UserCommand.AddToAudience(in.text(), Members.read(in), Conditions.read(in));
+            case ADD_TO_AUDIENCE -> UserCommand.AddToAudience.read(in);
             case ERASE -> UserCommand.Erase.read(in);
             case ERASURES_COPIED -> UserCommand.ErasuresCopied.read(in);
             case STEP -> TimeCommand.Step.read(in);

@@ -88,8 +88,18 @@ public sealed interface UserCommand extends Command {
         }
     }
 
-    /** Adds a page of users to a live audience's list, or renews them. It is stale if that list is gone, or the books await the time. */
-    record AddToAudience(String id, Members members, Conditions conditions) implements UserCommand {
+    /**
+     * Adds a page of users to a live audience's list, or renews them. It is stale if that list is gone, or the books await the time.
+     *
+     * @param nonce random if it has no key, so that the books can tell the copies that its node sends. Otherwise {@link #NO_KEY}
+     */
+    record AddToAudience(String id, Members members, Conditions conditions, long nonce) implements UserCommand {
+        private static final Tag<Long> NONCE = Tag.ofLong(1);
+
+        public AddToAudience(String id, Members members, Conditions conditions) {
+            this(id, members, conditions, NO_KEY);
+        }
+
         @Override
         public CommandType type() {
             return CommandType.ADD_TO_AUDIENCE;
@@ -99,6 +109,11 @@ public sealed interface UserCommand extends Command {
         public void write(WireWriter out) {
             Members.write(out.text(id), members);
             conditions.write(out);
+            out.tagged(NONCE, nonce);
+        }
+
+        static AddToAudience read(WireReader in) {
+            return new AddToAudience(in.text(), Members.read(in), Conditions.read(in), in.tagged(NONCE));
         }
     }
 

@@ -16,11 +16,13 @@ import org.tamberlane.escrow.wire.Format;
 final class Additions {
     private final Timeline timeline;
     private final UserBook users;
+    private final UserEdits edits;
     private final NoticeFields row = new NoticeFields();
 
-    Additions(Timeline timeline, UserBook users) {
+    Additions(Timeline timeline, UserBook users, UserEdits edits) {
         this.timeline = timeline;
         this.users = users;
+        this.edits = edits;
     }
 
     Receipt record(Addition fromPixel, WinSink winLog) {
@@ -62,6 +64,7 @@ final class Additions {
         if (!users.erasures().coversWin(user, sentMillis, false)) {
             new Addition(list.list(), user, users.add(list, user, timeline.wallClock.nowMillis())).into(row);
             winLog.add("", row, RecordedWin.of(row, 0, 0, WinRow.Timing.IN_WINDOW), timeline.ledgerMillis());
+            edits.noteAddition(user);
         }
     }
 

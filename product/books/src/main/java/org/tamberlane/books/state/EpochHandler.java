@@ -98,6 +98,9 @@ final class EpochHandler {
             if (timeline.format() < Format.FENCED_USERS && format >= Format.FENCED_USERS) {
                 userEdits.markAll();
             }
+            if (timeline.format() < Format.ONE_ERASURE_RULE && format >= Format.ONE_ERASURE_RULE) {
+                userEdits.startMarkingAdditions();
+            }
             if (timeline.format() < Format.FINAL_DAYS_PAY && format >= Format.FINAL_DAYS_PAY) {
                 campaigns.groups.all().forEach(GroupBook::startKeepingOldBills);
             }

@@ -70,7 +70,7 @@ public final class ShardState {
     final Marks groupMarks = new Marks(editOrder);
     final UserBook users = new UserBook();
     final UserEdits userEdits = new UserEdits(timeline, editOrder, recentEdits, users);
-    final Additions additions = new Additions(timeline, users);
+    final Additions additions = new Additions(timeline, users, userEdits);
     final RateEdits rateEdits = new RateEdits(timeline, editOrder);
     final Uploads uploads = new Uploads(timeline);
     final ModelTable models = new ModelTable(timeline, editOrder, uploads);

@@ -28,7 +28,9 @@ public final class SnapshotLayout {
                     Map.entry(2, state -> state.outcomes.events),
                     Map.entry(3, state -> state.campaigns.unpaid),
                     Map.entry(4, state -> state.leaderRegion),
-                    Map.entry(5, state -> state.users.live())));
+                    Map.entry(5, state -> state.users.live()),
+                    Map.entry(6, state -> state.userEdits.additionMarks),
+                    Map.entry(7, state -> state.userEdits.unkeyedAdditions)));
 
     private SnapshotLayout() {}
 

@@ -7,10 +7,13 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Conditions;
 import org.tamberlane.books.command.EditPosition;
+import org.tamberlane.books.command.Erasure;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.UserCommand;
@@ -28,6 +31,13 @@ public final class UserEdits {
     private final RecentEdits recentEdits;
     private final UserBook users;
     private final AudienceMarks marks = new AudienceMarks();
+
+    /** By user. They fence erasures, and a flood of additions keeps out only one whose fence is older than all of them. */
+    final RecentMarks additionMarks = new RecentMarks();
+
+    /** The additions that had no key. There can be too many to keep each for as long as a key is kept. */
+    final RecentMarks unkeyedAdditions = new RecentMarks();
+
     private long erasureMark;
 
     UserEdits(Timeline timeline, EditOrder order, RecentEdits recentEdits, UserBook users) {
@@ -73,15 +83,38 @@ public final class UserEdits {
         };
     }
 
-    /** An addition changes no version, and moves no fence. */
+    /** An addition changes no version, and fences only its users' erasures. */
     Result add(UserCommand.AddToAudience add, BooleanSupplier make) {
-        return once(add.conditions(), () -> {
+        boolean isTold = add.nonce() != Command.NO_KEY && timeline.format() >= Format.ONE_ERASURE_RULE;
+        if (isTold && unkeyedAdditions.has(add.nonce())) {
+            return Result.DONE;
+        }
+        Result result = once(add.conditions(), () -> {
             Result refusal = refusal(add.id(), add.conditions());
             return refusal != null ? refusal : make.getAsBoolean() ? Result.DONE : stale(add.id());
         });
+        if (isTold && result.equals(Result.DONE)) {
+            unkeyedAdditions.set(add.nonce(), order.nextMark());
+        }
+        return result;
+    }
+
+    void noteAddition(long user) {
+        if (timeline.format() >= Format.ONE_ERASURE_RULE) {
+            additionMarks.set(user, order.nextMark());
+        }
+    }
+
+    /** Earlier formats did not mark additions, so anybody may have been added after any position of theirs. */
+    void startMarkingAdditions() {
+        if (users.live().longestTtlMillis() > 0) {
+            additionMarks.startAt(order.nextMark());
+        }
     }
 
     void hear(TimeCommand.WallTime report) {
+        additionMarks.age(timeline.ledgerMillis());
+        unkeyedAdditions.age(timeline.ledgerMillis());
         if (followWallTime()) {
             users.provisionalEnds().hear(report);
             users.live().expire(Math.min(timeline.reachedWallMillis(), timeline.wallMillis()), timeline.wallMillis());
@@ -174,8 +207,10 @@ public final class UserEdits {
                 .filter(audience -> hidesMember(erase, audience.id())
                         || erase.erasures().stream().anyMatch(each -> users.lists(audience, each.user())))
                 .forEach(audience -> membersById.put(audience.id(), membersOf(audience.id())));
-        if (membersById.keySet().stream()
-                .anyMatch(id -> isSetAfter(id, erase.conditions().fence()))) {
+        EditPosition fence = erase.conditions().fence();
+        if (membersById.keySet().stream().anyMatch(id -> isSetAfter(id, fence))
+                || Stream.concat(erase.erasures().stream().map(Erasure::user), erase.hidden().stream())
+                        .anyMatch(user -> isAddedAfter(user, fence))) {
             return fenced();
         }
         erasureMark = order.nextMark();
@@ -183,7 +218,9 @@ public final class UserEdits {
             make(erase);
         } else {
             users.erase(
-                    erase, latestBidMillis(timeline), timeline.format() >= Format.FORWARDED_EVENTS ? erasureMark : 0);
+                    datedAtItsPlace(erase),
+                    latestBidMillis(timeline),
+                    timeline.format() >= Format.FORWARDED_EVENTS ? erasureMark : 0);
         }
         membersById.forEach((id, before) -> {
             if (membersOf(id) < before || hidesMember(erase, id)) {
@@ -191,6 +228,33 @@ public final class UserEdits {
             }
         });
         return Result.DONE;
+    }
+
+    private boolean isAddedAfter(long user, @Nullable EditPosition fence) {
+        long mark = additionMarks.of(user);
+        return fence != null && mark > 0 && order.isAfter(mark, fence);
+    }
+
+    /**
+     * A running store loses all that came before an erasure, and a rebuilt one all that its dates cover. These are the same only if
+     * the dates are past all that came while the erasure was on its way.
+     */
+    private UserCommand.Erase datedAtItsPlace(UserCommand.Erase erase) {
+        if (erase.bidsUntilMillis() == 0
+                || !timeline.wallClock.isSet()
+                || timeline.format() < Format.ONE_ERASURE_RULE) {
+            return erase;
+        }
+        long untilMillis =
+                Math.max(erase.bidsUntilMillis(), timeline.wallClock.nowMillis() + Profile.MOST_CLOCK_LEAD_MILLIS);
+        List<Erasure> dated = erase.erasures().stream()
+                .map(each -> new Erasure(
+                        each.user(),
+                        Math.max(
+                                Math.max(each.wallMillis(), untilMillis),
+                                users.erasures().dateOf(each.user()) + 1)))
+                .toList();
+        return new UserCommand.Erase(dated, erase.conditions(), erase.hidden(), untilMillis);
     }
 
     /** No bid so far has a later date, unless its bidder's clock has just leapt. */

@@ -169,14 +169,14 @@ class UserBookTest {
 
     @Test
     void onlyAnErasureThatWasMadeSinceTheLastRestoreTakesEveryStoredWin() throws IOException {
-        apply(report(START_MILLIS, 1_000), made(new Erasure(10, 900), 100));
+        apply(report(START_MILLIS, 1_000), made(new Erasure(10, START_MILLIS + 9_000), START_MILLIS + 2_000));
         assertThat(users().erasures().storedWinsUntil(0)).isEqualTo(Long.MAX_VALUE);
 
         restore(1);
         var lost = List.of(new Erasure(11, 200), new Erasure(12, START_MILLIS + 600_000));
         apply(report(START_MILLIS, 1_000), new UserCommand.Erase(lost, Conditions.NONE), made(new Erasure(13, 5), 5));
         assertThat(LongStream.range(0, 4).map(users().erasures()::storedWinsUntil))
-                .containsExactly(100L, 200L, START_MILLIS + 1_500, Long.MAX_VALUE);
+                .containsExactly(START_MILLIS + 2_000, 200L, START_MILLIS + 1_500, Long.MAX_VALUE);
     }
 
     @Test

@@ -14,8 +14,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.admin.shard.WinSpan;
 import org.tamberlane.books.Books;
+import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.ClockReading;
+import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.Conditions;
+import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.Erasure;
 import org.tamberlane.books.command.Members;
@@ -94,6 +97,21 @@ class LiveAudienceFeedTest {
         assertThat(members()).containsExactly(BOB, ANN);
         erase(ANN);
         assertThat(members()).containsExactly(BOB);
+    }
+
+    @Test
+    void aPixelFencesItsUsersErasureAndAFloodOnlyThoseWithOlderFences() {
+        EditPosition first = shard.position();
+        pixel(ANN, now);
+        assertThat(eraseAfter(first, ANN)).isInstanceOf(Result.Fenced.class);
+        assertThat(eraseAfter(first, BOB)).isEqualTo(Result.DONE);
+
+        var random = new Random(1);
+        add(now, random.longs(50_000).toArray());
+        EditPosition second = shard.position();
+        add(now, random.longs(50_000).toArray());
+        assertThat(eraseAfter(first, ANN)).isInstanceOf(Result.Fenced.class);
+        assertThat(eraseAfter(second, ANN)).isEqualTo(Result.DONE);
     }
 
     @Test
@@ -209,10 +227,18 @@ class LiveAudienceFeedTest {
 
     @Test
     void rowsAreSmallAndTheBooksKeepOnlyASampleThatTellsTheSize() throws IOException {
+        set("acme", LIST, 24 * HOUR);
         int empty = snapshot().length;
         var random = new Random(1);
         add(now, random.longs(50_000).toArray());
         assertThat(live().members(now)).isBetween(40_000L, 60_000L);
+        assertThat(snapshot().length - empty).as("with the marks of the latest").isLessThan(12 * 50_000);
+        for (int hour = 0; hour < 2; hour++) {
+            for (int second = 0; second < 3_600; second++) {
+                step(1_000);
+            }
+            shard.submit(new TimeCommand.WallTime("a", new ClockReading(now, 1, START), 0, List.of("a"), null));
+        }
         assertThat(snapshot().length - empty).isLessThan(5_000);
 
         Books read = Books.read(new ByteArrayInputStream(snapshot()));
@@ -300,9 +326,18 @@ class LiveAudienceFeedTest {
                 new UserCommand.Erase(List.of(new Erasure(user, millis)), Conditions.NONE, List.of(), now + 1_500));
     }
 
+    private Result eraseAfter(EditPosition fence, long user) {
+        var conditions = new Conditions(CampaignWrite.ANY_VERSION, Command.NO_KEY, fence);
+        return shard.submit(new UserCommand.Erase(List.of(new Erasure(user, now)), conditions, List.of(), now));
+    }
+
     private void step() {
+        step(1);
+    }
+
+    private void step(long byMillis) {
         long fromMillis = shard.read(books -> books.state().timeline().ledgerMillis());
-        shard.submit(new TimeCommand.Step(fromMillis, 1, false, false, Format.REVISION));
+        shard.submit(new TimeCommand.Step(fromMillis, byMillis, false, false, Format.REVISION));
     }
 
     /** The wall clock leaps, and an operator confirms it. */
