@@ -46,7 +46,7 @@ spec:
             limits: {memory: 8Gi}
           startupProbe: {httpGet: {path: /healthz, port: http, scheme: HTTPS}, periodSeconds: 2, failureThreshold: 900}
           livenessProbe: {httpGet: {path: /healthz, port: http, scheme: HTTPS}, timeoutSeconds: 5, failureThreshold: 6}
-          readinessProbe: {httpGet: {path: /readyz, port: http, scheme: HTTPS}, periodSeconds: 1}
+          readinessProbe: {httpGet: {path: /readyz/whole, port: http, scheme: HTTPS}, periodSeconds: 1}
           securityContext:
             readOnlyRootFilesystem: true
             allowPrivilegeEscalation: false
@@ -252,6 +252,8 @@ spec:
           startupProbe: {httpGet: {path: /healthz, port: http}, periodSeconds: 2, failureThreshold: 900}
           livenessProbe: {httpGet: {path: /healthz, port: http}, timeoutSeconds: 5, failureThreshold: 6}
           readinessProbe: {httpGet: {path: /readyz/notices, port: http}, periodSeconds: 1}
+          # A stopping pod gets connections only while it is ready, and a balancer sends them until its own checks fail.
+          lifecycle: {preStop: {exec: {command: [sleep, "45"]}}}
           securityContext:
             readOnlyRootFilesystem: true
             allowPrivilegeEscalation: false

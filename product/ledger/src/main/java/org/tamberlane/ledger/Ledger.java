@@ -163,6 +163,7 @@ public final class Ledger implements Service {
                         self.name(),
                         users.before(StatusFrame.divert(admin::hear, inbound)));
         node.http().mount("/", admin);
+        node.http().mount(Wholeness.PATH, new Wholeness(node.readiness(), shards)::answer);
         var routes = new LedgerRoutes(
                         self.name(), shards, () -> node.fleet().ledgers(), replica::reachablePeers, upgrade::run)
                 .routes();

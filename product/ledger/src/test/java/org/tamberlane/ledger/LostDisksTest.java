@@ -55,6 +55,8 @@ class LostDisksTest {
 
             for (String name : List.of("d", "e")) {
                 assertRefusesOldWins(fleet, name);
+                assertThatThrownBy(() -> fleet.call(name, "GET", Wholeness.PATH, ""))
+                        .hasMessageContaining("has yet to fetch");
                 assertThat(get(fleet, name, SPEND + "?day=" + date)
                                 .getFirst()
                                 .path("wins")
@@ -85,6 +87,7 @@ class LostDisksTest {
                 await().atMost(TestFleet.PATIENCE)
                         .until(fleet.shard(name, SHARD).books()::isWhole);
                 assertThat(get(fleet, name, "/v1/wins")).isEqualTo(wins);
+                await().atMost(TestFleet.PATIENCE).untilAsserted(() -> fleet.call(name, "GET", Wholeness.PATH, ""));
             }
         }
     }

@@ -170,7 +170,7 @@ final class TestFleet implements AutoCloseable {
         assertThat(failures).isEmpty();
     }
 
-    private String call(String name, String method, String path, String body, String... headers) throws Exception {
+    String call(String name, String method, String path, String body, String... headers) throws Exception {
         HttpResponse<String> response = http.send(
                 HttpRequest.newBuilder(URI.create(url(name) + path))
                         .version(HttpClient.Version.HTTP_1_1)
