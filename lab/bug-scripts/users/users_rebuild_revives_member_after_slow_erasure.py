@@ -2,7 +2,8 @@
 
 Erasures are under way at a ledger node when it stands still for 4 s, and the same users are added through another node
 meanwhile. Either order of the two calls is right. But a user whose erasure was confirmed, and who was then out of
-the list, must not be targeted again once the profiles node has restarted. With --control no node stands still.
+the list, must not be targeted again once the profiles node has restarted. An erasure may also get 503, since the
+node can't tell that it is newer than the addition, and its user must then stay. With --control no node stands still.
 """
 
 import signal
@@ -21,7 +22,7 @@ client.TIMEOUT_S = 60
 def check() -> str:
     with shop() as s, ThreadPoolExecutor(AT_ONCE) as pool:
         found(s, ledgers=3)
-        fleet, member, erased = s.fleet, new_id(), []
+        fleet, member, erased, refused = s.fleet, new_id(), [], []
         live(s, "visitors")
         add(s, "visitors", [member])
         fleet.create(targeting("again", "visitors"), blocking("prospects", "visitors"))
@@ -39,6 +40,7 @@ def check() -> str:
             time.sleep(1.5)
             slow.signal(signal.SIGCONT)
             erased += [user for user, call in zip(users, calls) if call.result().status == 200]
+            refused += [user for user, call in zip(users, calls) if "undo" in call.result().json().get("detail", "")]
         time.sleep(5)
         s.bid("prospects", new_id())
         gone = [user for user in erased if s.ask("prospects", user)]  # Only a user who is in no list gets this bid.
@@ -47,11 +49,14 @@ def check() -> str:
         fleet.start(s.profiles)
         s.bid("again", member)
         back = sum(bool(s.ask("again", user)) for user in gone)
+        lost = sum(not any(s.ask("again", user) for _ in range(8)) for user in refused)
+        require(erased or refused, "set-up: no erasure was confirmed, or refused as late")
         figure = (
             f"{len(erased)} erasures were confirmed and {len(gone)} of those users were then in no list;"
-            f" after the profiles node restarted, {back} of them are targeted again"
+            f" after the profiles node restarted, {back} of them are targeted again;"
+            f" {len(refused)} were refused as late, and {lost} of those users are out of the list"
         )
-        require(not back, figure)
+        require(not back and not lost, figure)
         return figure
 
 

@@ -1,4 +1,3 @@
-# Expected to fail: acme's token made an audience after zenith's campaign had named it, and that campaign bids
 """K76 (U22): a limited token can't make an audience whose id another advertiser's campaign names.
 
 While acme's token makes an audience, the platform creates a campaign of zenith that targets that id, and then reads

@@ -812,7 +812,7 @@ paths:
       parameters:
         - {name: ttl, in: query, description: "Empties it after this long, such as 30d", schema: {type: string}}
         - {name: id_type, in: query, description: "What the ids are, as only a device's letter case is ignored. Needed if an id has a capital letter and is no UUID or hex number", schema: {type: string, enum: [device, user]}}
-        - {name: force, in: query, description: Allows a body with no usable id to empty the audience, schema: {type: boolean}}
+        - {name: force, in: query, description: Allows the audience to shrink to a quarter of its members or fewer, schema: {type: boolean}}
         - $ref: "#/components/parameters/If-Match"
         - $ref: "#/components/parameters/Idempotency-Key"
         - $ref: "#/components/parameters/Tamberlane-Fence"

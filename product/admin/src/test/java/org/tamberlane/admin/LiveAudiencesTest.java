@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.escrow.wire.Format;
 
 class LiveAudiencesTest {
@@ -208,6 +209,17 @@ class LiveAudiencesTest {
         target("rival", "awaited").expect(201);
         put("awaited", "acme", "1d", AGENCY).expect(403);
         put("awaited", "rival", "1d").expect(200);
+    }
+
+    @Test
+    void norOneThatAnothersCampaignCameToNameWhileItWasBeingMade() {
+        api.shards.getFirst().beforeSubmit = command -> {
+            if (command instanceof UserCommand.SetLiveAudience) {
+                target("rival", "awaited").expect(201);
+            }
+        };
+        put("awaited", "acme", "1d", AGENCY).expect(403);
+        api.get("/v1/audiences/awaited").expect(404);
     }
 
     @Test

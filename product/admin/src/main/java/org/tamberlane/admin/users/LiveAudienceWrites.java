@@ -19,6 +19,7 @@ import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.Conditions;
 import org.tamberlane.books.command.Members;
 import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.books.users.Audience;
@@ -74,6 +75,9 @@ record LiveAudienceWrites(Shards shards, UserShard home, AudienceView view, Addi
                             id, list, asked.advertiser, asked.ttl.toMillis(), fingerprint, conditions))) {
                 requireSettable(call, asked);
                 throw new Problem(Problem.Status.CONFLICT, "another call changed this audience meanwhile");
+            }
+            if (call.advertisers().isLimited()) {
+                withdrawIfNamedByOthers(call, list);
             }
         }
         view.sendLatest(call);
@@ -147,9 +151,26 @@ record LiveAudienceWrites(Shards shards, UserShard home, AudienceView view, Addi
                     Problem.Status.FULL,
                     "the ledger holds %,d audiences at most; delete one first".formatted(UserBook.MOST_AUDIENCES));
         } else if (call.advertisers().isLimited()) {
-            shards.catchUpOrRefuse(call.seen());
-            shards.all().forEach(shard -> requireUnnamedByOthers(call, shard));
+            requireUnnamedByOthers(call);
         }
+    }
+
+    /** No commit spans the shards, so only a look after this one sees every campaign that came before it. */
+    private void withdrawIfNamedByOthers(Call call, long newList) {
+        if (!home.read(state -> state.users().live().ofList(newList) != null)) {
+            return;
+        }
+        try {
+            requireUnnamedByOthers(call);
+        } catch (Problem | UnavailableException e) {
+            var _ = home.submit(new UserCommand.RemoveAudience(call.id(), newList, Conditions.NONE));
+            throw e;
+        }
+    }
+
+    private void requireUnnamedByOthers(Call call) {
+        shards.catchUpOrRefuse(call.seen());
+        shards.all().forEach(shard -> requireUnnamedByOthers(call, shard));
     }
 
     /** Whoever makes an audience decides whom the campaigns that already name it target or block. */
