@@ -26,3 +26,14 @@ Listing what plans read gave five more cases, which no tester had met.
 **Wrong guess.** We took local times to be valid in any write, and planned a check for groups. Only a sheet's cells have them.
 
 **Cost.** A `PUT` or a replacing row takes one SHA-256 of its campaign, and a group's write logs the group that it saw, which is some 50 bytes. A `PUT` that meets a change of the rest is planned again, which takes one more commit.
+
+Five nodes ran on three cores of a busy machine, twice with each build, in turn. The figures are noisy, and allow that imports are up to a third slower.
+
+| Call | Before | After |
+|---|---|---|
+| Create 20,000 campaigns | 4.2 and 5.1 s | 4.9 and 4.8 s |
+| Replace them, in the last three of four rounds | 1.6 to 2.8 s | 2.3 to 2.9 s |
+| Patch their budgets | 1.0 to 1.8 s | 1.5 to 2.2 s |
+| `PUT` a small campaign, and one of 3 MB | 0.10 s; 0.87 and 0.93 s | 0.10 s; 0.96 and 1.03 s |
+
+A patching row was then encoded three times where it had been once. One of those has since been removed.

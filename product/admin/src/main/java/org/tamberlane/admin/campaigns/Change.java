@@ -10,6 +10,7 @@ import org.tamberlane.books.command.Guard;
 import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.report.Usage;
+import org.tamberlane.campaign.Naming;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.CampaignJson;
 import org.tamberlane.campaign.json.Json;
@@ -159,13 +160,13 @@ record Change(
 
     /** How much of its campaign it logs, beside the outline. */
     int rewrittenBytes() {
-        if (before == null || named.contains(Merge.Part.REST)) {
-            return after.bytes();
-        }
-        CampaignWrite write = guarded(false);
-        return write.merge() == null
+        boolean isWhole = before == null
+                || named.contains(Merge.Part.REST)
+                || needsVersion()
+                || Merge.needsOtherParts(merged, before.outline(), after.outline());
+        return isWhole
                 ? after.bytes()
-                : write.campaign().outline().naming().bytes();
+                : Merge.naming(merged, after.outline().naming(), Naming.NONE).bytes();
     }
 
     Usage growth() {

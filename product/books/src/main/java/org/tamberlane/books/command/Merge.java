@@ -110,7 +110,7 @@ public record Merge(Set<Part> parts, long restDigest) {
     }
 
     /** Whether {@code after} relies on, or takes away, a part that another patch might be setting: a flight's total budget. */
-    private static boolean needsOtherParts(Set<Part> parts, Campaign before, Campaign after) {
+    public static boolean needsOtherParts(Set<Part> parts, Campaign before, Campaign after) {
         boolean startsFlight = after.pacing() == Campaign.Pacing.FLIGHT && before.pacing() != Campaign.Pacing.FLIGHT;
         return startsFlight || (namesNoTotal(parts, after) && before.totalBudget() != null);
     }
@@ -201,7 +201,8 @@ public record Merge(Set<Part> parts, long restDigest) {
                 .withNaming(naming(parts, ours.naming(), stored.naming()));
     }
 
-    private static Naming naming(Set<Part> parts, Naming ours, Naming theirs) {
+    /** Each of the name and the labels is ours if these parts have it. */
+    public static Naming naming(Set<Part> parts, Naming ours, Naming theirs) {
         Naming ofName = parts.contains(Part.NAME) ? ours : theirs;
         return parts.contains(Part.NAME) == parts.contains(Part.LABELS)
                 ? ofName
