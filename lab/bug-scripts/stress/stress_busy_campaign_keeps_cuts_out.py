@@ -1,4 +1,3 @@
-# Expected to fail: of their campaigns still bid after
 """A cut holds within 2 s, however many writes of another campaign wait at the same node (R5, R23).
 
 A tool writes one campaign's budget over 1,700 connections to one follower, with one edit at a time on each. Meanwhile

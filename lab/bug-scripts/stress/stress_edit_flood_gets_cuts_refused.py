@@ -1,4 +1,3 @@
-# Expected to fail: of their campaigns still bid after
 """A whole, healthy ledger takes every cut within 2 s, however many other edits wait at the same node (R5, R23, K92).
 
 A tool changes the budgets of other campaigns over 2,400 connections to one follower, with one edit at a time on each.

@@ -1,7 +1,6 @@
 package org.tamberlane.admin;
 
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -11,7 +10,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import jdk.management.VirtualThreadSchedulerMXBean;
 import org.tamberlane.admin.campaigns.BidderRoom;
 import org.tamberlane.admin.campaigns.BulkGate;
 import org.tamberlane.admin.campaigns.BulkRoutes;
@@ -36,6 +34,7 @@ import org.tamberlane.admin.fleet.StopSwitches;
 import org.tamberlane.admin.groups.GroupRoutes;
 import org.tamberlane.admin.groups.ShareKeeper;
 import org.tamberlane.admin.http.Admission;
+import org.tamberlane.admin.http.Carriers;
 import org.tamberlane.admin.http.OtherNodes;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Router;
@@ -56,12 +55,9 @@ import org.tamberlane.status.StatusFrame;
 
 /** The admin API, which every ledger node serves. It blocks, so its server needs a thread for each request. */
 public final class AdminApi implements WebServer.Handler {
-
-    /** The threads that the lanes and downloads let compute for long. */
-    private static final int BUSY_CALLS = 64;
-
     private final List<Route> routes;
     private final Router router;
+    private final Admission admission;
     private final OtherNodes otherNodes;
     private final StoreBoard stores = new StoreBoard();
     private final FleetBoard board = new FleetBoard();
@@ -88,6 +84,7 @@ public final class AdminApi implements WebServer.Handler {
             LongSupplier nanoClock) {
         var shards = new Shards(List.copyOf(shardsInOrder));
         this.fleet = fleet;
+        this.admission = admission;
         seen = new Seen(shards.all());
 
         stalls = new Stalls(nanoClock, seen::forCall);
@@ -154,11 +151,12 @@ public final class AdminApi implements WebServer.Handler {
 
     /** Starts digesting what is heard, watching for stalls, finishing half-made turns of the stop switch, and moving groups' shares. */
     public void start() {
-        // Virtual threads are never preempted, so with a carrier for each core a few busy calls would hold up the rest.
-        ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
-                .setParallelism(Runtime.getRuntime().availableProcessors() + BUSY_CALLS);
+        var carriers = new Carriers(admission);
         var _ = new Job("funnels", newTicker(), Duration.ofSeconds(1), this::tick).startLater();
-        repeat("stalls", Stalls.TICK_MILLIS, stalls::tick);
+        repeat("stalls", Stalls.TICK_MILLIS, () -> {
+            stalls.tick();
+            carriers.adjust();
+        });
         repeat("stop-switches", StopSwitches.MEND_MILLIS, switches::mend);
         repeat("group-copies", ShareSurvey.EVERY_MILLIS, shares::copy);
         repeat("group-shares", ShareSurvey.EVERY_MILLIS, shares::divide);

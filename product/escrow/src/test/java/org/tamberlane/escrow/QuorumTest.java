@@ -16,6 +16,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -563,6 +564,45 @@ class QuorumTest {
             replicas.get("a").tick(nowNanos);
         }
         assertThat(edit.next(nowNanos)).isEqualTo(Step.NO_MAJORITY);
+    }
+
+    @Test
+    void aCrowdOfWaitingEditsIsToldAgainOnlyAsOftenAsItsNotesNeed() {
+        carries = within("a", "b", "c", BROKER);
+        List<PendingEdit> crowd = IntStream.range(0, 200)
+                .mapToObj(campaign -> arrive(EditScope.campaign(campaign)))
+                .toList();
+        int[] toB = {0};
+        BiPredicate<String, String> links = carries;
+        carries = (from, to) -> {
+            toB[0] += from.equals("a") && to.equals("b") ? 1 : 0;
+            return links.test(from, to);
+        };
+
+        assertThat(stepsIn(crowd.getFirst(), 2_000)).doesNotContain(Step.NO_MAJORITY);
+        assertThat(crowd).noneMatch(edit -> edit.isTooLateToCut(nowNanos));
+        assertThat(toB[0]).isLessThan(200 * 6);
+    }
+
+    @Test
+    void aLostReplicaHearsOfACrowdsEndOnlyOnceItIsBack() {
+        carries = within("a", "b", "c", "d");
+        idle(500);
+        List<PendingEdit> crowd = IntStream.range(0, 200)
+                .mapToObj(campaign -> arrive(EditScope.campaign(campaign)))
+                .toList();
+        int[] toE = {0};
+        carries = (from, to) -> {
+            toE[0] += from.equals("a") && to.equals("e") ? 1 : 0;
+            return within("a", "b", "c", "d").test(from, to);
+        };
+        crowd.forEach(edit -> edit.close(nowNanos));
+        idle(2_000);
+        assertThat(toE[0]).as("one call of the roll at each tick").isEqualTo(20);
+
+        carries = (_, _) -> true;
+        idle(1_000);
+        assertThat(replicas.get("a").hasPendingEmbargoes()).isFalse();
     }
 
     @Test

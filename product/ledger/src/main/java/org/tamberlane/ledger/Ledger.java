@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -124,13 +126,21 @@ public final class Ledger implements Service {
                 .filter(peers.connected()::contains)
                 .toList();
         var attendance = new Attendance(startNanos);
+        // Its thread ends when it is idle, so it outlasts every caller and needs no closing.
+        var edits = new ThreadPoolExecutor(
+                0,
+                1,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name("edits").daemon().factory());
         LedgerMetrics metrics = new LedgerMetrics(node.metrics());
         for (ShardBooks state : states) {
             var log = replica.log(state.shard());
             var leader = new ShardLeader(state, log, new LeaderOutbox(inbound), metrics.commitSeconds(state.shard()));
             leader.start(onFailure);
-            var endpoint =
-                    new ShardEndpoint(node, state.shard(), replica, leader, peers, inbound, attendance, startNanos);
+            var endpoint = new ShardEndpoint(
+                    node, state.shard(), replica, leader, peers, inbound, attendance, edits, startNanos);
             endpoints.add(endpoint);
             var shard = new HostedShard(self.name(), state, log, leader, peers, endpoint);
             shards.add(shard);

@@ -2,6 +2,7 @@ package org.tamberlane.admin.campaigns;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import org.tamberlane.admin.http.Lane;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Table;
+import org.tamberlane.admin.http.Urgency;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.Reports;
@@ -93,7 +95,7 @@ public record CampaignRoutes(Shards shards, Map<Shard, BulkGate> gates, BidderRo
                 joining.finish(written);
             }
         }
-        if (call.ticket().lane() == Lane.LARGE_EDIT) {
+        if (call.ticket().lane() == Lane.LARGE_EDIT || call.ticket().lane() == Lane.LARGE_CUT) {
             // Only now, so that no cut waits for the answers to others.
             call.ticket()
                     .moveTo(
@@ -152,12 +154,12 @@ public record CampaignRoutes(Shards shards, Map<Shard, BulkGate> gates, BidderRo
             }
             if (stored != null
                     && stored.offer().length > Lane.SMALL_BYTES
-                    && call.ticket().lane() == Lane.EDIT) {
+                    && (call.ticket().lane() == Lane.NONE || call.ticket().lane() == Lane.EDIT)) {
                 boolean unpacks = CampaignJson.needsDetails(json);
                 long bytes = stored.offer().length;
                 call.ticket()
                         .moveTo(
-                                unpacks ? Lane.UPLOAD : Lane.LARGE_EDIT,
+                                unpacks ? Lane.UPLOAD : laneOfLarge(call, json),
                                 (unpacks ? Lane.EXPANSION : COPIES_TO_COMMIT) * bytes);
             }
             Change change = expected.require(edit.against(stored, shards, format(call.id())));
@@ -166,6 +168,11 @@ public record CampaignRoutes(Shards shards, Map<Shard, BulkGate> gates, BidderRo
             }
             return ModelRoutes.requireModel(shards, change, false);
         };
+    }
+
+    private Lane laneOfLarge(Call call, ObjectNode json) {
+        Urgency urgency = Urgency.of(json, Editor.standing(shards.of(call.id()), call.id()), Instant.now());
+        return urgency == Urgency.ORDINARY || call.query().flag("dry_run") ? Lane.LARGE_EDIT : Lane.LARGE_CUT;
     }
 
     /** Of the campaign's own shard, so that an edit never waits for the books of another. */

@@ -2,6 +2,7 @@ package org.tamberlane.admin.campaigns;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -9,14 +10,17 @@ import org.tamberlane.admin.http.Attempt;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.ConditionalWrite;
 import org.tamberlane.admin.http.Problem;
+import org.tamberlane.admin.http.Urgency;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.FileRows;
+import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.report.Usage;
+import org.tamberlane.books.state.CampaignTerms;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.InvalidFieldException;
 
@@ -39,6 +43,29 @@ final class Editor implements Call.Arrival, AutoCloseable {
         this.id = id;
         this.writer = writer;
         this.bidders = bidders;
+    }
+
+    @Override
+    public Urgency.@Nullable Standing standing() {
+        return standing(shard, id);
+    }
+
+    static Urgency.@Nullable Standing standing(Shard shard, String id) {
+        return shard.read(books -> Optional.ofNullable(
+                                books.state().campaignsById().get(id))
+                        .map(book -> {
+                            CampaignTerms terms = book.terms();
+                            return new Urgency.Standing(
+                                    new Limits(
+                                            terms.status(),
+                                            terms.dailyNanoUsd(),
+                                            terms.totalNanoUsd(),
+                                            terms.bidNanoUsd()),
+                                    terms.endMillis(),
+                                    book.today().committedNanoUsd(),
+                                    book.budget().lifetimeCommittedNanoUsd());
+                        }))
+                .orElse(null);
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.campaigns.AdvertiserNames;
 import org.tamberlane.admin.campaigns.CapLengths;
@@ -14,15 +15,19 @@ import org.tamberlane.admin.http.Attempt;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.EditKeys;
 import org.tamberlane.admin.http.Problem;
+import org.tamberlane.admin.http.Urgency;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.EditPosition;
+import org.tamberlane.books.command.GroupBalance;
 import org.tamberlane.books.command.GroupCommand;
+import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.report.Usage;
+import org.tamberlane.books.state.GroupBook;
 import org.tamberlane.books.state.GroupTable;
 import org.tamberlane.campaign.Group;
 import org.tamberlane.campaign.GroupId;
@@ -46,6 +51,28 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
         this.first = shards.all().getFirst();
         this.id = id;
         this.call = call;
+    }
+
+    @Override
+    public Urgency.@Nullable Standing standing() {
+        return first.read(books -> books.reports().group(id))
+                .map(group -> new Urgency.Standing(
+                        Limits.of(group),
+                        group.endTime() == null
+                                ? Limits.UNLIMITED
+                                : group.endTime().toEpochMilli(),
+                        committed(GroupBook::today),
+                        committed(_ -> GroupBalance.LIFETIME)))
+                .orElse(null);
+    }
+
+    private long committed(ToIntFunction<GroupBook> span) {
+        return shards.all().stream()
+                .mapToLong(shard -> shard.read(books -> {
+                    GroupBook book = books.state().groups().get(id);
+                    return book == null ? 0 : book.committedNanoUsd(span.applyAsInt(book));
+                }))
+                .sum();
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -57,6 +58,11 @@ public record Call(
     /** An edit that must take effect in time however long it queues here, but not while its own sender keeps it waiting. */
     public interface Arrival {
         Arrival NONE = new Arrival() {};
+
+        /** What the edit would change, or null if this replica has no such thing. */
+        default Urgency.@Nullable Standing standing() {
+            return null;
+        }
 
         /** The body is here, or waits only for this node. It may be called again. */
         default void embargo() {}
@@ -135,12 +141,11 @@ public record Call(
     public ObjectNode json(Arrival arrival) throws IOException {
         InputStream body = body(MAX_JSON_MIB);
         byte[] bytes = body.readNBytes(Lane.SMALL_BYTES + 1);
-        arrival.embargo();
         ticket.whileWaiting(arrival::check);
         if (bytes.length <= Lane.SMALL_BYTES) {
-            ticket.moveTo(Lane.EDIT, 0);
-            return parse(bytes);
+            return admit(parse(bytes), arrival);
         }
+        arrival.embargo();
         ticket.moveTo(Lane.UPLOAD, Lane.EXPANSION * declaredBytes().orElse((long) MAX_JSON_MIB << 20));
         var slow =
                 new CompletableFuture<Boolean>().completeOnTimeout(true, SLOW_BODY.toMillis(), TimeUnit.MILLISECONDS);
@@ -157,6 +162,16 @@ public record Call(
         }
         arrival.embargo();
         return parse(bytes);
+    }
+
+    private ObjectNode admit(ObjectNode json, Arrival arrival) {
+        if (arrival.equals(Arrival.NONE)) {
+            ticket.moveTo(Lane.EDIT, 0);
+        } else {
+            ticket.enterRoom(request.path(), () -> Urgency.of(json, arrival.standing(), Instant.now()));
+            arrival.embargo();
+        }
+        return json;
     }
 
     /** A small body as an object, for a call that no queue may delay. */

@@ -16,10 +16,13 @@ public enum Lane {
     /** Only those that sum many lines count their heap. */
     DOWNLOAD("downloads", 16, 256),
     BACKUP("backups", 2, 0),
+    /** Small writes, but for those of campaigns and groups, which have an {@link EditRoom}. */
     EDIT("edits", 512, 0),
     /** Edits of a large campaign's budgets, price or status. */
     LARGE_EDIT("edits of large campaigns", 32, 192),
-    /** Those edits, once they are committed. */
+    /** Those of them that only tighten. */
+    LARGE_CUT("cuts of large campaigns", 32, 96),
+    /** Both kinds, once they are committed. */
     EDIT_ANSWER("answers to edits of large campaigns", 4, 128),
     /** Edits that send or change long lists. */
     UPLOAD("large edits", 4, 192),
@@ -43,5 +46,10 @@ public enum Lane {
         this.calls = calls;
         this.maxCalls = maxCalls;
         this.maxBytes = (long) maxMib << 20;
+    }
+
+    /** Whether its calls may compute for long. */
+    boolean isHeavy() {
+        return maxCalls < STATUS.maxCalls;
     }
 }

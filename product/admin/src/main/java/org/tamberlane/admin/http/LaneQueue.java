@@ -66,6 +66,10 @@ final class LaneQueue {
         waiting.removeIf(this::grant);
     }
 
+    synchronized int running() {
+        return running.size();
+    }
+
     private synchronized CountDownLatch ask(Place place, long moreBytes) {
         place.wantedBytes = moreBytes;
         place.granted = new CountDownLatch(1);

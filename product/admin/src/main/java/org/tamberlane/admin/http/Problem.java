@@ -89,7 +89,8 @@ public final class Problem extends RuntimeException {
                                 shortened(message))
                         .about(shortened(invalid.field()));
             case UnreadableFileException _ -> new Problem(Status.BAD_REQUEST, message);
-            case UnavailableException _ -> new Problem(Status.UNAVAILABLE, message + "; it is safe to repeat the call");
+            case UnavailableException _, CrowdedException _ ->
+                new Problem(Status.UNAVAILABLE, message + "; it is safe to repeat the call");
             default -> throw e;
         };
     }

@@ -105,6 +105,9 @@ public final class Reply {
 
     /** Many clients read no answer until they have sent everything, and closing on them would lose it. */
     private void discardRequest() throws IOException {
+        if (request.body().read() < 0) {
+            return;
+        }
         byte[] scrap = new byte[8192];
         long discarded = 0;
         for (int count = 0; count >= 0 && discarded < MAX_DISCARDED_BYTES; discarded += count) {
@@ -114,6 +117,8 @@ public final class Reply {
 
     private OutputStream start(int status, String contentType, long length) throws IOException {
         started = true;
+        // A client that is slow to read must keep no other edit out.
+        ticket.leaveRoom();
         header("Content-Type", contentType);
         Position position = seen.position();
         if (position != null) {

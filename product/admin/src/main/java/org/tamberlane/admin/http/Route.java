@@ -6,8 +6,10 @@ import java.io.UncheckedIOException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.node.config.AdminToken.Role;
@@ -31,6 +33,9 @@ public record Route(
         boolean isScoped,
         Set<Condition> conditions,
         Handler handler) {
+    /** Every request is held against every route. */
+    private static final Map<String, List<String>> SEGMENTS_BY_PATH = new ConcurrentHashMap<>();
+
     /** Answers a call, or throws a {@link Problem}. */
     @FunctionalInterface
     public interface Handler {
@@ -84,19 +89,19 @@ public record Route(
     /** The value of the {@code {id}} segment, empty if this route has none; or null if the path is not this route's. */
     @Nullable
     String match(List<String> segments) {
-        List<String> own = List.of(path.split("/", -1));
+        List<String> own = SEGMENTS_BY_PATH.computeIfAbsent(path, _ -> List.of(path.split("/", -1)));
         int at = own.indexOf("{id}");
         if (at < 0 || segments.size() < own.size()) {
             return own.equals(segments) ? "" : null;
         }
         // Only a user's id, which may be base64, can hold a slash that is not escaped.
         int end = at + 1 + (path.startsWith("/v1/users/") ? segments.size() - own.size() : 0);
+        if (!own.subList(0, at).equals(segments.subList(0, at))
+                || !own.subList(at + 1, own.size()).equals(segments.subList(end, segments.size()))) {
+            return null;
+        }
         String id = String.join("/", segments.subList(at, end));
-        return !id.isEmpty()
-                        && own.subList(0, at).equals(segments.subList(0, at))
-                        && own.subList(at + 1, own.size()).equals(segments.subList(end, segments.size()))
-                ? id
-                : null;
+        return id.isEmpty() ? null : id;
     }
 
     /** Each is decoded by itself, so that an escaped slash stays in its segment. */

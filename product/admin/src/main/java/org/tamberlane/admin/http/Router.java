@@ -62,6 +62,11 @@ public final class Router {
                 // The server then drops the connection with no last chunk, which is how a client knows.
                 throw new IOException("the answer broke off: " + problem.detail(), e);
             }
+            if (e instanceof CrowdedException crowded) {
+                // So that a full port gives this connection's place to a newcomer, which may bring a cut.
+                request.releaseConnection();
+                crowded.awaitTurn();
+            }
             reply.refuse(problem);
         }
     }

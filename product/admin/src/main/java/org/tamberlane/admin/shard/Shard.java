@@ -61,7 +61,7 @@ public interface Shard {
 
     /** One campaign's or group's edit, for one thread. Bids that it forbids end within a permit of its arrival, however long it takes. */
     interface EmbargoedEdit extends AutoCloseable {
-        /** Throws if the edit must be refused for want of a majority, and never waits. */
+        /** Throws if the edit must be refused for want of a majority, and waits for no other node. */
         void checkMajority();
 
         /** As {@link Shard#submit}. */

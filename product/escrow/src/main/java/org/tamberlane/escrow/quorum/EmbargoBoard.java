@@ -17,7 +17,7 @@ import org.tamberlane.escrow.message.Stops;
 
 /**
  * The edits that one replica has lately been told of, committed or not, and its votes on brokers' permits. It is kept in
- * memory only, so each vote says how far back it goes. Anything older reaches the broker through the log.
+ * memory only, so each vote says how far back it goes. Anything older reaches the broker through the log. Safe for any thread.
  */
 final class EmbargoBoard {
     private static final long PERMIT_NANOS = Terms.PERMIT_MILLIS * Terms.NANOS_PER_MILLI;
@@ -66,7 +66,7 @@ final class EmbargoBoard {
     }
 
     /** Returns when the board first had the embargo, from which its votes count the embargo's age. */
-    long note(Embargo embargo, long nowNanos) {
+    synchronized long note(Embargo embargo, long nowNanos) {
         forgetOld(nowNanos);
         Entry known = entryById.get(embargo.id());
         Entry entry = known == null
@@ -80,7 +80,7 @@ final class EmbargoBoard {
         return known == null ? nowNanos : known.firstNanos;
     }
 
-    PermitVote vote(PermitQuery query, ReplicaView view, PermitVote.Route route, long nowNanos) {
+    synchronized PermitVote vote(PermitQuery query, ReplicaView view, PermitVote.Route route, long nowNanos) {
         forgetOld(nowNanos);
         long permitNanos = PERMIT_NANOS;
         List<Integer> embargoed = new ArrayList<>();
@@ -120,7 +120,7 @@ final class EmbargoBoard {
     }
 
     /** Every list of members that this replica has had for as far back as the board goes. */
-    List<List<String>> memberLists(ReplicaView view, long nowNanos) {
+    synchronized List<List<String>> memberLists(ReplicaView view, long nowNanos) {
         if (!view.members().isEmpty()) {
             lastNanosByMembers.put(view.members(), nowNanos);
         }

@@ -28,7 +28,7 @@ final class NewestMembers {
     private final Map<Long, History> historyByEpoch = new HashMap<>();
     private @Nullable History lastHeard;
 
-    void hear(@Nullable LoggedMembers logged, long nowNanos) {
+    synchronized void hear(@Nullable LoggedMembers logged, long nowNanos) {
         if (logged == null || !logged.isFinal()) {
             return;
         }
@@ -47,13 +47,12 @@ final class NewestMembers {
     }
 
     /** Of the ledger that was heard last. */
-    @Nullable
-    LoggedMembers newest() {
+    synchronized @Nullable LoggedMembers newest() {
         return lastHeard == null ? null : lastHeard.newest;
     }
 
     /** Whether a replica has missed a change of members, and so can't be the present leader. */
-    boolean hasSuperseded(@Nullable LoggedMembers logged) {
+    synchronized boolean hasSuperseded(@Nullable LoggedMembers logged) {
         History history = logged == null ? null : historyByEpoch.get(logged.epoch());
         return logged != null
                 && history != null
@@ -62,7 +61,7 @@ final class NewestMembers {
     }
 
     /** The lists of which a quorum needs majorities, on account of a replica that has named these. */
-    List<List<String>> required(List<List<String>> named, @Nullable LoggedMembers logged) {
+    synchronized List<List<String>> required(List<List<String>> named, @Nullable LoggedMembers logged) {
         History history = logged == null ? null : historyByEpoch.get(logged.epoch());
         if (logged == null || history == null || logged.index() >= history.newest.index()) {
             return named;

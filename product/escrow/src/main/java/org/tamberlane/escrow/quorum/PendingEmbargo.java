@@ -55,6 +55,7 @@ public final class PendingEmbargo {
     private final Set<List<String>> memberLists = new LinkedHashSet<>();
     private int ticks;
     private long tickedNanos;
+    private long toldNanos;
 
     /** When the edit arrived, or this node last woke from a pause. */
     private long wokeNanos;
@@ -173,7 +174,13 @@ public final class PendingEmbargo {
         return id;
     }
 
-    Embargo message(long nowNanos) {
+    boolean wasToldWithin(long nanos, long nowNanos) {
+        return nowNanos - toldNanos < nanos;
+    }
+
+    /** What the replicas are about to be told. */
+    Embargo tell(long nowNanos) {
+        toldNanos = nowNanos;
         return new Embargo(
                 shard,
                 id,

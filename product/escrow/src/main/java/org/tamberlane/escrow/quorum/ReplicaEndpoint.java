@@ -21,10 +21,27 @@ import org.tamberlane.escrow.message.Stops;
 /**
  * What every replica of a shard does, whoever leads: it votes on brokers' permits, spreads the embargoes for the edits that
  * it takes, and passes brokers' other messages to the leader. It needs neither the log, the disk nor the books. One thread
- * calls it, with each message and with a tick every {@link #TICK_NANOS}.
+ * calls it, with each message and with a tick every {@link #TICK_NANOS}. But only an {@link EmbargoNoted} concerns this node's
+ * own edits, so another thread may bring all other messages, and then no vote waits for those edits.
  */
 public final class ReplicaEndpoint {
     public static final long TICK_NANOS = 100 * Terms.NANOS_PER_MILLI;
+
+    /** Beyond so many embargoes, a tick repeats only those that are due. Most edits have ended by then. */
+    private static final int CROWD = 32;
+
+    private static final long REPEAT_NANOS = 350 * Terms.NANOS_PER_MILLI;
+
+    static {
+        long tripNanos = Terms.ROUND_TRIP_MILLIS * Terms.NANOS_PER_MILLI;
+        Terms.requireWithin(
+                "a fresh note",
+                EmbargoBoard.MARGIN_NANOS,
+                REPEAT_NANOS,
+                TICK_NANOS,
+                tripNanos,
+                Attendance.SILENCE_NANOS);
+    }
 
     private final int shard;
     private final String self;
@@ -110,7 +127,9 @@ public final class ReplicaEndpoint {
         callRoll(nowNanos);
         for (PendingEmbargo pending : List.copyOf(pendingById.values())) {
             pending.tick(nowNanos);
-            spread(pending, nowNanos);
+            if (!isCrowded() || !pending.wasToldWithin(REPEAT_NANOS, nowNanos)) {
+                spread(pending, nowNanos);
+            }
         }
     }
 
@@ -199,8 +218,12 @@ public final class ReplicaEndpoint {
         }
     }
 
+    private boolean isCrowded() {
+        return pendingById.size() > CROWD;
+    }
+
     private void spread(PendingEmbargo pending, long nowNanos) {
-        Embargo embargo = pending.message(nowNanos);
+        Embargo embargo = pending.tell(nowNanos);
         if (pending.needsTelling(self, nowNanos)) {
             attendance.hear(self, nowNanos);
             hear(pending, self, note(embargo, nowNanos), nowNanos);
@@ -208,8 +231,11 @@ public final class ReplicaEndpoint {
         boolean allKnow = true;
         for (String replica : board.everyMember(view.get(), nowNanos)) {
             if (!replica.equals(self) && pending.needsTelling(replica, nowNanos)) {
-                links.send(replica, embargo);
                 allKnow = false;
+                // A lost replica keeps settled embargoes pending for seconds, and is told when it is back.
+                if (embargo.settledAt() == null || !isCrowded() || attendance.isAnswering(replica, nowNanos)) {
+                    links.send(replica, embargo);
+                }
             }
         }
         if (allKnow && embargo.settledAt() != null) {

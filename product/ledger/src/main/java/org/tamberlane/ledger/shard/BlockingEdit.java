@@ -22,12 +22,12 @@ import org.tamberlane.escrow.quorum.PendingEdit;
 import org.tamberlane.escrow.quorum.PendingEdit.Step;
 
 /**
- * Runs a {@link PendingEdit} for a caller that blocks. Its steps are taken under the endpoint's lock, by whichever thread
- * brings news, so the caller wakes only when it can go on.
+ * Runs a {@link PendingEdit} for a caller that blocks. Its steps are taken on the edits' thread, so the caller takes no lock,
+ * and wakes only when it can go on.
  */
 final class BlockingEdit implements Shard.EmbargoedEdit {
     private final Host host;
-    private final PendingEdit edit;
+    private @Nullable PendingEdit edit;
     private @Nullable Proposal proposal;
     private @Nullable CompletableFuture<Void> caller;
     private String lastError = "the leader did not confirm the write";
@@ -40,9 +40,10 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
 
         byte[] encode(Command command);
 
-        PendingEdit begin(EditScope scope, Runnable onProgress);
+        /** Only in a step. */
+        PendingEdit begin(EditScope scope, Runnable onProgress, long nowNanos);
 
-        /** Takes a step under the endpoint's lock, and gives it the time. */
+        /** Has a step taken after all earlier ones, and gives it the time. It need not wait for that. */
         void run(LongConsumer step);
 
         void advanceUntil(CompletableFuture<Void> done, BlockingEdit edit);
@@ -70,15 +71,17 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
 
     BlockingEdit(EditScope scope, Host host) {
         this.host = host;
-        this.edit = host.begin(scope, () -> host.run(this::advance));
+        host.run(nowNanos -> edit = host.begin(scope, () -> host.run(this::advance), nowNanos));
     }
 
     @Override
     public void checkMajority() {
-        host.run(nowNanos -> {
-            if (edit.next(nowNanos) == Step.NO_MAJORITY) {
+        var checked = new CompletableFuture<Void>();
+        runFor(checked, nowNanos -> {
+            if (edit().next(nowNanos) == Step.NO_MAJORITY) {
                 throw noMajority();
             }
+            checked.complete(null);
         });
     }
 
@@ -96,12 +99,14 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
         try {
             await(nowNanos -> {
                 proposal = made;
-                edit.allowLateEmbargo(!plan.mayCut());
-                edit.propose(made.entry.length, plan.recalls(), nowNanos);
+                edit().allowLateEmbargo(!plan.mayCut());
+                edit().propose(made.entry.length, plan.recalls(), nowNanos);
             });
         } finally {
-            host.run(_ -> proposal = null);
-            made.copies.forEach(copy -> copy.cancel(false));
+            host.run(_ -> {
+                proposal = null;
+                made.copies.forEach(copy -> copy.cancel(false));
+            });
         }
         if (made.result instanceof Result.Refused(String reason)) {
             throw new Problem(Problem.Status.CONFLICT, reason);
@@ -111,22 +116,22 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
 
     @Override
     public void finish() {
-        await(edit::close);
+        await(nowNanos -> edit().close(nowNanos));
     }
 
     @Override
     public void close() {
-        host.run(edit::close);
+        host.run(nowNanos -> edit().close(nowNanos));
     }
 
-    /** Takes the next step, if the caller is waiting for one. Only under the endpoint's lock. */
+    /** Takes the next step, if the caller is waiting for one. Only on the edits' thread. */
     void advance(long nowNanos) {
         CompletableFuture<Void> waiting = caller;
         if (waiting == null || waiting.isDone()) {
             return;
         }
 
-        switch (edit.next(nowNanos)) {
+        switch (edit().next(nowNanos)) {
             case WAIT -> {}
             case SEND -> send(Objects.requireNonNull(proposal), nowNanos);
             case PROCEED -> waiting.complete(null);
@@ -137,11 +142,22 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
 
     private void await(LongConsumer begin) {
         var done = new CompletableFuture<Void>();
-        host.run(nowNanos -> {
+        runFor(done, nowNanos -> {
             begin.accept(nowNanos);
             caller = done;
             advance(nowNanos);
             host.advanceUntil(done, this);
+        });
+    }
+
+    /** Has the step taken, and waits until it or a later one has completed {@code done}. */
+    private void runFor(CompletableFuture<Void> done, LongConsumer step) {
+        host.run(nowNanos -> {
+            try {
+                step.accept(nowNanos);
+            } catch (RuntimeException e) {
+                done.completeExceptionally(e);
+            }
         });
         try {
             done.get();
@@ -155,7 +171,7 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
     }
 
     private void send(Proposal sent, long sentNanos) {
-        CompletableFuture<Committed> copy = edit.isTooLateToCut(sentNanos)
+        CompletableFuture<Committed> copy = edit().isTooLateToCut(sentNanos)
                 ? host.submitOnce(sent.cuttingNothing, host.encode(sent.cuttingNothing))
                 : host.submitOnce(sent.command, sent.entry);
         sent.copies.add(copy);
@@ -166,14 +182,18 @@ final class BlockingEdit implements Shard.EmbargoedEdit {
             }
             if (failure == null) {
                 sent.result = answer.result();
-                edit.committed(answer.position());
+                edit().committed(answer.position());
                 advance(nowNanos);
             } else if (number == sent.copies.size()) {
                 lastError = String.valueOf(
                         Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
-                edit.failed(nowNanos);
+                edit().failed(nowNanos);
             }
         }));
+    }
+
+    private PendingEdit edit() {
+        return Objects.requireNonNull(edit);
     }
 
     private UnavailableException noMajority() {

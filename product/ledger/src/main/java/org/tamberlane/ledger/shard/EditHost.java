@@ -27,8 +27,8 @@ record EditHost(ShardBooks books, ShardEndpoint endpoint, Submitter submitter) i
     }
 
     @Override
-    public PendingEdit begin(EditScope scope, Runnable onProgress) {
-        return endpoint.begin(scope, onProgress);
+    public PendingEdit begin(EditScope scope, Runnable onProgress, long nowNanos) {
+        return endpoint.begin(scope, onProgress, nowNanos);
     }
 
     @Override

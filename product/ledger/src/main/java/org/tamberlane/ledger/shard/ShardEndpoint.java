@@ -5,9 +5,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.shard.UnavailableException;
@@ -28,7 +27,7 @@ import org.tamberlane.node.config.LedgerConfig;
 
 /**
  * Gives a shard's {@link ReplicaEndpoint} its links and its clock. Votes are answered on the links' thread, and never
- * wait for the books' lock or the disk. Safe for any thread.
+ * wait for the books' lock, the disk or this node's edits, which have a thread of their own. Safe for any thread.
  */
 public final class ShardEndpoint {
     /** Several times the longest that a leader leaves between messages. */
@@ -40,6 +39,10 @@ public final class ShardEndpoint {
     /** For the time limits of edits, and changes of leader. Answers advance them sooner. */
     private static final Duration EDIT_CHECK = Duration.ofNanos(PendingEdit.CHECK_NANOS);
 
+    private static final long VIEW_NANOS = Duration.ofMillis(1).toNanos();
+
+    private record Viewed(ReplicaView view, long nanos) {}
+
     private record Awaited(CompletableFuture<Void> done, BlockingEdit edit) {}
 
     private final String self;
@@ -50,15 +53,18 @@ public final class ShardEndpoint {
     private final ScheduledExecutorService thread;
     private final Batcher<Awaited> awaited;
 
-    /** Not a monitor, from which the JDK frees a virtual thread by way of a third thread. */
-    private final Lock lock = new ReentrantLock();
+    private final Executor edits;
 
     /** The first shard's ticks keep the node's attendance while there are no edits. */
     private final boolean callsRoll;
 
+    private volatile @Nullable Viewed viewed;
     private boolean isTicking;
 
-    /** @param startNanos when this process took the data folder */
+    /**
+     * @param edits runs one task at a time, in order
+     * @param startNanos when this process took the data folder
+     */
     public ShardEndpoint(
             Node<LedgerConfig> node,
             int shard,
@@ -67,18 +73,20 @@ public final class ShardEndpoint {
             Peers peers,
             Inbound inbound,
             Attendance attendance,
+            Executor edits,
             long startNanos) {
         this.self = node.self().name();
         this.replica = replica;
         this.log = replica.log(shard);
         this.peers = peers;
+        this.edits = edits;
         this.awaited = new Batcher<>(node.links().thread(), EDIT_CHECK, this::advance);
         var embargoes =
                 new Batcher<Runnable>(node.links().thread(), EMBARGO_GAP, sends -> sends.forEach(Runnable::run));
         this.endpoint = new ReplicaEndpoint(
                 shard,
                 self,
-                this::view,
+                this::recentView,
                 (peer, message) -> {
                     if (message instanceof QuorumMessage.Embargo) {
                         embargoes.add(() -> peers.send(peer, message));
@@ -102,27 +110,28 @@ public final class ShardEndpoint {
     }
 
     public void receive(String peer, Message message) {
-        run(nowNanos -> endpoint.receive(peer, message, nowNanos));
-    }
-
-    /** The edit shares the endpoint's state, so use it only through {@link #run}. */
-    PendingEdit begin(EditScope scope, Runnable onProgress) {
-        lock.lock();
-        try {
-            return new PendingEdit(endpoint, scope, onProgress, System.nanoTime());
-        } finally {
-            unlock();
+        if (message instanceof QuorumMessage.EmbargoNoted) {
+            run(nowNanos -> endpoint.receive(peer, message, nowNanos));
+        } else {
+            endpoint.receive(peer, message, System.nanoTime());
         }
     }
 
-    /** Takes a step under the lock, and gives it the time. */
+    /** The edit shares the endpoint's state, so make it and use it only through {@link #run}. */
+    PendingEdit begin(EditScope scope, Runnable onProgress, long nowNanos) {
+        return new PendingEdit(endpoint, scope, onProgress, nowNanos);
+    }
+
+    /** Queues a step for the edits' thread. It gets the present time, so that notes which queue behind it are not missed. */
     void run(LongConsumer step) {
-        lock.lock();
-        try {
-            step.accept(System.nanoTime());
-        } finally {
-            unlock();
-        }
+        long nowNanos = System.nanoTime();
+        edits.execute(() -> {
+            try {
+                step.accept(nowNanos);
+            } finally {
+                tickIfNeeded();
+            }
+        });
     }
 
     /** Looks at the edit every so often, until its caller has been answered. */
@@ -132,9 +141,9 @@ public final class ShardEndpoint {
         }
     }
 
-    private void advance(List<Awaited> edits) {
-        run(_ -> edits.forEach(each -> {
-            each.edit.advance(System.nanoTime());
+    private void advance(List<Awaited> waiting) {
+        run(nowNanos -> waiting.forEach(each -> {
+            each.edit.advance(nowNanos);
             advanceUntil(each.done, each.edit);
         }));
     }
@@ -142,9 +151,10 @@ public final class ShardEndpoint {
     /** The leader's name, if it is this replica or this replica hears it and has a link to it. */
     @Nullable
     String leaderInReach() {
-        return view().leader();
+        return recentView().leader();
     }
 
+    /** It comes by way of the links' thread, so that a pause of either thread shows. */
     private void tick() {
         run(nowNanos -> {
             isTicking = false;
@@ -152,19 +162,22 @@ public final class ShardEndpoint {
         });
     }
 
-    private void unlock() {
-        try {
-            tickIfNeeded();
-        } finally {
-            lock.unlock();
-        }
-    }
-
     private void tickIfNeeded() {
         if (!isTicking && (callsRoll || endpoint.hasPendingEmbargoes())) {
             long waitNanos = ReplicaEndpoint.TICK_NANOS - Math.floorMod(System.nanoTime(), ReplicaEndpoint.TICK_NANOS);
             isTicking = Batcher.schedule(thread, this::tick, waitNanos);
         }
+    }
+
+    /** Every note and every look at a waiting edit needs one. */
+    private ReplicaView recentView() {
+        long nowNanos = System.nanoTime();
+        Viewed last = viewed;
+        if (last == null || nowNanos - last.nanos > VIEW_NANOS) {
+            last = new Viewed(view(), nowNanos);
+            viewed = last;
+        }
+        return last.view;
     }
 
     private ReplicaView view() {

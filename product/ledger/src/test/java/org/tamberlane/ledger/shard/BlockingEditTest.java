@@ -71,7 +71,7 @@ class BlockingEditTest implements BlockingEdit.Host {
         MEMBERS.forEach(this::start);
         this.answerMillis = answerMillis;
         // An earlier edit has shown that the others do answer, however late.
-        PendingEdit earlier = begin(EditScope.campaign(0), () -> {});
+        PendingEdit earlier = begin(EditScope.campaign(0), () -> {}, nowNanos);
         pass(answerMillis + 500, new CompletableFuture<>(), () -> {});
         earlier.close(nowNanos);
         PackedCampaign read = lagging.reports().packedCampaign("c").orElseThrow();
@@ -146,8 +146,8 @@ class BlockingEditTest implements BlockingEdit.Host {
     }
 
     @Override
-    public PendingEdit begin(EditScope scope, Runnable onProgress) {
-        return new PendingEdit(replicas.get("a"), scope, onProgress, nowNanos);
+    public PendingEdit begin(EditScope scope, Runnable onProgress, long startNanos) {
+        return new PendingEdit(replicas.get("a"), scope, onProgress, startNanos);
     }
 
     @Override
