@@ -178,7 +178,7 @@ public final class Ledger implements Service {
                         self.name(), shards, () -> node.fleet().ledgers(), replica::reachablePeers, upgrade::run)
                 .routes();
         node.http().mount(LedgerRoutes.PATH, admin.serve(routes));
-        AdminWarmUp.run(admin, node.fleet().adminTokens());
+        AdminWarmUp.run(admin, node.fleet(), replicas);
     }
 
     /** Hands over each shard that this node leads, which costs less than an election, and stops. */
