@@ -18,6 +18,8 @@ public enum Lane {
     BACKUP("backups", 2, 0),
     /** Small writes, but for those of campaigns and groups, which have an {@link EditRoom}. */
     EDIT("edits", 512, 0),
+    /** Each visits every list while it holds the books, and renewals wait behind those that are in the log. */
+    ERASURE("erasures", 64, 0),
     /** Edits of a large campaign's budgets, price or status. */
     LARGE_EDIT("edits of large campaigns", 32, 192),
     /** Those of them that only tighten. */

@@ -66,6 +66,7 @@ record ErasureRoute(UserShard home) {
                 .filter(user -> !users.contains(user))
                 .toList();
         long bidsUntilMillis = nowMillis + lagMillis;
+        call.ticket().moveTo(Lane.ERASURE, 0);
         long erasedMillis = Stream.concat(users.stream(), hidden.stream())
                 .mapToLong(user -> home.read(state -> pastAllOf(user, bidsUntilMillis, state)))
                 .max()
@@ -73,7 +74,6 @@ record ErasureRoute(UserShard home) {
         List<Erasure> erasures =
                 users.stream().map(user -> new Erasure(user, erasedMillis)).toList();
 
-        call.ticket().moveTo(Lane.EDIT, 0);
         home.commit(
                 call,
                 CampaignWrite.ANY_VERSION,
@@ -85,7 +85,7 @@ record ErasureRoute(UserShard home) {
                 Duration.ofMillis(doubtMillis).minusNanos(System.nanoTime() - readNanos),
                 Duration.ofMillis(booksLeadMillis + Profile.MOST_CLOCK_LEAD_MILLIS + MARGIN_MILLIS)));
         long committedNanos = System.nanoTime();
-        // No cut may queue behind the waits.
+        // The waits cost the books nothing.
         call.ticket().moveTo(Lane.NONE, 0);
         awaitCopy();
         UserShard.sleep(doubt.minusNanos(System.nanoTime() - committedNanos));
@@ -130,8 +130,7 @@ record ErasureRoute(UserShard home) {
         long wallMillis = state.timeline().format() < Format.ORDERED_ERASURES
                 ? nowMillis
                 : Math.max(nowMillis, book.erasures().dateOf(user) + 1);
-        return book.audiences().stream()
-                .filter(audience -> audience.uploadedWallMillis() > wallMillis && book.lists(audience, user))
+        return book.audiencesListing(List.of(user)).stream()
                 .mapToLong(Audience::uploadedWallMillis)
                 .reduce(wallMillis, Math::max);
     }

@@ -4,9 +4,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
@@ -203,14 +205,12 @@ public final class UserEdits {
     /** Taking a user out of a list lifts that list's blocks. */
     private Result erase(UserCommand.Erase erase) {
         Map<String, Long> membersById = new TreeMap<>();
-        users.audiences().stream()
-                .filter(audience -> hidesMember(erase, audience.id())
-                        || erase.erasures().stream().anyMatch(each -> users.lists(audience, each.user())))
-                .forEach(audience -> membersById.put(audience.id(), membersOf(audience.id())));
+        List<Long> named = Stream.concat(erase.erasures().stream().map(Erasure::user), erase.hidden().stream())
+                .toList();
+        users.audiencesListing(named).forEach(audience -> membersById.put(audience.id(), membersOf(audience.id())));
         EditPosition fence = erase.conditions().fence();
         if (membersById.keySet().stream().anyMatch(id -> isSetAfter(id, fence))
-                || Stream.concat(erase.erasures().stream().map(Erasure::user), erase.hidden().stream())
-                        .anyMatch(user -> isAddedAfter(user, fence))) {
+                || named.stream().anyMatch(user -> isAddedAfter(user, fence))) {
             return fenced();
         }
         erasureMark = order.nextMark();
@@ -222,8 +222,11 @@ public final class UserEdits {
                     latestBidMillis(timeline),
                     timeline.format() >= Format.FORWARDED_EVENTS ? erasureMark : 0);
         }
+        Set<String> hiding = users.audiencesListing(erase.hidden()).stream()
+                .map(audience -> audience.id())
+                .collect(Collectors.toSet());
         membersById.forEach((id, before) -> {
-            if (membersOf(id) < before || hidesMember(erase, id)) {
+            if (membersOf(id) < before || hiding.contains(id)) {
                 users.raiseVersion(id);
             }
         });
@@ -263,11 +266,6 @@ public final class UserEdits {
         return clock.isSet() && !clock.awaitsTime()
                 ? clock.nowMillis() + Profile.MOST_CLOCK_LEAD_MILLIS
                 : Long.MAX_VALUE;
-    }
-
-    private boolean hidesMember(UserCommand.Erase erase, String audience) {
-        return erase.hidden().stream()
-                .anyMatch(user -> users.lists(users.audience(audience).orElseThrow(), user));
     }
 
     private long membersOf(String audience) {

@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.tamberlane.books.command.CampaignWrite;
@@ -278,8 +280,23 @@ public final class UserBook {
         audiences.computeIfPresent(id, (_, audience) -> audience.withVersion(++serial));
     }
 
-    public boolean lists(Audience audience, long user) {
-        return partsOf(audience.list()).stream().anyMatch(part -> has(part.members.users(), user));
+    /** The uploaded ones that have any of these users. Live ones have no pages, and cost it nothing. */
+    public List<Audience> audiencesListing(List<Long> users) {
+        Set<Long> lists = new HashSet<>();
+        pagesByList.forEach((list, parts) -> {
+            for (Part part : parts.values()) {
+                for (long user : users) {
+                    if (has(part.members.users(), user)) {
+                        lists.add(list);
+                    }
+                }
+            }
+        });
+        return lists.isEmpty()
+                ? List.of()
+                : audiences.values().stream()
+                        .filter(audience -> lists.contains(audience.list()))
+                        .toList();
     }
 
     /** Whether all its pages have come, and there is room for its audience, which is not a live one. */
