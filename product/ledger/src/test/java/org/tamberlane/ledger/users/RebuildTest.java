@@ -79,7 +79,7 @@ class RebuildTest {
         Progress progress = NOTHING;
         List<MapStore.Entry> compared = new ArrayList<>();
         for (int step = 0; step < 400; step++) {
-            long user = 1 + random.nextInt(USERS);
+            long user = 1L + random.nextInt(USERS);
             switch (random.nextInt(12)) {
                 case 0 -> onTheirWay.add(erasure(user));
                 case 1 -> onTheirWay.add(addition(user));
