@@ -1,4 +1,3 @@
-# Expected to fail: a parameter was added
 """A parameter that a page's script adds to a click's address must not change the page to which the click leads.
 
 The added parameter may be dropped, or passed on in the destination's query. With --control none is added.

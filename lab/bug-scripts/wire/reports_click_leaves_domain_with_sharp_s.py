@@ -1,4 +1,3 @@
-# Expected to fail: a click for the advertiser's own site leads to
 """A click may lead only within its creative's domain, as browsers read that name. For them straße.example is not
 strasse.example.
 

@@ -73,6 +73,20 @@ class CurrencyTest {
                 .isEqualTo(bids);
     }
 
+    /** The ad lasts 15 s, and a rupiah is no whole number of nano-dollars. */
+    @ParameterizedTest
+    @CsvSource({"1000, 10", "1000000000, 10", "1000000000, 777"})
+    void aDealThatIsPricedByTheSecondIsBidAsItWasStated(long stepNanos, int perSecond) {
+        Market market =
+                in("IDR", stepNanos, new Market().add("c", "2.50", "'targeting':{'deals':['d']}", Market.VIDEO));
+        String deal = "{'id':'d','at':3,'mincpmpersec':" + perSecond + ",'bidfloorcur':'IDR'}";
+
+        assertThat(market.bids(
+                        "'video':{'mimes':['video/mp4']},'pmp':{'private_auction':1,'deals':[" + deal + "]}", ""))
+                .isTrue();
+        assertThat(market.firstBid().get("price").decimalValue()).isEqualByComparingTo(String.valueOf(15 * perSecond));
+    }
+
     @Test
     void aPriceOfOverAMillionUnitsBidsAMillion() {
         Market market = in("IDR", new Market().add("c", "70", "", BANNER));

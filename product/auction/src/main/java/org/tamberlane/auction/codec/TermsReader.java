@@ -22,7 +22,7 @@ final class TermsReader {
             case Field.BIDFLOOR ->
                 floor.flatCpmNanoUsd = Math.max(floor.flatCpmNanoUsd, in.decimal(NANO_DECIMALS, Floor.UNSTATED));
             case Field.BIDFLOORCUR -> floor.addCurrency(in.text());
-            case Field.MINCPMPERSEC -> floor.cpmNanoUsdPerSecond = in.decimal(NANO_DECIMALS, 0);
+            case Field.MINCPMPERSEC -> floor.cpmNanosPerSecond = in.decimal(NANO_DECIMALS, 0);
             case Field.DURFLOORS -> {
                 for (boolean more = in.firstItem(); more; more = in.nextItem()) {
                     readRange(in, floor.ranges.add());

@@ -1,5 +1,6 @@
 package org.tamberlane.auction.request;
 
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.auction.text.Text;
 import org.tamberlane.campaign.Conversion;
 import org.tamberlane.campaign.Currencies;
@@ -19,11 +20,16 @@ public final class Floor {
     /** The highest {@code bidfloor}, or {@link #UNSTATED}. */
     public long flatCpmNanoUsd;
 
-    public long cpmNanoUsdPerSecond;
+    /** It stays in the currency that was stated, since a duration would multiply the rounding of a converted one. */
+    public long cpmNanosPerSecond;
+
+    private int perSecondCurrency;
+    private @Nullable Conversion perSecondConversion;
+
     public final Pool<Range> ranges = new Pool<>(Range::new, Limits.OBJECTS_PER_LIST, "duration floors");
 
     public boolean dependsOnDuration() {
-        return cpmNanoUsdPerSecond > 0 || ranges.size() > 0;
+        return cpmNanosPerSecond > 0 || ranges.size() > 0;
     }
 
     /** The highest floor that applies to a creative, or {@link #UNSTATED}. Banners and native ads last 0 seconds. */
@@ -32,8 +38,11 @@ public final class Floor {
         if (durationSeconds == 0) {
             return floor;
         }
-        if (cpmNanoUsdPerSecond > 0) {
-            floor = Math.max(floor, Math.min(cpmNanoUsdPerSecond, Long.MAX_VALUE / durationSeconds) * durationSeconds);
+        if (cpmNanosPerSecond > 0) {
+            long nanos = Math.min(cpmNanosPerSecond, Long.MAX_VALUE / durationSeconds) * durationSeconds;
+            floor = Math.max(
+                    floor,
+                    perSecondConversion == null ? nanos : perSecondConversion.floorNanoUsd(nanos, perSecondCurrency));
         }
         for (int i = 0; i < ranges.size(); i++) {
             Range range = ranges.get(i);
@@ -70,7 +79,10 @@ public final class Floor {
             return false;
         }
         flatCpmNanoUsd = conversion.floorNanoUsd(flatCpmNanoUsd, currency);
-        cpmNanoUsdPerSecond = conversion.floorNanoUsd(cpmNanoUsdPerSecond, currency);
+        if (cpmNanosPerSecond > 0 && perSecondConversion == null) {
+            perSecondConversion = conversion;
+            perSecondCurrency = currency;
+        }
         for (int i = 0; i < ranges.size(); i++) {
             ranges.get(i).cpmNanoUsd = conversion.floorNanoUsd(ranges.get(i).cpmNanoUsd, currency);
         }
@@ -103,7 +115,8 @@ public final class Floor {
     public void clear() {
         currency = NO_CURRENCY;
         flatCpmNanoUsd = UNSTATED;
-        cpmNanoUsdPerSecond = 0;
+        cpmNanosPerSecond = 0;
+        perSecondConversion = null;
         ranges.clear();
     }
 

@@ -1,5 +1,8 @@
 package org.tamberlane.bidder.url;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,29 +17,45 @@ final class Destinations {
     /** Each redirect on the way may have encoded it once more. */
     private static final int MOST_DECODINGS = 3;
 
+    /** A page's scripts may add parameters of their own, before it or behind it. */
+    private static final Pattern PARAMETER = Pattern.compile("(?:\\?|&(?:amp;)?)to=");
+
+    /** An encoded address has no plain ampersand, unless its query was left plain. */
+    private static final Pattern BEFORE_OTHER_PARAMETERS = Pattern.compile("[^?&]*+(?=&)");
+
     private static final Pattern SCHEME = Pattern.compile("(?i)https?://");
 
-    /** Browsers read much into a user's name, a backslash or an escape before the path, so none is taken. */
-    private static final Pattern ADDRESS =
-            Pattern.compile("(?is)https?://([a-z0-9_.-]{1,253}?)\\.?(?::\\d{1,5})?(?:[/?#].*)?");
+    /** Browsers read much into a user's name, a backslash or an escaped ASCII sign before the path, so none is taken. */
+    private static final Pattern ADDRESS = Pattern.compile(
+            "(?is)(https?://)((?:[a-z0-9_.\\x80-\\xff-]|%[89a-f]\\p{XDigit}){1,253}?)(\\.?(?::\\d{1,5})?(?:[/?#].*)?)");
 
     private Destinations() {}
 
-    /** Null unless the request's target ends in an HTTP or HTTPS address within these {@link ClickDomains}. It is printable ASCII. */
+    /** Null unless the request's target names an HTTP or HTTPS address within these {@link ClickDomains}. It is printable ASCII. */
     static @Nullable String within(TextRange domains, String target) {
-        int joint = target.indexOf(JOINT);
-        if (joint < 0 || domains.length() == 0) {
+        Matcher parameter = PARAMETER.matcher(target);
+        if (!parameter.find() || domains.length() == 0) {
             return null;
         }
-        String sent = target.substring(joint + JOINT.length());
+        Matcher address = ADDRESS.matcher(decoded(target.substring(parameter.end())));
+        if (!address.matches()) {
+            return null;
+        }
+        String written = address.group(2);
+        String host = ClickDomains.ascii(new String(Parameters.decode(written).getBytes(ISO_8859_1), UTF_8));
+        // The browser gets the very name that was judged, whatever it would have made of another spelling.
+        return ClickDomains.include(domains.bytes, domains.from, domains.length(), host)
+                ? printable(address.group(1) + (host.equalsIgnoreCase(written) ? written : host) + address.group(3))
+                : null;
+    }
+
+    private static String decoded(String appended) {
+        Matcher followed = BEFORE_OTHER_PARAMETERS.matcher(appended);
+        String sent = !SCHEME.matcher(appended).lookingAt() && followed.lookingAt() ? followed.group() : appended;
         for (int i = 0; i < MOST_DECODINGS && !SCHEME.matcher(sent).lookingAt(); i++) {
             sent = Parameters.decode(sent);
         }
-        Matcher address = ADDRESS.matcher(sent);
-        return address.matches()
-                        && ClickDomains.include(domains.bytes, domains.from, domains.length(), address.group(1))
-                ? printable(sent)
-                : null;
+        return sent;
     }
 
     private static String printable(String address) {

@@ -15,7 +15,7 @@ class BrowserInputTest {
     private static final byte[] DOMAINS =
             ClickDomains.digests(CampaignJson.parse("""
         {"id": "c", "advertiser": "a", "daily_budget": "1", "bid_cpm": "1", "creatives": [{"id": "b", "type": "banner",
-         "sizes": ["1x1"], "markup": "m", "domain": "Acme.example", "click_domains": ["ads.server.example", "bücher.example"]}]}""").offer().creatives().getFirst());
+         "sizes": ["1x1"], "markup": "m", "domain": "Acme.example", "click_domains": ["ads.server.example", "bücher.example", "straße.example", "www.only.example"]}]}""").offer().creatives().getFirst());
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
@@ -26,6 +26,15 @@ class BrowserInputTest {
         https:%2F%2Facme.example                         | https://acme.example
         https://xn--bcher-kva.example?to=x               | https://xn--bcher-kva.example?to=x
         https%3A//acme.example/%0D%0ASet-Cookie:%20%C3%A9 | https://acme.example/%0D%0ASet-Cookie:%20%C3%A9
+        https://xn--strae-oqa.example/                   | https://xn--strae-oqa.example/
+        https://stra%C3%9Fe.example/a                    | https://xn--strae-oqa.example/a
+        https%3A%2F%2Fwww.stra%C3%9Fe.example            | https://www.xn--strae-oqa.example
+        https%3A%2F%2Facme.example%2Fsale&visitor=1      | https://acme.example/sale
+        https%3A//acme.example/?a=1&b=2                  | https://acme.example/?a=1&b=2
+        https://www.only.example                         | https://www.only.example
+        https://only.example                             |
+        https://strasse.example/                         |
+        https://evil.example%EF%BC%8F.acme.example/      |
         https://server.example/                          |
         https://notacme.example/                         |
         https://acme.example.evil.example/               |
@@ -42,6 +51,9 @@ class BrowserInputTest {
         """)
     void aClickLeadsOnlyWithinTheCreativesDomains(String appended, @Nullable String destination) {
         assertThat(Destinations.within(new TextRange().set(DOMAINS, 0, DOMAINS.length), "/click/T?to=" + appended))
+                .isEqualTo(destination);
+        assertThat(Destinations.within(
+                        new TextRange().set(DOMAINS, 0, DOMAINS.length), "/click/T?auto=1&to=" + appended))
                 .isEqualTo(destination);
         assertThat(Destinations.within(new TextRange(), "/click/T?to=" + appended))
                 .isNull();

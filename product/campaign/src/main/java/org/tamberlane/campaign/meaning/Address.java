@@ -47,7 +47,7 @@ record Address(String name, boolean wildcard, String text, int restStart) {
             return NONE;
         }
         int host = start + (text.startsWith("*.", start) ? 2 : text.startsWith(".", start) ? 1 : 0);
-        return new Address(name(text, host, colon < 0 ? end : colon), host > start, text, end);
+        return new Address(name(text, host, colon < 0 ? end : colon, true), host > start, text, end);
     }
 
     /**
@@ -136,11 +136,16 @@ record Address(String name, boolean wildcard, String text, int restStart) {
         return at;
     }
 
-    private static String name(String text, int from, int to) {
+    /** A host alone, spelled as {@link #name} is but with any {@code www.}. */
+    static String wholeName(String host) {
+        return name(host, 0, host.length(), false);
+    }
+
+    private static String name(String text, int from, int to, boolean dropsWww) {
         if (to - from > MAX_NAME_LENGTH) {
             return "";
         }
-        String name = asciiName(text, from, to);
+        String name = asciiName(text, from, to, dropsWww);
         if (!name.isEmpty()) {
             return name;
         }
@@ -152,16 +157,17 @@ record Address(String name, boolean wildcard, String text, int restStart) {
         String ascii = Entries.isAscii(host)
                 ? host
                 : UTS_46.nameToASCII(host, new StringBuilder(), new IDNA.Info()).toString();
-        return asciiName(ascii, 0, ascii.length());
+        return asciiName(ascii, 0, ascii.length(), dropsWww);
     }
 
-    /** In lower case, without {@code www.} or final dots. Empty unless it is labels of letters, digits, dashes and underscores. */
-    private static String asciiName(String text, int start, int end) {
+    /** In lower case, without final dots. Empty unless it is labels of letters, digits, dashes and underscores. */
+    private static String asciiName(String text, int start, int end, boolean dropsWww) {
         int to = end;
         while (to > start && text.charAt(to - 1) == '.') {
             to--;
         }
-        boolean www = to - start > 4
+        boolean www = dropsWww
+                && to - start > 4
                 && text.regionMatches(true, start, "www.", 0, 4)
                 && isWordCharacter(text.charAt(start + 4));
         int from = www ? start + 4 : start;

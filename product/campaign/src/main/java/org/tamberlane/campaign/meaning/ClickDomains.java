@@ -3,7 +3,6 @@ package org.tamberlane.campaign.meaning;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.ByteArrayOutputStream;
-import java.net.IDN;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -50,11 +49,7 @@ public final class ClickDomains {
 
     /** As a browser sends it, or empty if it is no domain. */
     public static String ascii(String domain) {
-        try {
-            return IDN.toASCII(domain).toLowerCase(Locale.ROOT).replaceFirst("\\.$", "");
-        } catch (IllegalArgumentException _) {
-            return "";
-        }
+        return Address.wholeName(domain);
     }
 
     private static byte[] digest(String domain) {
