@@ -215,6 +215,12 @@ class KeptNoticesTest {
     }
 
     @Test
+    void aStartWritesNothingSoAFullDiskCannotStopIt() {
+        run(1);
+        assertThat(dataDir).isEmptyDirectory();
+    }
+
+    @Test
     void aDiskThatIsNearlyFullIsLeftToTheWins() throws IOException {
         submit(addition(AUDIENCE, 1));
         files.write(true);

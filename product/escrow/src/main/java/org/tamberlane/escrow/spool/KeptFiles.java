@@ -69,6 +69,7 @@ public final class KeptFiles {
 
     private record Offer(KeptFile file, int place, byte[] payload) {}
 
+    private final Path dataDir;
     private final Path folder;
     private final SpoolFiles files;
     private final Logger log;
@@ -81,14 +82,17 @@ public final class KeptFiles {
 
     private boolean failing;
 
+    /** The first write makes it, since a full disk must not keep a bidder from starting and forwarding its spool. */
+    private boolean hasFolder;
+
     /** Blocks while it lists what earlier processes left. */
     public KeptFiles(Path dataDir, SpoolFiles files, Logger log) throws IOException {
         folder = dataDir.resolve("kept");
         this.files = files;
         this.log = log;
-        files.createFolder(folder);
-        files.syncFolder(dataDir);
-        for (Path path : files.list(folder)) {
+        this.dataDir = dataDir;
+        hasFolder = files.list(dataDir).contains(folder);
+        for (Path path : hasFolder ? files.list(folder) : List.<Path>of()) {
             Matcher name = NAME.matcher(path.getFileName().toString());
             if (name.matches()) {
                 Queue queue = queueOf(KeptShare.valueOf(name.group(1)), Integer.parseInt(name.group(2)));
@@ -188,6 +192,11 @@ public final class KeptFiles {
             if (!(syncs ? file.isSynced() : file.isWritten())) {
                 if (!queue.share.isVital() && files.freeBytes(folder) < ROOM_BYTES) {
                     throw new IOException("the disk is nearly full, and the rest is for wins");
+                }
+                if (!hasFolder) {
+                    files.createFolder(folder);
+                    files.syncFolder(dataDir);
+                    hasFolder = true;
                 }
                 file.write(syncs);
                 wrote = true;
