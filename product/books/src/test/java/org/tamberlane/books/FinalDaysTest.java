@@ -86,6 +86,24 @@ class FinalDaysTest {
         }
     }
 
+    /** Their own day has paid for them, or else today's line, which gets that back. */
+    @ParameterizedTest
+    @CsvSource({"false, 9", "true, 6"})
+    void aZeroForAFinalDaysWinTakesNoMoreOfTodayThanItGivesBack(boolean cameLate, long grantable) {
+        passDays(1, cameLate ? 1 : 0);
+        bids.forEach(bid -> story.notify(spooled(Notice.Kind.UNPRICED_WIN, bid, DOLLAR)));
+        passDays(1, 1);
+        story.put(Story.campaign(Story.ID, 9, 20L, "UTC", null, null));
+
+        bids.forEach(bid -> story.notify(spooled(Notice.Kind.UNPRICED_WIN, bid, 0)));
+        story.restart();
+        assertThat(story.book().budget().grantableNanoUsd()).isEqualTo(grantable * DOLLAR);
+        assertThat(story.book().budget().lifetimeLateWriteOffsNanoUsd()).isEqualTo(3 * DOLLAR);
+
+        bids.forEach(bid -> story.notify(spooled(WIN, bid, DOLLAR / 2)));
+        assertThat(story.book().budget().lifetimeLateWriteOffsNanoUsd()).isZero();
+    }
+
     @Test
     void refusedWinsTakeWhatAllShardsLeftOfTheirGroupsDay() {
         setGroupBudget(3);

@@ -344,12 +344,17 @@ final class WinChecks {
             sent.campaign.charge(day, row.chargedNanoUsd());
             day.lateWriteOffsNanoUsd += lateNanoUsd + doubtedNanoUsd;
         } else {
+            long chargedBefore = day.chargedNanoUsd;
             sent.campaign.chargeFinal(sent.day, day, row.chargedNanoUsd());
+            // A correction's doubt takes no more of a later day than that gets back.
+            long doubtedOnLine = Math.max(
+                    0,
+                    row.isCorrection() ? Math.min(doubtedNanoUsd, chargedBefore - day.chargedNanoUsd) : doubtedNanoUsd);
             if (row.recorded().isWrittenOffAsLate() && unpaidNanoUsd(sent) > 0) {
                 roomSinceMillis.put(sent, Long.MAX_VALUE);
             }
-            day.lateWriteOffsNanoUsd += Math.max(0, lateNanoUsd) + Math.max(0, doubtedNanoUsd);
-            sent.campaign.repaidNanoUsd += Math.max(0, -lateNanoUsd) + Math.max(0, -doubtedNanoUsd);
+            day.lateWriteOffsNanoUsd += Math.max(0, lateNanoUsd) + doubtedOnLine;
+            sent.campaign.repaidNanoUsd += Math.max(0, -lateNanoUsd) + doubtedOnLine - doubtedNanoUsd;
         }
         day.writtenOffNanoUsd += row.costNanoUsd() - row.chargedNanoUsd() + row.feesNanoUsd();
         day.feesNanoUsd += row.feesNanoUsd();

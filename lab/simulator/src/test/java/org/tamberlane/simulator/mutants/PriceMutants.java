@@ -41,7 +41,10 @@ final class PriceMutants {
                         new Edit(TOTALS, "win.doubtedNanoUsd(notice, timeline.format())", "0")),
                 new Mutant(
                         "a correction to a doubted price frees nothing",
-                        new Edit(TOTALS, "Math.max(0, doubted) : doubted", "0 : Math.min(0, doubted)")),
+                        new Edit(
+                                TOTALS,
+                                "addDoubted(doubted, book, day);",
+                                "addDoubted(Math.min(0, doubted), book, day);")),
                 new Mutant(
                         "a doubted price corrects a missing one",
                         new Edit("books/wins/RecordedWin", "notice.costNanoUsd() < costNanoUsd", "false")));

@@ -201,6 +201,13 @@ public final class Budget {
         book.membership.recount();
     }
 
+    /** Counts an amount against the total budgets alone. */
+    void addFinalWriteOff(long nanoUsd) {
+        book.beforeChange();
+        finalLateWriteOffsNanoUsd = Math.min(finalLateWriteOffsNanoUsd + nanoUsd, Day.MOST_WRITE_OFFS_NANO_USD);
+        copyToSums();
+    }
+
     void repayWriteOff(long nanoUsd) {
         book.beforeChange();
         repaidWriteOffsNanoUsd = Math.min(repaidWriteOffsNanoUsd + nanoUsd, Day.MOST_WRITE_OFFS_NANO_USD);

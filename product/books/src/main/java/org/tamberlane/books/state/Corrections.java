@@ -65,6 +65,7 @@ final class Corrections {
         Day open = book.changeableDay(before.day());
         Day day = Objects.requireNonNullElse(open, book.today());
         boolean unpaid = open == null || before.day() != notice.day() || state.doubtful();
+        long chargedBeforeNanoUsd = day.chargedNanoUsd();
         RecordedWin after = before;
         boolean keeps = false;
         if (unpaid) {
@@ -85,10 +86,28 @@ final class Corrections {
             totals.logCorrection(notice, before, after, unpaid, book, day, winLog);
             if (unpaid && timeline.format() >= Format.RELEASED_DOUBTS) {
                 release(notice, before, after, book);
+                addDoubt(notice, before, after, book, day, chargedBeforeNanoUsd - day.chargedNanoUsd());
             }
             if (after.isWrittenOffAsLate()) {
                 timeline.restoreWait.noteUnpaid(notice);
             }
+        }
+    }
+
+    /** A doubt that replaces a charge counts against the total budgets, and against the line only for what that has got back. */
+    private void addDoubt(
+            NoticeFields notice,
+            RecordedWin before,
+            RecordedWin after,
+            CampaignBook book,
+            Day line,
+            long regainedNanoUsd) {
+        long nanoUsd =
+                after.doubtedNanoUsd(notice, timeline.format()) - before.doubtedNanoUsd(notice, timeline.format());
+        if (nanoUsd > 0) {
+            long ofLine = Math.clamp(regainedNanoUsd, 0, nanoUsd);
+            line.addDoubted(ofLine);
+            book.budget.addFinalWriteOff(nanoUsd - ofLine);
         }
     }
 

@@ -111,7 +111,9 @@ final class WinTotals {
             WinSink winLog) {
         long doubted =
                 after.doubtedNanoUsd(notice, timeline.format()) - before.doubtedNanoUsd(notice, timeline.format());
-        addDoubted(unpaid ? Math.max(0, doubted) : doubted, book, day);
+        if (!unpaid || (doubted > 0 && timeline.format() < Format.RELEASED_DOUBTS)) {
+            addDoubted(doubted, book, day);
+        }
         long moreBareFees = unpaid ? 0 : after.bareFeesLostByRestoreNanoUsd() - before.bareFeesLostByRestoreNanoUsd();
         // A foreign bill that was worked out from the dollars may change though they don't.
         if (after.totals().equals(before.totals())
