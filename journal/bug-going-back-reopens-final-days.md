@@ -18,4 +18,4 @@ Going by the ledger's running time, as the tester suggested, would never make th
 
 **Cost.** Format 8. On a ledger that has ever made such a leap, the empty days of an outage are final a day later.
 
-**Left.** Going back into dates that were skipped with no noted leap, as before the upgrade, still reopens them. The order of dates that `/v1/changes?from=` relies on.
+**Left.** Dates that were skipped with no noted leap were [mended later](bug-going-back-reopens-unnoted-leap.md). The order of dates that `/v1/changes?from=` relies on.

@@ -1,4 +1,3 @@
-# Expected to fail: was confirmed are booked to
 """A bid that is made after the ledger's new time was confirmed belongs to the new date (W17, K26).
 
 The ledger's clock is a day ahead, and the ledger keeps its own time. The operator confirms the clock, while a bidder

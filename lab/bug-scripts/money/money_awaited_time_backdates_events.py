@@ -1,4 +1,3 @@
-# Expected to fail: a click and a conversion that were sent on
 """A click or conversion counts on the day on which it arrives, and is timed to about a second (C17, C18).
 
 The machines lose power at 23:00 and boot at 02:00, so the ledger waits for `ledger confirm-time`. A click and a

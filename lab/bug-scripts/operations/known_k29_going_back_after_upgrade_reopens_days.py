@@ -1,4 +1,3 @@
-# Expected to fail: days that were final
 """A day that was reported as final must not change after `confirm-time --back`, whichever release skipped it (F3, K29).
 
 A ledger of 0.3.0-beta.2 is confirmed three days ahead, and is then upgraded. Over a horizon later its clock is put

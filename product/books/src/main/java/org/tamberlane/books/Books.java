@@ -86,7 +86,7 @@ public final class Books {
 
     /** Returns a result for each command, and hands each new win to {@code winLog}. */
     public List<Result> apply(LogEntry entry, WinSink winLog) {
-        state.raiseFormat(entry.format());
+        state.beginEntry(entry.format());
         List<Result> results = new ArrayList<>(entry.commands().size());
         for (Command command : entry.commands()) {
             results.add(apply(command, winLog));
@@ -109,7 +109,7 @@ public final class Books {
             }
             return List.of(new Result.Refused(String.valueOf(e.getMessage())));
         }
-        state.raiseFormat(entry.format());
+        state.beginEntry(entry.format());
         List<Result> results = new ArrayList<>(entry.commands().size());
         for (Command command : entry.commands()) {
             if (command instanceof EditCommand

@@ -4,17 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.knownissues.KnownIssues.expectToFailIf;
 
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.ClockReading;
+import org.tamberlane.books.command.Command;
+import org.tamberlane.books.command.CommandCodec;
 import org.tamberlane.books.command.Conditions;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.LogEntry;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.books.leader.Leader;
+import org.tamberlane.books.state.WallClock;
 import org.tamberlane.books.users.LiveList;
 import org.tamberlane.escrow.Terms;
 import org.tamberlane.escrow.message.Addition;
@@ -216,6 +223,34 @@ class DateWaitTest {
 
         assertThat(list.additions()).isEqualTo(1);
         assertThat(list.members(nowMillis + 25_000)).isEqualTo(1);
+    }
+
+    @Test
+    void aCutGoesAheadAfterAnOutageAndIsNotDatedBeforeIt() {
+        outage(-300, -240);
+        assertThat(leader.holdsEditsAt(clocks())).isFalse();
+        List<Command> entry = new ArrayList<>(leader.beforeEdits());
+        entry.add(
+                new EditCommand.Edit("dana", List.of(new CampaignWrite(Story.campaign(1), CampaignWrite.ANY_VERSION))));
+        story.books.apply(CommandCodec.encode(new LogEntry(Format.NEWEST, entry)), _ -> {});
+
+        assertThat(story.spend().budgetNanoUsd()).isEqualTo(Story.DOLLAR);
+        assertThat(lastChangeMillis()).isBetween(nowMillis - WallClock.USUAL_LAG_MILLIS, nowMillis);
+
+        story.put(Story.campaign(2));
+        assertThat(lastChangeMillis())
+                .as("no snapshot has that time, so it must end with its entry")
+                .isEqualTo(MIDNIGHT - 300_000);
+
+        Story.REPLICAS.forEach(replica -> story.apply(report(replica)));
+        leader.checkDate(clocks());
+        assertThat(leader.beforeEdits()).isEmpty();
+    }
+
+    private long lastChangeMillis() {
+        List<Long> times = new ArrayList<>();
+        story.history().changes(LocalDate.MIN, LocalDate.MAX).forEach(change -> times.add(change.wallMillis()));
+        return times.getLast();
     }
 
     /** The seconds are from midnight. */

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.command.CampaignWrite;
+import org.tamberlane.books.command.ClockReading;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EpochCommand;
 import org.tamberlane.books.command.NoticeCommand;
@@ -134,6 +135,24 @@ class EventsTest {
                 .as("it can no longer be told from a repeat")
                 .isEqualTo(Receipt.GONE);
         assertThat(story.spend().totals().events()).isEqualTo(events(room + 1L, 1, 0));
+    }
+
+    @Test
+    void whileTheTimeIsAwaitedANewEventIsLeftWithItsSender() {
+        story.notify(shown(1, NOON).click());
+        long nextDay = NOON + 15 * HOUR;
+        for (String replica : Story.REPLICAS) {
+            story.apply(new TimeCommand.WallTime(replica, new ClockReading(nextDay, 2, 0), 0, Story.REPLICAS, null));
+        }
+        List<Notice> sent = List.of(shown(2, NOON).click(), shown(2, NOON).conversion(0, DOLLAR));
+
+        assertThat(sent).map(story::notify).containsOnly(Receipt.FULL);
+        assertThat(story.notify(shown(1, NOON).click())).isEqualTo(Receipt.SAVED);
+
+        story.apply(new TimeCommand.ConfirmTime(nextDay));
+        assertThat(sent).map(story::notify).containsOnly(Receipt.SAVED);
+        assertThat(story.spend("2027-01-04").totals().events()).isEqualTo(events(1, 0, 0));
+        assertThat(story.spend("2027-01-05").totals().events()).isEqualTo(events(1, 1, 1));
     }
 
     @Test

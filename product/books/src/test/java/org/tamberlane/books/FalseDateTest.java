@@ -65,7 +65,7 @@ class FalseDateTest {
     @Test
     void aDayThatBecameFinalMeanwhileStaysSoAndTheNextOneOpens() {
         story.win(story.holder().want(1).bid(), 1);
-        story.confirm(NEXT_YEAR);
+        leapTo(NEXT_YEAR);
         story.pass(7_200_000);
         story.confirm("2027-01-04T14:00:00Z");
 
@@ -120,6 +120,21 @@ class FalseDateTest {
         leapTo("2027-02-04T12:00:00Z");
         story.restart();
         assertThat(story.spend("2027-01-06").isFinal()).isTrue();
+    }
+
+    /** Format 7 noted no leaps, so its false dates look like this outage. */
+    @Test
+    void goingBackReopensNoSkippedDateThatWasReportedAsFinal() {
+        story.wall("2027-01-07T12:00:00Z");
+        story.pass(4_000_000);
+        var skipped = List.of(story.spend("2027-01-05"), story.spend("2027-01-06"));
+        assertThat(skipped).allMatch(day -> day.isFinal());
+
+        story.confirm(AGAIN);
+
+        assertThat(story.spend().day()).isEqualTo("2027-01-07");
+        assertThat(List.of(story.spend("2027-01-05"), story.spend("2027-01-06")))
+                .isEqualTo(skipped);
     }
 
     @Test

@@ -6,6 +6,10 @@ import java.util.OptionalLong;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.shard.UnavailableException;
 import org.tamberlane.books.command.TimeCommand;
+import org.tamberlane.books.state.ShardState;
+import org.tamberlane.books.state.Timeline;
+import org.tamberlane.books.state.WallClock;
+import org.tamberlane.escrow.Terms;
 import org.tamberlane.ledger.shard.HostedShard;
 
 /** Sets every shard's time by the ledger nodes' wall clocks, on an operator's word. */
@@ -17,23 +21,37 @@ final class TimeConfirmation {
 
     private TimeConfirmation() {}
 
-    /** Changes nothing unless every shard can be set. Safe to repeat. Returns the time that was accepted. */
+    /** Changes nothing unless every shard can be set. Safe to repeat. Returns the time that was accepted, once no bid can be
+     * made by the earlier one. */
     static Instant confirm(List<HostedShard> shards, boolean mayGoBack) throws InterruptedException {
         for (HostedShard shard : shards) {
             var _ = clocksMillis(shard, mayGoBack);
         }
         long millis = 0;
+        boolean outdatesPermits = false;
         for (HostedShard shard : shards) {
             millis = clocksMillis(shard, mayGoBack);
+            long confirmedMillis = millis;
+            outdatesPermits |= shard.read(books -> outdatesPermits(books.state(), confirmedMillis));
             var _ = shard.submit(new TimeCommand.ConfirmTime(millis));
             shard.catchUp();
-            long confirmedMillis = millis;
             if (!shard.read(books -> books.state().timeline().wallClock().shows(confirmedMillis))) {
                 throw new UnavailableException(
                         "shard " + shard.books().shard() + ": the clocks changed, or fell silent, meanwhile");
             }
         }
+        if (outdatesPermits) {
+            Thread.sleep(Terms.BROKER_PERMIT_MILLIS + Terms.PERMIT_MILLIS);
+        }
         return Instant.ofEpochMilli(millis);
+    }
+
+    /** Bidders date their bids by the time that came with their permits. Books that await the time give none. */
+    private static boolean outdatesPermits(ShardState state, long confirmedMillis) {
+        Timeline timeline = state.timeline();
+        return !timeline.wallClock().awaitsTime()
+                && !state.leases().isEmpty()
+                && Math.abs(confirmedMillis - timeline.wallMillis()) > WallClock.USUAL_LAG_MILLIS;
     }
 
     private static long clocksMillis(HostedShard shard, boolean mayGoBack) throws InterruptedException {

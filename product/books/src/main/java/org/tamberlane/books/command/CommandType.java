@@ -47,7 +47,8 @@ public enum CommandType {
     GUARD_MODEL,
     PREFER_LEADERS,
     SET_LIVE_AUDIENCE,
-    ADD_TO_AUDIENCE;
+    ADD_TO_AUDIENCE,
+    DATE_EDITS;
 
     Command read(WireReader in, int format) {
         return switch (this) {
@@ -61,6 +62,7 @@ public enum CommandType {
             case STEP -> TimeCommand.Step.read(in);
             case WALL_TIME -> TimeCommand.WallTime.read(in);
             case CONFIRM_TIME -> TimeCommand.ConfirmTime.read(in);
+            case DATE_EDITS -> new TimeCommand.DateEdits(in.amount());
             case CONFIGURE -> TimeCommand.Configure.read(in);
             case OPEN_LEASE -> LeaseCommand.OpenLease.read(in);
             case RENEW -> LeaseCommand.Renew.read(in, format);

@@ -178,6 +178,19 @@ public sealed interface TimeCommand extends Command {
         }
     }
 
+    /** Its leader knows that the books' time lags, so the rest of its entry goes on record as made no earlier than this. */
+    record DateEdits(long wallMillis) implements TimeCommand {
+        @Override
+        public CommandType type() {
+            return CommandType.DATE_EDITS;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.number(wallMillis);
+        }
+    }
+
     /** Sets the settings without a vote. Stored logs have it, from when the leader's file decided. */
     record Configure(BooksSettings settings) implements TimeCommand {
         @Override

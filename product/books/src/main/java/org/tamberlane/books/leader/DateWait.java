@@ -16,6 +16,7 @@ import org.tamberlane.books.state.WallClock;
  * It does so even if they doubt the date already, since reports that were on their way through the outage may end that doubt.
  *
  * <p>Events and additions to audiences need the time as well as the date, so they wait even if no midnight is near.
+ * Other edits may be cuts, so they go ahead, and the leader dates them.
  */
 public final class DateWait {
     /** Every zone's midnight is a multiple of this. */
@@ -49,6 +50,7 @@ public final class DateWait {
     private boolean holdsEdits;
     private boolean stopsBids;
     private boolean doubtsTime;
+    private long reachedMillis;
 
     DateWait(Timeline timeline) {
         this.timeline = timeline;
@@ -75,6 +77,7 @@ public final class DateWait {
         holdsEdits = false;
         stopsBids = false;
         doubtsTime = false;
+        reachedMillis = 0;
         if (timeline.ledgerMillis() < untilLedgerMillis) {
             compareWith(ownMillis(now));
         }
@@ -93,6 +96,11 @@ public final class DateWait {
         return doubtsTime;
     }
 
+    /** While the books lag, the least that they will show once they no longer do, so that records stay in order. Otherwise zero. */
+    long reachedMillis() {
+        return reachedMillis;
+    }
+
     /** Empty if its machine has booted. Its wall clock says nothing then, as that may be slow by just the outage's length. */
     private OptionalLong ownMillis(ClockReading now) {
         WallClock clock = timeline.wallClock();
@@ -107,6 +115,7 @@ public final class DateWait {
             stopsBids = true;
         } else if (lagMillis > WallClock.USUAL_LAG_MILLIS) {
             holdsEdits = mayPassMidnightIn(lagMillis);
+            reachedMillis = own.getAsLong() - WallClock.USUAL_LAG_MILLIS;
             // Under a smaller lag tomorrow has opened in time, and bidders turn to it by their own clocks.
             stopsBids = lagMillis > WallClock.MOST_LAG_MILLIS && mayPassMidnightIn(lagMillis + AHEAD_MILLIS);
         } else {

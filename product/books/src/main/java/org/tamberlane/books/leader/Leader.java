@@ -31,6 +31,7 @@ import org.tamberlane.escrow.message.NoticeMessage.Claims;
 import org.tamberlane.escrow.message.NoticeMessage.Notices;
 import org.tamberlane.escrow.message.Outbox;
 import org.tamberlane.escrow.message.Stops;
+import org.tamberlane.escrow.wire.Format;
 
 /**
  * What a shard's leader does beside applying the log: it gathers the brokers' messages into entries, adds the steps
@@ -122,6 +123,13 @@ public final class Leader {
     /** Whether, at the last {@link #checkDate}, the commands that {@link DateWait#needsTime need the time} had to wait. */
     public boolean doubtsTime() {
         return dateWait.doubtsTime();
+    }
+
+    /** What must come before admins' commands in an entry, as of the last {@link #checkDate}. */
+    public List<Command> beforeEdits() {
+        return dateWait.reachedMillis() > 0 && state.timeline().format() >= Format.PLANNED_VERSIONS
+                ? List.of(new TimeCommand.DateEdits(dateWait.reachedMillis()))
+                : List.of();
     }
 
     /** Only its holder may renew a lease. That is checked here, as a renewal displaces an older one in the backlog. */

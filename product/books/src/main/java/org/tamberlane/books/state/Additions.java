@@ -69,6 +69,6 @@ final class Additions {
     }
 
     private boolean knowsTime() {
-        return timeline.wallClock.isSet() && !timeline.wallClock.awaitsTime();
+        return timeline.wallClock.isSet() && !timeline.wallClock.awaitsTime() && !timeline.refusesEvents();
     }
 }

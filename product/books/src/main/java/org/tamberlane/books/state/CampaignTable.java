@@ -372,7 +372,7 @@ final class CampaignTable {
         var change = new CampaignChange(
                 book.terms.version(),
                 actor,
-                timeline.wallMillis(),
+                timeline.editMillis(),
                 book.today().date(),
                 before,
                 book.terms.budgets(),

@@ -57,6 +57,10 @@ public final class CommandCheck {
             case UserCommand.SetLiveAudience set
             when set.ttlMillis() <= 0 || set.ttlMillis() > LATEST_WALL_MILLIS ->
                 Optional.of("its members' time is out of range");
+            case TimeCommand.DateEdits dated ->
+                format < Format.PLANNED_VERSIONS
+                        ? Optional.of("that needs `ledger upgrade` first")
+                        : whyNoTime(dated.wallMillis());
             case EpochCommand.Restore restore -> whyNoTime(restore.wallMillis());
             case EditCommand.Edit edit when !edit.rows().fits(edit.writes().size()) -> Optional.of(WRONG_ROWS);
             case EditCommand.Reaffirm same

@@ -70,7 +70,7 @@ public final class CountedEvents implements SnapshotPart {
         if (place == MOST_CONVERSIONS_OF_A_BID) {
             return timeline.format() >= Format.REFUSED_ELEVENTHS ? Receipt.TOO_MANY : Receipt.SAVED;
         }
-        if (fullness(event.kind()) >= 1) {
+        if (fullness(event.kind()) >= 1 || timeline.refusesEvents()) {
             return Receipt.FULL;
         }
         seen.add(bidMillis, own);

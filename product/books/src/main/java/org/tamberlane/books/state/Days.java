@@ -9,6 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Zone;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -150,9 +151,11 @@ final class Days {
         for (Day day : byDate) {
             known = timeline.isSteady() && day.startMillis() <= wallMillis && wallMillis < day.endMillis ? day : known;
         }
-        long epochDay = Math.max(
-                known == null ? zone.dateAt(wallMillis).toEpochDay() : known.epochDay(),
-                lastFinal(timeline.oldestStampMillis()) + 1L);
+        int lastFinal = timeline.format() >= Format.PLANNED_VERSIONS
+                ? lastFinalDate(zone, timeline)
+                : lastFinal(timeline.oldestStampMillis());
+        long epochDay =
+                Math.max(known == null ? zone.dateAt(wallMillis).toEpochDay() : known.epochDay(), lastFinal + 1L);
         if (epochDay >= today.epochDay()) {
             return null;
         }

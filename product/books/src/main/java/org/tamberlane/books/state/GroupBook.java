@@ -411,7 +411,7 @@ public final class GroupBook extends Page {
                 history,
                 timeline.format(),
                 number,
-                new GroupChanges.Change(actor, timeline.wallMillis(), LocalDate.ofEpochDay(today()), before, group));
+                new GroupChanges.Change(actor, timeline.editMillis(), LocalDate.ofEpochDay(today()), before, group));
     }
 
     /** Ends any open round, and makes another due. */

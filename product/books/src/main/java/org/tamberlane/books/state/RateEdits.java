@@ -58,7 +58,7 @@ public final class RateEdits {
         } else if (!same) {
             version = order.nextMark();
         }
-        timeline.rates = new RateTable(version, timeline.wallMillis(), set.picoUsdByCurrency());
+        timeline.rates = new RateTable(version, timeline.editMillis(), set.picoUsdByCurrency());
         return Result.DONE;
     }
 

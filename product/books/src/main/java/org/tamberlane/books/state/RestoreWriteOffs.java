@@ -162,7 +162,7 @@ final class RestoreWriteOffs {
         var change = new CampaignChange(
                 book.terms.version(),
                 actor,
-                timeline.wallMillis(),
+                timeline.editMillis(),
                 book.today().date(),
                 inForce,
                 inForce,

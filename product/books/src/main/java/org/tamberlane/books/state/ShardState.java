@@ -142,7 +142,8 @@ public final class ShardState {
         return Result.DONE;
     }
 
-    public void raiseFormat(int format) {
+    public void beginEntry(int format) {
+        timeline.leadersMillis = 0;
         epochChanges.raiseFormat(format);
     }
 

@@ -126,7 +126,7 @@ final class Switches {
         // One stop comes twice if another shard gave it a higher number.
         boolean isRenumbered = last != null && turn.key() != Command.NO_KEY && turn.key() == last.key();
         if (isNamed && !isRenumbered && !turn.id().equals(Turn.Id.SHARD)) {
-            past.add(turn, timeline.wallMillis());
+            past.add(turn, timeline.editMillis());
         }
         if (turn.stopped() && order.isKept()) {
             markById.put(turn.id(), order.nextMark());

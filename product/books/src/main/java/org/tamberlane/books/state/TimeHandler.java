@@ -55,6 +55,7 @@ final class TimeHandler {
                 confirm(confirmed.wallMillis());
                 advanceCalendar(CAMPAIGNS_PER_WALL_TIME, lackedDate);
             }
+            case TimeCommand.DateEdits dated -> timeline.leadersMillis = dated.wallMillis();
             case TimeCommand.Configure configure ->
                 configure(configure.settings(), leases.all().stream().anyMatch(lease -> lease.accountCount() > 0));
 

@@ -13,7 +13,7 @@ public enum Receipt {
     DEFERRED,
     /** Past the horizon, and not on record. No books would take it. */
     GONE,
-    /** A click or a conversion that the books have no room to tell from its repeats, or an addition that they can't take now. It may be sent again later. */
+    /** A click or a conversion that the books have no room to tell from its repeats or can't date yet, or an addition that they can't take now. It may be sent again later. */
     FULL,
     /** A conversion whose bid has all that it may count. Before format 10 it gets {@link #SAVED}. */
     TOO_MANY

@@ -129,14 +129,14 @@ final class AdminEntries {
         }
     }
 
-    /** {@code results} are those of an entry that starts with these commands. */
-    static void answer(List<Waiting> taken, @Nullable List<Result> results, @Nullable Throwable failure) {
+    /** {@code results} are those of an entry that has these commands from {@code start} on. */
+    static void answer(List<Waiting> taken, int start, @Nullable List<Result> results, @Nullable Throwable failure) {
         for (int i = 0; i < taken.size(); i++) {
             if (results == null) {
                 taken.get(i).result.completeExceptionally(failure);
             } else {
                 // An entry that can't be read has one result, its refusal.
-                taken.get(i).result.complete(results.get(Math.min(i, results.size() - 1)));
+                taken.get(i).result.complete(results.get(Math.min(start + i, results.size() - 1)));
             }
         }
     }

@@ -182,7 +182,10 @@ public final class ShardLeader {
 
     /** Makes one entry of admins' commands and the leader's own, if there are any. */
     private void append(Office held, List<AdminEntries.Waiting> admins, List<Command> own) {
-        List<Command> entry = new ArrayList<>();
+        List<Command> first = admins.isEmpty()
+                ? List.of()
+                : books.withBooks(_ -> held.leader().beforeEdits());
+        List<Command> entry = new ArrayList<>(first);
         admins.forEach(waiting -> entry.add(waiting.command()));
         entry.addAll(own);
         if (entry.isEmpty()) {
@@ -214,7 +217,7 @@ public final class ShardLeader {
                 // The future would swallow it, and the leader would wait for this entry for the rest of its term.
                 onFailure.accept(e);
             }
-            AdminEntries.answer(admins, results, failure);
+            AdminEntries.answer(admins, first.size(), results, failure);
         });
     }
 

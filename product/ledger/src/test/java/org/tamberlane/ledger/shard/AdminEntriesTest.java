@@ -123,7 +123,7 @@ class AdminEntriesTest {
 
     private void commitOthers() {
         for (var taken = entries.takeLarge(); !taken.isEmpty(); taken = entries.takeLarge()) {
-            AdminEntries.answer(taken, List.of(Result.DONE), null);
+            AdminEntries.answer(taken, 0, List.of(Result.DONE), null);
         }
     }
 
