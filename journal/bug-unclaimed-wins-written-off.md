@@ -8,8 +8,10 @@
 
 **Tests.** `ClaimsTest.aTimelyWinIsChargedThoughItsBidderDiedBeforeItCouldClaim` was expected to fail, and passes now that its broker reports the loss. Five more cases there have the limits, and `soItIsIfItsBidderIsBackAWindowLater` is expected to fail for the recall's deadline. `OverdueWinsTest` has the script's case, with and without the broker.
 
-The simulator's `TakenWins` no longer excuses a win because only a page has it, or because its file is unreadable. Its money must be held for its whole window, and beyond that until its dead bidder's time has passed, which `Losses` works out from the log. The scenario `AWAY` aims at this, and four mutants each remove one part of the rule.
+The simulator's `TakenWins` no longer excuses a win because only a page has it, or because its file is unreadable. Its money must be held for its whole window, and beyond that until its dead bidder's time has passed, which `Losses` works out from the log. The scenario `AWAY` aims at this, and three mutants each remove one part of the rule. A fourth, whose wait never ended, was not caught in a short search and was dropped, so only `ClaimsTest` holds the wait to its limit.
 
 **Wrong guesses.** Seed 21 of `WINDOWS` found that a later wait also kept what claims had been holding of a broker that had died long before. So an ended lease's money has its own deadline. We also first took a loss for over once the names matched. But a second bidder that fell silent in the same step is still counted for a moment, and its loss then looks like a repeat. So a loss is settled only when it is 30 s old.
+
+`AWAY` at first caught none of its mutants. The money that stands ready in an account hid what had lapsed, and free money then paid for the wins. It now requires them to be on record as timely, and cuts the campaign in its second half.
 
 **Not fixed.** `record_timely_win_written_off` starts its bidder 45 s after a cut, under a window of 20 s. The cut's money is due back at 55 s, so it passes only if the bidder starts within 10 s.

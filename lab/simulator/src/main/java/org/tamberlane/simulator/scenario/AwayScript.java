@@ -3,6 +3,7 @@ package org.tamberlane.simulator.scenario;
 import java.util.ArrayList;
 import java.util.List;
 import org.tamberlane.books.command.BooksSettings;
+import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage;
@@ -71,11 +72,20 @@ final class AwayScript extends Script {
         disk.mendSectors();
         unlucky.start();
         awaitRecords();
+        // Free money would pay for a late win too.
+        for (WinRow row : world.shards().getFirst().store().winLog()) {
+            if (row.timing() != WinRow.Timing.IN_WINDOW) {
+                throw new Violation(
+                        "the money of %s had lapsed, though its bidder was back in time",
+                        row.bid().id());
+            }
+        }
     }
 
-    /** No bid of the account is lost, so the money that stays held is just the neighbour's wins'. */
+    /** The campaign is cut and loses no bid, so the money that stays held is just the neighbour's wins'. */
     private void loseFileForTooLong() {
         List<Bid> bids = bidsAfterCalm(neighbour);
+        operator.put(campaign(SALE, "3", "0"));
         Filter unluckyIsBlocked = blockNotices(unlucky);
         Filter neighbourIsBlocked = blockNotices(neighbour);
         win(unlucky, bids.subList(0, bids.size() / 2));
