@@ -366,7 +366,7 @@ class KeptNoticesTest {
 
         @Override
         public long freeBytes(Path folder) {
-            return freeBytes;
+            return Files.exists(folder) ? freeBytes : super.freeBytes(folder);
         }
 
         private void requireSound() throws IOException {

@@ -170,7 +170,7 @@ public final class KeptFiles {
         int left = MOST_GIVEN_UP_AT_ONCE;
         for (Queue queue : queuesNow()) {
             for (KeptFile file : queue.share.isVital() ? List.<KeptFile>of() : filesOf(queue)) {
-                if (left == 0 || files.freeBytes(folder) >= SpoolRoom.ROOM_BYTES) {
+                if (left == 0 || files.freeBytes(dataDir) >= SpoolRoom.ROOM_BYTES) {
                     return;
                 }
                 KeptFile.Contents contents = file.isInMemory() ? null : read(queue, file, owner);
@@ -190,7 +190,7 @@ public final class KeptFiles {
         boolean wrote = false;
         for (KeptFile file : filesOf(queue)) {
             if (!(syncs ? file.isSynced() : file.isWritten())) {
-                if (!queue.share.isVital() && files.freeBytes(folder) < ROOM_BYTES) {
+                if (!queue.share.isVital() && files.freeBytes(dataDir) < ROOM_BYTES) {
                     throw new IOException("the disk is nearly full, and the rest is for wins");
                 }
                 if (!hasFolder) {
