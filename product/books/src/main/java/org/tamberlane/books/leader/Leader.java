@@ -127,7 +127,7 @@ public final class Leader {
 
     /** What must come before admins' commands in an entry, as of the last {@link #checkDate}. */
     public List<Command> beforeEdits() {
-        return dateWait.reachedMillis() > 0 && state.timeline().format() >= Format.PLANNED_VERSIONS
+        return dateWait.reachedMillis() > 0 && state.timeline().format() >= Format.TRUE_DATES
                 ? List.of(new TimeCommand.DateEdits(dateWait.reachedMillis()))
                 : List.of();
     }

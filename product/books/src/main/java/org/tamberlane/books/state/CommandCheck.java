@@ -58,7 +58,7 @@ public final class CommandCheck {
             when set.ttlMillis() <= 0 || set.ttlMillis() > LATEST_WALL_MILLIS ->
                 Optional.of("its members' time is out of range");
             case TimeCommand.DateEdits dated ->
-                format < Format.PLANNED_VERSIONS
+                format < Format.TRUE_DATES
                         ? Optional.of("that needs `ledger upgrade` first")
                         : whyNoTime(dated.wallMillis());
             case EpochCommand.Restore restore -> whyNoTime(restore.wallMillis());

@@ -151,7 +151,7 @@ final class Days {
         for (Day day : byDate) {
             known = timeline.isSteady() && day.startMillis() <= wallMillis && wallMillis < day.endMillis ? day : known;
         }
-        int lastFinal = timeline.format() >= Format.PLANNED_VERSIONS
+        int lastFinal = timeline.format() >= Format.TRUE_DATES
                 ? lastFinalDate(zone, timeline)
                 : lastFinal(timeline.oldestStampMillis());
         long epochDay =

@@ -371,6 +371,11 @@ public final class Format {
     /** One command starts a region and ends its drain. */
     public static final int JOINT_TURNS = 10;
 
+    // Format 10: time
+
+    /** Nothing is dated by a time that is known to lag, and going back reopens no date that was reported as final. */
+    public static final int TRUE_DATES = 10;
+
     // Format 10: users
 
     /** Running stores and rebuilt ones judge erasures and additions by one rule. */
