@@ -45,8 +45,7 @@ ssize_t pread64(int fd, void *to, size_t n, off_t at) { return pread(fd, to, n, 
 
 
 def break_reads(fleet: Fleet, bidder: Node, *parts: str) -> None:
-    """Reads of spool files with one of these in their name give EIO. The first call must come before the bidder starts.
-    """
+    """Reads of spool files with one of these in their name give EIO. Call it first before the bidder starts."""
     source, library, names = fleet.dir / "errors.c", fleet.dir / "errors.so", fleet.dir / f"{bidder.name}.failing"
     if not library.exists():
         source.write_text(READ_ERRORS)

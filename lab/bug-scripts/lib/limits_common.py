@@ -121,8 +121,7 @@ def deliver_all(bidder: Node, paths: list[str]) -> Counter[str]:
 
 
 def write_all(cluster: Cluster, method: str, writes: Sequence[tuple[str, dict]], connections: int = 48) -> Counter[str]:
-    """Makes many small admin writes at the first ledger node, 16 at a time on each connection. Counts their statuses.
-    """
+    """Makes small admin writes at the first ledger node, 16 at a time on each connection. Counts their statuses."""
     address = urlsplit(cluster.ledgers[0].admin_url)
     fields = f"Host: x\r\nAuthorization: Bearer {cluster.settings['admin_token']}\r\nContent-Type: application/json"
 

@@ -122,8 +122,7 @@ def _edit(url, token, paths, connections, stop, results):
 
 @contextmanager
 def editing(cluster, node, paths, connections):
-    """Another process writes budgets meanwhile, one at a time on each connection. Afterwards its answers are counted.
-    """
+    """Another process writes budgets meanwhile, one at a time on each connection. Its answers are then counted."""
     context, answers = multiprocessing.get_context("fork"), Counter()
     stop, results = context.RawValue("b", 0), context.Queue()
     arguments = (node.admin_url, cluster.settings["admin_token"], paths, connections, stop, results)

@@ -36,8 +36,7 @@ class NameServer:
 
 @contextmanager
 def steering_by_name(net: Network, servers: Sequence[NameServer], near: Sequence[Node], dead_far: int = 0) -> Iterator:
-    """It sees a resolv.conf of its own, with the resolver's default time limits. Nothing listens for the far bidders.
-    """
+    """It has its own resolv.conf, with the resolver's default time limits. Nothing listens for the far bidders."""
     entry = '{{host = "{}.fleet.example", bid_port = {}, http_port = {}}}'
     here = ", ".join(entry.format(each.name, port_of(each.bid_url), port_of(each.url)) for each in near)
     there = ", ".join(entry.format(f"far-{number}", 1, 1) for number in range(dead_far))
