@@ -110,7 +110,8 @@ def call_pixel(bidder: str, path: str, rate: int, until: float) -> None:
     with socket.create_connection((address.hostname, address.port or 80), 10) as line, line.makefile("rb") as answers:
         due = time.monotonic()
         while time.monotonic() < until:
-            line.sendall(f"GET {path} HTTP/1.1\r\nHost: bidder\r\n\r\n".encode() * calls)
+            call = f"GET {path} HTTP/1.1\r\nHost: bidder\r\nCookie: tamberlane_id=%s\r\n\r\n"
+            line.sendall("".join(call % uuid.uuid4().hex for _ in range(calls)).encode())
             for _ in range(calls):
                 while answers.readline().strip():
                     pass

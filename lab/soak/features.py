@@ -120,8 +120,9 @@ class Features:
 
     def browse(self) -> None:
         bidder = self.dice.choice(self.rig.nodes("bidder"))
+        cookie = f"tamberlane_id={self.dice.getrandbits(128):032x}"
         for path, expected in ((self.pixel, 204), ("/sync/default", 302)):
-            status = self.rig.call(f"{bidder.bid_url}{path}?gdpr=0")[0]
+            status = self.rig.call(f"{bidder.bid_url}{path}?gdpr=0", Cookie=cookie)[0]
             if status not in (0, 503, expected):
                 raise Mishap(f"{path} got {status} from {bidder.name}")
 

@@ -1,4 +1,3 @@
-# Expected to fail: additions the profiles node runs, and the other advertiser's capped campaign
 """K46: no valid addition may end a profiles node that is its own store.
 
 One advertiser's token adds up to 2 million ids, and the node has a heap of 96 MB. It passes if the additions are

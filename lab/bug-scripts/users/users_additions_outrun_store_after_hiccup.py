@@ -1,4 +1,3 @@
-# Expected to fail: s, and the capped campaign made no bid for
 """U21: caps and audiences stay in use while files of additions are taken, also after a short fault of the store.
 
 One sender posts 12 files of 100,000 ids to the only ledger node, two at a time. Early on, the Redis stands still for 4

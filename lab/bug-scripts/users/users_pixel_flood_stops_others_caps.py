@@ -1,12 +1,12 @@
-# Expected to fail: calls of another advertiser's pixel, the store has
 """K70: calls of one advertiser's pixel must not stop another advertiser's capped campaign.
 
-The pixel gets 150,000 calls without a cookie, as from browsers that block it, and the region's Redis has room for about
+The pixel gets 150,000 calls, each with a cookie of its own, and the region's Redis has room for about
 50,000 users. With --control every call has the same cookie.
 """
 
 import socket
 import time
+import uuid
 from urllib.parse import urlsplit
 
 from lib.check import require, run
@@ -18,12 +18,11 @@ CALLS, AT_ONCE, A_SECOND = 150_000, 250, 6_000
 
 def flood(url: str) -> None:
     address = urlsplit(url)
-    cookie = f"Cookie: tamberlane_id={'1a' * 16}\r\n" if CONTROL else ""
-    call = f"GET {address.path}?gdpr=0 HTTP/1.1\r\nHost: {address.netloc}\r\n{cookie}\r\n".encode()
+    call = f"GET {address.path}?gdpr=0 HTTP/1.1\r\nHost: {address.netloc}\r\nCookie: tamberlane_id=%s\r\n\r\n"
     began, sent = time.monotonic(), 0
     while sent < CALLS:
         with socket.create_connection((address.hostname, address.port), 10) as link:
-            link.sendall(call * AT_ONCE)
+            link.sendall("".join(call % ("1a" * 16 if CONTROL else uuid.uuid4().hex) for _ in range(AT_ONCE)).encode())
             heard = b""
             while heard.count(b"HTTP/1.1 ") < AT_ONCE and (more := link.recv(1 << 20)):
                 heard += more

@@ -9,6 +9,7 @@ it is as slow, and no pixel is called.
 import signal
 import socket
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
@@ -24,7 +25,8 @@ def flood(port: int, path: str) -> None:
     until = time.monotonic() + FLOOD_S
     with socket.create_connection(("127.0.0.1", port), 10) as line, line.makefile("rb") as answers:
         while time.monotonic() < until and not CONTROL:
-            line.sendall(f"GET {path} HTTP/1.1\r\nHost: bidder\r\n\r\n".encode() * CALLS_AT_ONCE)
+            call = f"GET {path} HTTP/1.1\r\nHost: bidder\r\nCookie: tamberlane_id=%s\r\n\r\n"
+            line.sendall("".join(call % uuid.uuid4().hex for _ in range(CALLS_AT_ONCE)).encode())
             for _ in range(CALLS_AT_ONCE):
                 while answers.readline().strip():
                     pass

@@ -1,4 +1,3 @@
-# Expected to fail: members that have run out, the store still has
 """U36: what has run out is swept from a store at over a thousand users a second.
 
 A Redis has 60,000 lasting members and 6,000 that run out. It then stands still for 1.5 s after every 10 s, and

@@ -57,9 +57,13 @@ class LiveAudiences:
         signals, headers = rng.choice(FORBIDDING) if how == "forbidden" else ("gdpr=0", {})
         path = f"{self.pixels[audience] if audience else '/sync/euro'}?{signals}" + "&cb=7" * (how == "changed")
         headers = headers | ({"Cookie": f"other=1; tamberlane_id={cookie}"} if cookie else {})
-        answer = await run.http.call(run.fleet.nodes[node]["bid_port"], "GET", path, b"", headers, 10, "events")
+        port = run.fleet.nodes[node]["bid_port"]
+        answer = await run.http.call(port, "GET", path, b"", headers, 10, "events")
         given = answer.headers.get("set-cookie")
         user = cookie or next(iter(re.findall(r"tamberlane_id=(\w+)", given or "")), None)
+        if audience and user and not cookie and answer.headers.get("location") == f"?{signals}&again=1":
+            headers = headers | {"Cookie": f"tamberlane_id={user}"}
+            answer = await run.http.call(port, "GET", f"{path}&again=1", b"", headers, 10, "events")
         facts = {"cookie": cookie, "given": given, "user": user, "to": answer.headers.get("location")}
         run.note("visit", c=audience, how=how, node=node, **facts, **answer.times())
         self.users += [user] * bool(user and not cookie)

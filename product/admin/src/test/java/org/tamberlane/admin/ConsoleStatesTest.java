@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.admin.users.StoreBoard;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.node.config.Role;
 import org.tamberlane.status.NodeReport;
@@ -108,7 +109,7 @@ class ConsoleStatesTest extends BrowserTest {
         assertThat(text(".region")).contains("Degraded", "profiles · silent", "caps or audiences");
 
         wait.until(_ -> {
-            api.api.stores().hear("east", 1, 1, 0);
+            api.api.stores().hear("east", 1, 1, 0, StoreBoard.Shortage.NONE);
             return text(".region").contains("Healthy");
         });
     }

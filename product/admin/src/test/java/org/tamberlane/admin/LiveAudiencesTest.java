@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.admin.users.StoreBoard;
 import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.UserCommand;
 import org.tamberlane.escrow.wire.Format;
@@ -139,7 +141,7 @@ class LiveAudiencesTest {
     void aLongFileWaitsForEachStoreThatIsServing() throws Exception {
         put("a", "acme", "1d").expect(200);
         long heardNanos = System.nanoTime();
-        api.api.stores().hear("east", 1, 1, 0);
+        api.api.stores().hear("east", 1, 1, 0, StoreBoard.Shortage.NONE);
         var answer = CompletableFuture.supplyAsync(() -> add("a", ids(100_000)));
         long stored = 0;
         do {
@@ -148,15 +150,33 @@ class LiveAudiencesTest {
             assertThat(added - stored).as("ahead of the store").isLessThanOrEqualTo(32_768);
             stored = Math.min(added, stored + 500);
             heardNanos = System.nanoTime();
-            api.api.stores().hear("east", 1, 1, stored);
+            api.api.stores().hear("east", 1, 1, stored, StoreBoard.Shortage.NONE);
         } while (stored < 100_000 && !(answer.isDone() && answer.get().status() != 200));
         assertThat(answer.get().expect(200).text("additions")).isEqualTo("100000");
     }
 
     @Test
+    void anAudienceThatAStoreHasNoRoomForRefusesAdditionsAndWarnsOfThoseThatItLost() {
+        put("a", "acme", "1d").expect(200);
+        put("b", "acme", "1d").expect(200);
+        long list = api.shards
+                .getFirst()
+                .read(books -> books.state().users().audience("a").orElseThrow().list());
+        long heardNanos = System.nanoTime();
+        api.api.stores().hear("east", 1, 1, 0, new StoreBoard.Shortage(Set.of(list), Set.of(list)));
+
+        TestApi.Answer refused = add("a", "ann");
+        TestApi.Answer shown = api.get("/v1/audiences/a");
+        assumeTrue(System.nanoTime() - heardNanos < 3e9, "the test stalled, so its store counted as silent");
+        assertThat(refused.expect(507).text("detail")).contains("east");
+        assertThat(shown.text("warning")).contains("east had no room");
+        assertThat(add("b", "ann").expect(200).json().has("warning")).isFalse();
+    }
+
+    @Test
     void aStoreThatFallsSilentHoldsUpNoFileForLong() {
         put("a", "acme", "1d").expect(200);
-        api.api.stores().hear("east", 1, 1, 0);
+        api.api.stores().hear("east", 1, 1, 0, StoreBoard.Shortage.NONE);
         assertThat(add("a", ids(100_000)).expect(200).text("additions")).isEqualTo("100000");
     }
 

@@ -1,10 +1,12 @@
 package org.tamberlane.profiles;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
@@ -12,6 +14,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.tamberlane.escrow.token.UserHasher;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.profiles.feed.Ask;
 import org.tamberlane.profiles.feed.Batch;
 import org.tamberlane.profiles.feed.Catalog;
@@ -23,6 +26,11 @@ import org.tamberlane.profiles.store.Store;
 final class Feeder {
     /** While there is more to load, the ledger's leaders are asked no more often. */
     private static final Duration RENEWAL = Duration.ofMillis(200);
+
+    /** How many steps the sweep takes with a batch while a list waits for room, and for how long at most. */
+    private static final int HURRIED_STEPS = 16;
+
+    private static final Duration HURRIED_SWEEP = Duration.ofMillis(50);
 
     /** The ledger. */
     interface Source {
@@ -40,7 +48,12 @@ final class Feeder {
     private final ErasureFile erasures;
     private final LastCatalog last;
     private final Supplier<List<String>> exchanges;
+    private Room room;
+    private Backlog backlog = new Backlog();
+
+    /** Apart from the backlog's additions, and those that had no room. */
     private Progress progress;
+
     private Catalog inForce;
     private Catalog ofLedger = Catalog.EMPTY;
     private long sealedUntilNanos = System.nanoTime();
@@ -48,6 +61,12 @@ final class Feeder {
 
     /** No addition in the store is from other books than this epoch's. */
     private long epochOfAdditions;
+
+    /** A store that is being built gets its additions with its wins. */
+    private boolean isBuilt;
+
+    /** The last try to renew the seal worked. Until one does, the backlog waits. */
+    private boolean wasRenewed;
 
     /** Until then, seals of another feeder may vouch for any list. */
     private boolean hasWritten;
@@ -67,7 +86,10 @@ final class Feeder {
         this.erasures = erasures;
         this.last = last;
         this.exchanges = exchanges;
-        progress = store.progress();
+        Progress stored = store.progress();
+        room = new Room(store, stored.dropped());
+        progress = stored.withDropped(Map.of());
+        isBuilt = !progress.equals(Progress.NONE);
         epochOfAdditions = progress.epoch();
         inForce = store.catalog().sharedWith(last.read()).loadedBefore(progress.serial(), Catalog.EMPTY);
     }
@@ -81,34 +103,94 @@ final class Feeder {
         long askedNanos = System.nanoTime();
         boolean renews = askedNanos - renewAtNanos >= 0;
         if (renews && sealedUntilNanos - askedNanos > 0) {
-            ledger.report(ask(Ask.Kind.REPORT));
+            ledger.report(ask(Ask.Kind.REPORT, stored(progress), 0));
         }
-        Batch batch = ledger.ask(ask(renews ? Ask.Kind.LATEST : Ask.Kind.MORE));
+        boolean readsBacklog = !renews && wasRenewed && !backlog.isEmpty();
+        Batch batch = ledger.ask(
+                readsBacklog
+                        ? ask(Ask.Kind.MORE, progress.atFirstShardRow(backlog.firstRow(0)), Backlog.MOST_ADDITIONS)
+                        : ask(renews ? Ask.Kind.LATEST : Ask.Kind.MORE, progress, 0));
         if (!erasures.isKnownTo(batch.next().epoch())) {
             return false; // Those books may lack erasures until the keeper has handed them in.
         }
-        ofLedger = Objects.requireNonNullElse(batch.catalog(), ofLedger);
+        if (batch.next().epoch() != progress.epoch()) {
+            readsBacklog = false;
+            isBuilt = false;
+            backlog.clear();
+            room = new Room(store, Map.of());
+        }
+        Catalog told = Objects.requireNonNullElse(batch.catalog(), ofLedger);
+        // The backlog's batch brings no wins, so it ends no cap's growth.
+        ofLedger = readsBacklog ? new Catalog(told.items(), ofLedger.partial(), told.live()) : told;
         if (batch.next().epoch() != epochOfAdditions) {
             dropAdditions();
             epochOfAdditions = batch.next().epoch();
         }
+        boolean seals = renews && batch.hasAllWins();
+        Backlog before = backlog.copy();
         try {
-            apply(batch, renews, renews && batch.hasAllWins() ? askedNanos + Seal.LIFE.toNanos() : sealedUntilNanos);
+            apply(
+                    room.fit(readsBacklog ? backlogOf(batch) : withoutBacklog(batch), ofLedger),
+                    renews,
+                    seals ? askedNanos + Seal.LIFE.toNanos() : sealedUntilNanos);
         } catch (Store.FullException e) {
             // Only the sweep can make room.
-            apply(
-                    batch.withoutAdditions(batch.next().epoch() == progress.epoch() ? progress : Progress.NONE),
-                    true,
-                    askedNanos);
+            backlog = before;
+            wasRenewed = false;
+            Progress stood = batch.next().epoch() == progress.epoch() ? progress : Progress.NONE;
+            apply(batch.with(stood, List.of(), List.of()), true, askedNanos);
             throw e;
         }
+        isBuilt |= seals;
+        wasRenewed = renews ? seals : wasRenewed;
         boolean hasMore = !batch.hasAllWins()
-                || !inForce.equals(ofLedger)
+                || !backlog.isEmpty()
+                || (!inForce.equals(ofLedger) && room.waitingList() == 0)
                 || !inForce.partial().keys().isEmpty();
-        if (renews || !hasMore) {
-            renewAtNanos = System.nanoTime() + (hasMore ? RENEWAL.toNanos() : 0);
+        if (!hasMore || (!renews && !wasRenewed && batch.hasAllWins())) {
+            renewAtNanos = System.nanoTime();
+        } else if (renews) {
+            renewAtNanos = System.nanoTime() + RENEWAL.toNanos();
         }
         return hasMore;
+    }
+
+    private Batch withoutBacklog(Batch batch) {
+        return isBuilt
+                ? batch.with(
+                        batch.next(),
+                        backlog.passOver(
+                                batch.impressions(),
+                                progress.firstShardRow(),
+                                batch.next().firstShardRow()),
+                        batch.members())
+                : batch;
+    }
+
+    /** It keeps its erasures, which its additions may follow. */
+    private Batch backlogOf(Batch batch) {
+        return batch.with(
+                batch.next().withWinsOf(progress),
+                backlog.take(batch.impressions(), batch.next().firstShardRow()),
+                batch.members());
+    }
+
+    /** Another feeder goes on from the backlog's first row. */
+    private Progress stored(Progress reached) {
+        return reached.atFirstShardRow(Math.min(reached.firstShardRow(), backlog.firstRow(reached.firstShardRow())))
+                .withDropped(room.dropped());
+    }
+
+    /** Only the sweep makes room for a list that waits. */
+    private long[] usersToSweep() throws IOException, InterruptedException {
+        long untilNanos = System.nanoTime() + HURRIED_SWEEP.toNanos();
+        var users = new LongArrayList(store.someUsers());
+        for (int step = 1;
+                room.waitingList() != 0 && step < HURRIED_STEPS && System.nanoTime() - untilNanos < 0;
+                step++) {
+            users.addElements(users.size(), store.someUsers());
+        }
+        return users.toLongArray();
     }
 
     /**
@@ -150,7 +232,7 @@ final class Feeder {
         Stream.concat(inForce.items().stream(), ofLedger.items().stream()).forEach(item -> listsInUse.add(item.list()));
         var changes = new Changes(
                 batch,
-                tidies ? store.someUsers() : new long[0],
+                tidies ? usersToSweep() : new long[0],
                 list -> !hasWritten || listsInUse.contains(list),
                 ofLedger);
         if (!batch.erasures().isEmpty()) {
@@ -160,11 +242,16 @@ final class Feeder {
         pruneOtherIds(changes);
         Rewritten changed = rewrite(changes.users(), changes::applyTo);
         Catalog catalog = ofLedger.loadedBefore(
-                batch.next().serial(),
-                batch.next().epoch() == progress.epoch() ? inForce.at(batch.wallMillis()) : Catalog.EMPTY);
+                        batch.next().serial(),
+                        batch.next().epoch() == progress.epoch() ? inForce.at(batch.wallMillis()) : Catalog.EMPTY)
+                // A list that has no room beside the one that it replaces gets that one's.
+                .withoutAudienceOf(room.waitingList(), ofLedger);
+        Progress stored = stored(batch.next());
+        Catalog marked = catalog.lackingMembersOf(
+                list -> stored.dropped().containsKey(list) || backlog.isLate(list, batch.wallMillis()));
         var seal = new Seal(
                 batch.fingerprint(),
-                catalog.digest(),
+                marked.digest(),
                 batch.wallMillis(),
                 batch.mayLackErasures(),
                 System.nanoTime(),
@@ -173,7 +260,7 @@ final class Feeder {
         if (!hasWritten || !catalog.equals(inForce)) {
             last.write(catalog);
         }
-        var state = new Store.State(batch.next(), catalog, seal, untilNanos);
+        var state = new Store.State(stored, marked, seal, untilNanos);
         if (batch.impressions().isEmpty() && batch.members().isEmpty()) {
             store.tidy(changed.users, changed.profiles, state);
         } else {
@@ -201,7 +288,18 @@ final class Feeder {
         }
     }
 
-    private Ask ask(Ask.Kind kind) {
-        return new Ask(ThreadLocalRandom.current().nextLong(), kind, region, progress, ofLedger.digest(), List.of());
+    private Ask ask(Ask.Kind kind, Progress from, int mostWins) {
+        return new Ask(
+                ThreadLocalRandom.current().nextLong(),
+                kind,
+                region,
+                from,
+                ofLedger.digest(),
+                List.of(),
+                Format.NEWEST,
+                List.of(),
+                false,
+                mostWins,
+                room.fullLists());
     }
 }

@@ -3,10 +3,15 @@ package org.tamberlane.system.users;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -223,6 +228,80 @@ class LostKeysTest {
                 assertThat(store.progress()).isEqualTo(FED);
             }
         }
+    }
+
+    @Test
+    void theSweepGoesOnFromWhereTheLastFeederLeftIt() throws Exception {
+        Set<Long> swept = new HashSet<>();
+        for (int feeder = 0; feeder < 8; feeder++) {
+            try (var store = open()) {
+                LongStream.of(store.someUsers()).forEach(swept::add);
+                store.tidy(new long[0], new byte[0][], sealed(FED));
+            }
+        }
+        assertThat(swept).hasSize(2_000);
+    }
+
+    @Test
+    void itKnowsItsMemoryAndKeepsWhatItDropped() throws Exception {
+        Progress lacking = FED.withDropped(Map.of(-4L, 7L));
+        try (var store = open()) {
+            assertThat(store.memory()).isEqualTo(Store.Memory.UNLIMITED);
+            server.cli("config", "set", "maxmemory", "100000000");
+            assertThat(store.memory().bytesBelow(0.5)).isBetween(30_000_000L, 49_900_000L);
+            store.tidy(new long[0], new byte[0][], sealed(lacking));
+        }
+        assertThat(progress()).isEqualTo(lacking);
+    }
+
+    @Test
+    void aPassOverAllUsersMissesNoneWhoseSlotMovesBehindIt() throws Exception {
+        server.close();
+        server = new ValkeyServer(dir);
+        try (var second = new ValkeyServer(dir)) {
+            for (ValkeyServer each : List.of(server, second)) {
+                each.start("--cluster-enabled", "yes", "--cluster-port", "" + each.secondPort);
+                each.cli("cluster", "set-config-epoch", each.equals(second) ? "1" : "2");
+            }
+            // The first two buckets, which have users 0 and 1, lie on different servers.
+            int slot = Integer.parseInt(server.cli("cluster", "keyslot", "{01}").strip());
+            server.cli("cluster", "addslotsrange", "0", "" + (slot - 1), "" + (slot + 1), "16383");
+            second.cli("cluster", "addslots", "" + slot);
+            server.cli("cluster", "meet", "127.0.0.1", "" + second.port, "" + second.secondPort);
+            for (ValkeyServer each : List.of(server, second)) {
+                TestCluster.await(
+                        "the cluster",
+                        Shop.PATIENCE,
+                        () -> each.cli("cluster", "info").contains("state:ok"));
+            }
+            var hasMoved = new AtomicBoolean();
+            Set<Long> visited = new HashSet<>();
+            try (var store = open()) {
+                store.write(new long[] {0, 1}, new byte[2][16], sealed(FED));
+                store.visitUsers(users -> {
+                    LongStream.of(users).forEach(visited::add);
+                    if (hasMoved.compareAndSet(false, true)) {
+                        moveEverything(second, slot);
+                    }
+                });
+            }
+            assertThat(visited).containsExactlyInAnyOrder(0L, 1L);
+        }
+    }
+
+    private void moveEverything(ValkeyServer from, int slot) throws IOException {
+        assertThat(from.cli(
+                        "--cluster",
+                        "reshard",
+                        from.address(),
+                        "--cluster-yes",
+                        "--cluster-slots",
+                        "1",
+                        "--cluster-from",
+                        from.cli("cluster", "myid").strip(),
+                        "--cluster-to",
+                        server.cli("cluster", "myid").strip()))
+                .contains("Moving slot " + slot);
     }
 
     private void delete(String script) throws Exception {

@@ -32,6 +32,8 @@ public enum Lane {
     AUDIENCE("uploads of audiences", 2, 0),
     /** More at once could add rows faster than stores take them. */
     ADDITIONS("additions to audiences", 4, 0),
+    /** Short files, which wait for no long one. */
+    SMALL_ADDITIONS("short additions to audiences", 16, 0),
     BULK("bulk edits", 8, 384);
 
     /** A body or a stored campaign of more bytes than this is large. */

@@ -8,8 +8,8 @@ import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.books.command.Members;
 
 /**
- * Holds additions to the pace of the slowest store that is serving. The ledger takes them several times faster, and a store that
- * falls behind loses its seal, which stops every capped and targeted campaign of its region.
+ * Holds additions to the pace of the slowest store that is serving. The ledger takes them several times faster, and the campaigns
+ * that block an audience do not bid where its additions are late.
  */
 final class AdditionPace {
     /** With the pages under way, about one batch of the feed. */
@@ -28,7 +28,7 @@ final class AdditionPace {
         this.stores = stores;
     }
 
-    /** It waits a few seconds at most, since a store that stays behind no longer counts as serving. */
+    /** A store that stands still soon no longer counts as serving, which ends the wait. */
     void afterAdding(int users) throws IOException {
         if (addedSinceLook.addAndGet(users) < Members.MOST) {
             return;

@@ -112,6 +112,14 @@ record AudienceView(Shard shard, StoreBoard stores, Supplier<FleetConfig> fleet)
             json.put(
                     "pixel_url", bidders + "/" + PixelNames.KIND + "/" + new PixelNames(key.text()).sign(live.pixel()));
         }
+        List<String> lacking = stores.regionsWith(shortage -> shortage.lacking().contains(live.list()));
+        if (!lacking.isEmpty()) {
+            json.put(
+                    "warning",
+                    "the store of " + String.join(", ", lacking)
+                            + " had no room for some of its members, so campaigns that block it do not bid there. "
+                            + "Give that store more memory, and have it rebuilt");
+        }
         if (live.mayLackMembers(wallMillis)) {
             json.put(
                     "warning",

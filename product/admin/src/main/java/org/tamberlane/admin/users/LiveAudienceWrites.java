@@ -38,6 +38,7 @@ import org.tamberlane.escrow.wire.Format;
 record LiveAudienceWrites(Shards shards, UserShard home, AudienceView view, AdditionPace pace) {
     private static final int MOST_IDS = 100_000;
     private static final int MAX_MIB = 64;
+    private static final int SHORT_FILE_BYTES = 16 << 10;
     private static final Duration SHORTEST_TTL = Duration.ofSeconds(10);
 
     private record Asked(String advertiser, Duration ttl) {}
@@ -100,7 +101,8 @@ record LiveAudienceWrites(Shards shards, UserShard home, AudienceView view, Addi
             throw new Problem(Problem.Status.CONFLICT, "it was made under another user key, so PUT it again first");
         }
         long beganMillis = home.dateOfNewList();
-        call.ticket().moveTo(Lane.ADDITIONS, 0);
+        boolean isShort = call.declaredBytes().orElse(Long.MAX_VALUE) <= SHORT_FILE_BYTES;
+        call.ticket().moveTo(isShort ? Lane.SMALL_ADDITIONS : Lane.ADDITIONS, 0);
         LongArrayList users = IdFile.read(call.body(MAX_MIB), hasher, type, MOST_IDS);
         if (home.read(state -> state.userEdits().erasureMark()) > 0) {
             // If it is late, it could add a user again who was erased after it was sent.
@@ -119,6 +121,7 @@ record LiveAudienceWrites(Shards shards, UserShard home, AudienceView view, Addi
                                             audience.list(), LongStream.of(page).sum()))
                     : Command.NO_KEY;
             long nonce = key == Command.NO_KEY ? EditKeys.fresh() : Command.NO_KEY;
+            requireRoom(audience.list(), from);
             var members = new Members(audience.list(), beganMillis, 0, home.withoutErased(page, call));
             if (!home.commit(
                     call,
@@ -132,6 +135,17 @@ record LiveAudienceWrites(Shards shards, UserShard home, AudienceView view, Addi
             pace.afterAdding(page.length);
         }
         view.sendLatest(call);
+    }
+
+    private void requireRoom(long list, int added) {
+        List<String> full =
+                view.stores().regionsWith(shortage -> shortage.full().contains(list));
+        if (!full.isEmpty()) {
+            throw new Problem(
+                    Problem.Status.FULL,
+                    "the store of %s has no room for more of this audience, which got %,d of these ids; give that store more memory, or delete an audience"
+                            .formatted(String.join(", ", full), added));
+        }
     }
 
     private void requireSettable(Call call, Asked asked) {

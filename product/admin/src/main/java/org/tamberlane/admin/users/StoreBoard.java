@@ -1,21 +1,38 @@
 package org.tamberlane.admin.users;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** How far each region's store of users has come, as its profiles node tells every ledger node. */
 public final class StoreBoard {
     private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
-    private record Heard(long epoch, long nextSerial, long nextRow, long nanos) {}
+    private record Heard(long epoch, long nextSerial, long nextRow, Shortage shortage, long nanos) {}
+
+    /** The live lists that have lost members for want of room in a store, and those for which it has none now. */
+    public record Shortage(Set<Long> lacking, Set<Long> full) {
+        public static final Shortage NONE = new Shortage(Set.of(), Set.of());
+    }
 
     private final Map<String, Heard> heardByRegion = new ConcurrentHashMap<>();
 
     /** The lists before {@code nextSerial} are in force there, and it has the first shard's win log up to {@code nextRow}. */
-    public void hear(String region, long epoch, long nextSerial, long nextRow) {
-        heardByRegion.put(region, new Heard(epoch, nextSerial, nextRow, System.nanoTime()));
+    public void hear(String region, long epoch, long nextSerial, long nextRow, Shortage shortage) {
+        heardByRegion.put(region, new Heard(epoch, nextSerial, nextRow, shortage, System.nanoTime()));
+    }
+
+    /** Those whose stores are serving, and have such a shortage. */
+    List<String> regionsWith(Predicate<Shortage> shortage) {
+        return heardByRegion.keySet().stream()
+                .filter(region ->
+                        lately(region).map(Heard::shortage).filter(shortage).isPresent())
+                .sorted()
+                .toList();
     }
 
     /** A profiles node reports only while its store is up to date. */

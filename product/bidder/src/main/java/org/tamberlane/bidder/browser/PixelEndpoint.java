@@ -32,8 +32,11 @@ public final class PixelEndpoint {
     private static final String CACHE_BUSTER =
             "(?i:cb|cache_?bust(?:er)?|nocache|gtmcb|ord|rnd|rand(?:om)?|ts|timestamp|_)=.*|(?:\\w++=)?(?:\\d*+\\.)?\\d{4,}+";
 
+    /** Marks the call that follows our redirect. */
+    private static final String AGAIN = "again=1";
+
     private static final Pattern KNOWN_PARAMETER =
-            Pattern.compile("(?s)" + Visitors.SIGNALS + "=.*|" + CACHE_BUSTER + "|");
+            Pattern.compile("(?s)" + Visitors.SIGNALS + "=.*|" + CACHE_BUSTER + "|" + AGAIN + "|");
 
     private record Keys(String userKey, PixelNames names, UserHasher hasher) {}
 
@@ -79,12 +82,25 @@ public final class PixelEndpoint {
             meters.countOptedOutPixel();
             return TAKEN;
         }
+        if (visitor.newCookie() != null) {
+            return askAgain(visitor, request.target());
+        }
         long user = own.hasher.hash(visitor.id());
         // A cookie may hold a placeholder, which names nobody.
         if (user != UserHasher.NO_USER) {
             firstShard.submit(new Addition(pixel.getAsLong(), user, wallMillis.getAsLong()).into(notice), counter, 0);
         }
-        return visitor.marking(TAKEN);
+        return TAKEN;
+    }
+
+    /** A browser that drops the cookie would be a new member at each call, whom no bid request ever names. */
+    private static Answer askAgain(Visitor visitor, String target) {
+        int query = target.indexOf('?');
+        if (query >= 0 && Parameters.pairs(target.substring(query + 1)).anyMatch(AGAIN::equals)) {
+            return TAKEN;
+        }
+        return visitor.marking(Answer.redirect((query < 0 ? "?" : target.substring(query) + "&") + AGAIN)
+                .forBrowsers());
     }
 
     /** A misspelt privacy parameter would otherwise pass for no signal. */

@@ -40,12 +40,16 @@ class PixelEndpointTest {
     private Secret key = Secret.of(KEY);
 
     @Test
-    void itAddsTheHashOfTheCookiesIdAndSetsACookieIfThereIsNone() throws Exception {
+    void itAddsTheHashOfTheCookiesIdOnceTheBrowserHasReturnedIt() throws Exception {
         assertThat(call("GET " + PATH + "?gdpr=0&amp;us_privacy=1YNN&gpp=", COOKIE))
                 .startsWith("HTTP/1.1 204 ")
                 .contains("no-store")
                 .doesNotContain("Set-Cookie");
-        String id = call("GET /prefix" + PATH, "").replaceAll("(?s).*tamberlane_id=(\\p{XDigit}{32});.*", "$1");
+        String first = call("GET /prefix" + PATH + "?gdpr=0", "");
+        assertThat(first).startsWith("HTTP/1.1 302 ").contains("Location: ?gdpr=0&again=1\r\n", "no-store");
+        String id = first.replaceAll("(?s).*tamberlane_id=(\\p{XDigit}{32});.*", "$1");
+        assertThat(call("GET /prefix" + PATH + "?gdpr=0&again=1", "Cookie: tamberlane_id=" + id + "\r\n"))
+                .startsWith("HTTP/1.1 204 ");
 
         var hasher = new UserHasher(KEY);
         assertThat(added)
@@ -79,6 +83,15 @@ class PixelEndpointTest {
     void aCacheBusterIsPassedOver(String query) throws Exception {
         assertThat(call("GET " + PATH + query, COOKIE)).startsWith("HTTP/1.1 204 ");
         assertThat(added).hasSize(1);
+    }
+
+    @Test
+    void aBrowserThatDropsTheCookieIsRedirectedOnceAndNeverAdded() throws Exception {
+        assertThat(call("GET " + PATH, "")).contains("Location: ?again=1\r\n");
+        assertThat(call("GET " + PATH + "?again=1", ""))
+                .startsWith("HTTP/1.1 204 ")
+                .doesNotContain("Set-Cookie");
+        assertThat(added).isEmpty();
     }
 
     @Test

@@ -124,7 +124,8 @@ public final class UserFeed {
                             node.region(),
                             ask.progress().epoch(),
                             ask.progress().serial(),
-                            ask.progress().winRows().stream().findFirst().orElse(Long.MAX_VALUE)));
+                            ask.progress().winRows().stream().findFirst().orElse(Long.MAX_VALUE),
+                            new StoreBoard.Shortage(ask.progress().dropped().keySet(), Set.copyOf(ask.fullLists()))));
             return;
         }
         Thread.startVirtualThread(() -> {
@@ -169,10 +170,11 @@ public final class UserFeed {
         // Erasures go first, so each that a store gets follows all the wins that it has been given.
         boolean isOnlyErasures =
                 first.read(books -> books.state().users().erasures().count()) - from.erasures() > Erasures.PAGE_SIZE;
+        int mostWins = ask.mostWins() == 0 ? MOST_WINS : Math.min(ask.mostWins(), MOST_WINS);
         List<CappedWins.Read> reads = new ArrayList<>();
         for (CappedWins ofShard : wins) {
             reads.add(ofShard.read(
-                    from.winRows().get(reads.size()), from.secondFeed(reads.size()), isOnlyErasures ? 0 : MOST_WINS));
+                    from.winRows().get(reads.size()), from.secondFeed(reads.size()), isOnlyErasures ? 0 : mostWins));
         }
         // Another shard's win that is later than this replica may follow an erasure which it has yet to hear of.
         long firstMillis =

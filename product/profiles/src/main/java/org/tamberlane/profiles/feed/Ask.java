@@ -15,6 +15,8 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param newestFormat that the sender knows
  * @param epochs all whose erasures its folder has copied. A node of format 8 names none
  * @param acceptsLoss its operator has given up the erasures that an earlier folder of the region had
+ * @param mostWins of each shard, with its additions, or zero for a whole batch
+ * @param fullLists the live lists for whose additions the store has no room
  */
 public record Ask(
         long id,
@@ -25,9 +27,26 @@ public record Ask(
         List<Erasure> remembered,
         int newestFormat,
         List<Long> epochs,
-        boolean acceptsLoss) {
+        boolean acceptsLoss,
+        int mostWins,
+        List<Long> fullLists) {
     private static final Tag<List<Long>> EPOCHS = Tag.ofList(1, WireWriter::number, WireReader::number);
     private static final Tag<Boolean> ACCEPTS_LOSS = Tag.ofFlag(2);
+    private static final Tag<Integer> MOST_WINS = Tag.ofIndex(3);
+    private static final Tag<List<Long>> FULL_LISTS = Tag.ofList(4, WireWriter::number, WireReader::number);
+
+    public Ask(
+            long id,
+            Kind kind,
+            String region,
+            Progress progress,
+            long catalogDigest,
+            List<Erasure> remembered,
+            int newestFormat,
+            List<Long> epochs,
+            boolean acceptsLoss) {
+        this(id, kind, region, progress, catalogDigest, remembered, newestFormat, epochs, acceptsLoss, 0, List.of());
+    }
 
     public Ask(long id, Kind kind, String region, Progress progress, long catalogDigest, List<Erasure> remembered) {
         this(id, kind, region, progress, catalogDigest, remembered, Format.NEWEST, List.of(), false);
@@ -56,6 +75,8 @@ public record Ask(
                 .number(newestFormat)
                 .tagged(EPOCHS, epochs)
                 .tagged(ACCEPTS_LOSS, acceptsLoss)
+                .tagged(MOST_WINS, mostWins)
+                .tagged(FULL_LISTS, fullLists)
                 .toBytes();
     }
 
@@ -71,6 +92,8 @@ public record Ask(
                 in.list(Erasure::read),
                 in.atEnd() ? Format.USERS : in.index(),
                 in.tagged(EPOCHS),
-                in.tagged(ACCEPTS_LOSS));
+                in.tagged(ACCEPTS_LOSS),
+                in.tagged(MOST_WINS),
+                in.tagged(FULL_LISTS));
     }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.Erasure;
 import org.tamberlane.books.command.Members;
+import org.tamberlane.campaign.Profile;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.Tag;
 import org.tamberlane.escrow.wire.WireReader;
@@ -72,7 +73,11 @@ public record Batch(
      * @param most how many entries with its key a profile needs
      * @param lostFromMillis its bid's time if books that a restore lost may have fed it too, with another notice's date. Else zero
      */
-    public record Impression(long user, long head, long tail, int most, long lostFromMillis) {}
+    public record Impression(long user, long head, long tail, int most, long lostFromMillis) {
+        public boolean isAddition() {
+            return Profile.keptHours(head) == 0;
+        }
+    }
 
     /** A win or a link that a store may have from before, with no link left that leads to it from the erased id. */
     public record ErasedEntry(long user, long tail) {}
@@ -85,19 +90,19 @@ public record Batch(
         return new Batch(id, "", next, hasAll, 0, 0, null, erasures, List.of(), List.of(), false);
     }
 
-    /** For a store that has no room for its wins and members, and so stays where it stood. */
-    public Batch withoutAdditions(Progress stood) {
+    /** For a store that takes only these of its entries and pages. */
+    public Batch with(Progress reached, List<Impression> entries, List<Members> pages) {
         return new Batch(
                 id,
                 refusal,
-                stood,
-                false,
+                reached,
+                hasAllWins,
                 wallMillis,
                 fingerprint,
                 catalog,
                 erasures,
-                List.of(),
-                List.of(),
+                entries,
+                pages,
                 mayLackErasures,
                 erased,
                 winsUntil);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.tamberlane.books.users.Audience;
@@ -111,6 +112,33 @@ public record Catalog(List<Item> items, PartialCaps partial, List<Live> live) {
                         .toList(),
                 partial,
                 live);
+    }
+
+    /** The audience of that list is then unknown, whichever list this one has for it. Zero names none. */
+    public Catalog withoutAudienceOf(long list, Catalog newer) {
+        Set<Long> audiences = newer.items.stream()
+                .filter(item -> item.list == list && list != Audience.EXPIRED)
+                .map(Item::audience)
+                .collect(Collectors.toSet());
+        return new Catalog(
+                items.stream()
+                        .filter(item -> !audiences.contains(item.audience))
+                        .toList(),
+                partial,
+                live);
+    }
+
+    public Catalog lackingMembersOf(LongPredicate lists) {
+        return new Catalog(
+                items,
+                partial,
+                live.stream()
+                        .map(each -> new Live(
+                                each.list,
+                                each.ttlMillis,
+                                each.floorMillis,
+                                each.mayLackMembers || lists.test(each.list)))
+                        .toList());
     }
 
     public Catalog sharedWith(Catalog other) {

@@ -1,6 +1,10 @@
 package org.tamberlane.profiles.feed;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.Tag;
@@ -15,12 +19,28 @@ import org.tamberlane.escrow.wire.WireWriter;
  * @param serial the lists before this one are loaded
  * @param page the next one of the list with that serial
  * @param secondFeeds one for each shard, or empty while no cap has ever grown
+ * @param dropped for each live list that lacks members, the date of the latest addition for which the store had no room
  */
 public record Progress(
-        long epoch, List<Long> winRows, long erasures, long serial, int page, List<SecondFeed> secondFeeds) {
+        long epoch,
+        List<Long> winRows,
+        long erasures,
+        long serial,
+        int page,
+        List<SecondFeed> secondFeeds,
+        Map<Long, Long> dropped) {
     public static final Progress NONE = new Progress(0, List.of(), 0, 0, 0);
 
     private static final Tag<List<SecondFeed>> SECOND_FEEDS = Tag.ofList(1, SecondFeed::write, SecondFeed::read);
+
+    private static final Tag<Map<Long, Long>> DROPPED = new Tag<>(
+            2,
+            Map.of(),
+            (out, all) -> out.list(
+                    List.copyOf(all.entrySet()),
+                    (item, each) -> item.number(each.getKey()).number(each.getValue())),
+            in -> in.list(item -> Map.entry(item.number(), item.amount())).stream()
+                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
 
     public Progress {
         secondFeeds = secondFeeds.stream().allMatch(SecondFeed.NONE::equals) ? List.of() : secondFeeds;
@@ -28,6 +48,36 @@ public record Progress(
 
     public Progress(long epoch, List<Long> winRows, long erasures, long serial, int page) {
         this(epoch, winRows, erasures, serial, page, List.of());
+    }
+
+    public Progress(
+            long epoch, List<Long> winRows, long erasures, long serial, int page, List<SecondFeed> secondFeeds) {
+        this(epoch, winRows, erasures, serial, page, secondFeeds, Map.of());
+    }
+
+    /** The next one of the first shard's win log, which has the additions. */
+    public long firstShardRow() {
+        return winRows.isEmpty() ? 0 : winRows.getFirst();
+    }
+
+    public Progress atFirstShardRow(long row) {
+        List<Long> rows = new ArrayList<>(winRows);
+        if (!rows.isEmpty()) {
+            rows.set(0, row);
+        }
+        return new Progress(epoch, rows, erasures, serial, page, secondFeeds, dropped);
+    }
+
+    public Progress atPage(long ofSerial, int next) {
+        return new Progress(epoch, winRows, erasures, ofSerial, next, secondFeeds, dropped);
+    }
+
+    public Progress withWinsOf(Progress other) {
+        return new Progress(epoch, other.winRows, erasures, serial, page, other.secondFeeds, dropped);
+    }
+
+    public Progress withDropped(Map<Long, Long> millisByList) {
+        return new Progress(epoch, winRows, erasures, serial, page, secondFeeds, millisByList);
     }
 
     public SecondFeed secondFeed(int shard) {
@@ -55,7 +105,10 @@ public record Progress(
         List<SecondFeed> feeds = IntStream.range(0, winRows.size())
                 .mapToObj(shard -> secondFeed(shard).least(other.secondFeed(shard)))
                 .toList();
-        return new Progress(epoch, rows, Math.min(erasures, other.erasures), ofLists.serial, ofLists.page, feeds);
+        Map<Long, Long> ofEither = new HashMap<>(dropped);
+        other.dropped.forEach((list, millis) -> ofEither.merge(list, millis, Math::max));
+        return new Progress(
+                epoch, rows, Math.min(erasures, other.erasures), ofLists.serial, ofLists.page, feeds, ofEither);
     }
 
     /** As a store has it. Without the flags, 0.3.0-beta.3 would count its profiles again. */
@@ -64,6 +117,7 @@ public record Progress(
                 .flag(true)
                 .flag(true)
                 .tagged(SECOND_FEEDS, secondFeeds)
+                .tagged(DROPPED, dropped)
                 .toBytes();
     }
 
@@ -72,7 +126,7 @@ public record Progress(
     }
 
     public static void write(WireWriter out, Progress progress) {
-        progress.writeUntagged(out).tagged(SECOND_FEEDS, progress.secondFeeds);
+        progress.writeUntagged(out).tagged(SECOND_FEEDS, progress.secondFeeds).tagged(DROPPED, progress.dropped);
     }
 
     public static Progress read(WireReader in) {
@@ -81,7 +135,13 @@ public record Progress(
             var _ = in.flag();
         }
         return new Progress(
-                first.epoch, first.winRows, first.erasures, first.serial, first.page, in.tagged(SECOND_FEEDS));
+                first.epoch,
+                first.winRows,
+                first.erasures,
+                first.serial,
+                first.page,
+                in.tagged(SECOND_FEEDS),
+                in.tagged(DROPPED));
     }
 
     private WireWriter writeUntagged(WireWriter out) {

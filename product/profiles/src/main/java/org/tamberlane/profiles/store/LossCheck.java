@@ -91,7 +91,7 @@ final class LossCheck {
      * such key could stand in for a lost profile. This is cheap enough for every seal.
      */
     static CompletableFuture<Long> surplus(Valkey valkey, int bucket) {
-        byte[][] keys = Stream.concat(NAMES.stream(), Stream.of("absent"))
+        byte[][] keys = Stream.concat(NAMES.stream(), Stream.of(Valkey.ABSENT))
                 .map(name -> valkey.key(bucket, name))
                 .toArray(byte[][]::new);
         IntStream numbers = valkey.buckets() == 1

@@ -54,6 +54,11 @@ public final class OwnStore implements Store, LinkListener {
     }
 
     @Override
+    public Memory memory() {
+        return new Memory(mostBytes, bytes);
+    }
+
+    @Override
     public byte[][] read(long[] users) {
         return LongStream.of(users).mapToObj(this::profileOf).toArray(byte[][]::new);
     }

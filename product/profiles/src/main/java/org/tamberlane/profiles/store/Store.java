@@ -26,6 +26,19 @@ public interface Store extends AutoCloseable {
         }
     }
 
+    record Memory(long mostBytes, long usedBytes) {
+        public static final Memory UNLIMITED = new Memory(Long.MAX_VALUE, 0);
+
+        /** How many more it takes to fill that part of it. */
+        public long bytesBelow(double part) {
+            return Math.max(0, (long) (mostBytes * part) - usedBytes);
+        }
+
+        double fullness() {
+            return (double) usedBytes / mostBytes;
+        }
+    }
+
     interface UserVisitor {
         void visit(long[] users) throws IOException;
     }
@@ -34,6 +47,10 @@ public interface Store extends AutoCloseable {
     Progress progress() throws IOException;
 
     Catalog catalog() throws IOException;
+
+    default Memory memory() throws IOException {
+        return Memory.UNLIMITED;
+    }
 
     byte[][] read(long[] users) throws IOException;
 
@@ -51,7 +68,7 @@ public interface Store extends AutoCloseable {
     /** The next thousand or so, going round for ever. Throws if the store has lost profiles, or has keys that could hide that. */
     long[] someUsers() throws IOException, InterruptedException;
 
-    /** Goes once through all who have a profile, some at a time. The visitor may write their profiles. */
+    /** Goes at least once through all who have a profile, some at a time. The visitor may write their profiles. */
     void visitUsers(UserVisitor visitor) throws IOException;
 
     @Override

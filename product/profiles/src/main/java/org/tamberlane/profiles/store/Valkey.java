@@ -64,6 +64,9 @@ public final class Valkey implements StoreReader {
     static final String CATALOG = "lists";
     static final String PRUNED = "pruned";
 
+    /** It never exists. */
+    static final String ABSENT = "absent";
+
     private final DefaultEventLoopGroupProvider loops = new DefaultEventLoopGroupProvider(1);
     private final ScheduledExecutorService thread =
             loops.allocate(Transports.eventLoopGroupClass()).next();
@@ -243,7 +246,7 @@ public final class Valkey implements StoreReader {
         RedisClusterClient client = RedisClusterClient.create(resources, uris);
         clients.add(client);
         client.setOptions(ClusterClientOptions.builder(options)
-                // A scan would otherwise go on to a dead primary that has been replaced, and fail there.
+                // A dead primary that has been replaced is no longer asked.
                 .nodeFilter(node -> !node.is(RedisClusterNode.NodeFlag.FAIL))
                 .topologyRefreshOptions(ClusterTopologyRefreshOptions.builder()
                         .adaptiveRefreshTriggersTimeout(PATIENCE)

@@ -3,9 +3,6 @@ package org.tamberlane.profiles.store;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.lettuce.core.KeyScanCursor;
-import io.lettuce.core.ScanArgs;
-import io.lettuce.core.ScanCursor;
 import io.lettuce.core.ScriptOutputType;
 import io.lettuce.core.cluster.SlotHash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -29,6 +26,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +99,11 @@ public final class ValkeyStore implements Store {
 
     private static final String LOST_KEYS = "the store has lost keys, and must be rebuilt";
 
+    /** A token ends with the sweep's place, so that the next feeder goes on from there. */
+    private static final Pattern SWEPT = Pattern.compile(" (\\d{1,3}) (\\d+)$");
+
     private final Valkey valkey;
+    private final Servers servers;
     private final byte[] feeder;
     private final Owner fleet;
     private final List<Bucket> buckets = new ArrayList<>();
@@ -112,7 +115,7 @@ public final class ValkeyStore implements Store {
     private final IntSet slots = new IntOpenHashSet();
 
     private long addressCheckedNanos = System.nanoTime();
-    private ScanCursor cursor = ScanCursor.INITIAL;
+    private Servers.Place swept = Servers.Place.START;
     private int nextChecked;
     private volatile boolean lackedRoom;
     private @Nullable Catalog written;
@@ -143,7 +146,7 @@ public final class ValkeyStore implements Store {
         CompletableFuture<Void> write(String script, List<byte[]> keys, List<byte[]> values) {
             keys.addFirst(valkey.key(number, Valkey.COUNT));
             values.addFirst(Valkey.NOTHING);
-            byte[] next = UUID.randomUUID().toString().getBytes(US_ASCII);
+            byte[] next = (UUID.randomUUID() + " " + swept.bucket() + " " + swept.cursor()).getBytes(US_ASCII);
             keys.addFirst(valkey.key(number, Valkey.TOKEN));
             values.addFirst(next);
             values.add(token);
@@ -170,10 +173,15 @@ public final class ValkeyStore implements Store {
         this.fleet = fleet;
         this.feeder = feeder.getBytes(UTF_8);
         valkey = new Valkey(config);
+        servers = new Servers(valkey);
         try {
             claim();
             while (isLosingKeys()) {
                 Thread.sleep(QUIET);
+            }
+            Matcher place = SWEPT.matcher(new String(await(valkey.get(0, Valkey.TOKEN)), US_ASCII));
+            if (place.find()) {
+                swept = new Servers.Place(Integer.parseInt(place.group(1)) % valkey.buckets(), place.group(2));
             }
             boolean hasLostKeys = surpluses().contains(-1L);
             for (int number = 0; number < valkey.buckets(); number++) {
@@ -207,6 +215,11 @@ public final class ValkeyStore implements Store {
     public Catalog catalog() throws IOException {
         byte[] bytes = await(valkey.catalog());
         return bytes.length == 0 ? Catalog.EMPTY : Catalog.decode(bytes);
+    }
+
+    @Override
+    public Memory memory() throws IOException {
+        return servers.memory();
     }
 
     @Override
@@ -275,24 +288,20 @@ public final class ValkeyStore implements Store {
             }
             throw new IOException(LOST_KEYS);
         }
-        KeyScanCursor<byte[]> page = scan(cursor, 500);
-        cursor = page.isFinished() ? ScanCursor.INITIAL : page;
+        Servers.Page page = servers.scan(swept, 500);
+        swept = page.next();
         requireExactCount();
-        if (page.getKeys().stream()
+        if (page.keys().stream()
                 .anyMatch(this::isCountedStranger)) { // The count is right, so it stands in for a profile.
             unseal();
             throw new IOException(LOST_KEYS);
         }
-        return usersIn(page);
+        return usersIn(page.keys());
     }
 
     @Override
     public void visitUsers(UserVisitor visitor) throws IOException {
-        for (ScanCursor next = ScanCursor.INITIAL; !next.isFinished(); ) {
-            KeyScanCursor<byte[]> page = scan(next, 10_000);
-            visitor.visit(usersIn(page));
-            next = page;
-        }
+        servers.visitAll(keys -> visitor.visit(usersIn(keys)));
     }
 
     @Override
@@ -383,12 +392,8 @@ public final class ValkeyStore implements Store {
         onEachBucket(bucket -> bucket.set(Valkey.NOTHING, Valkey.COUNT, Valkey.PROGRESS, Valkey.SEAL, Valkey.PRUNED));
     }
 
-    private KeyScanCursor<byte[]> scan(ScanCursor from, int keys) throws IOException {
-        return await(valkey.commands.scan(from, ScanArgs.Builder.limit(keys)).toCompletableFuture());
-    }
-
-    private long[] usersIn(KeyScanCursor<byte[]> page) {
-        return page.getKeys().stream().flatMapToLong(valkey::userOf).toArray();
+    private long[] usersIn(List<byte[]> keys) {
+        return keys.stream().flatMapToLong(valkey::userOf).toArray();
     }
 
     private void onEachBucket(Function<Bucket, CompletableFuture<?>> command) throws IOException {
@@ -440,7 +445,7 @@ public final class ValkeyStore implements Store {
         await(CompletableFuture.allOf(underWay.toArray(CompletableFuture<?>[]::new)));
     }
 
-    private static <T> T await(CompletableFuture<T> answer) throws IOException {
+    static <T> T await(CompletableFuture<T> answer) throws IOException {
         try {
             return answer.copy().orTimeout(LOST_SECONDS, TimeUnit.SECONDS).join();
         } catch (CompletionException e) {
