@@ -17,7 +17,7 @@
 
 The first version printed the books' finer time, which failed the test that a backup claims no later time than the books have. Their coarse time is up to 2 s old, and would again have let later edits in. So the backup waits until the coarse time has passed the fine one.
 
-**Tests.** `backup_restore_mixes_two_moments`, and `BackupMomentTest`, whose writer never pauses.
+**Tests.** `backup_restore_mixes_two_moments`, which failed before the fix, and `BackupMomentTest`. That one's writer who never pauses also passed on the old code, as small shards are sent within one edit's time, so it guards only the new way.
 
 **Cost.** A backup begins up to a second later. It needs scratch room for all shards' books at once. With several shards, edits, pixels and conversions can wait for up to a second, while leases and wins go on. A leader of an earlier release can't be asked to pause, so in the middle of a roll a backup under constant edits can get 503 after 40 s.
 Wins are not cut at the moment: a shard may have some that were acknowledged a few milliseconds after it.

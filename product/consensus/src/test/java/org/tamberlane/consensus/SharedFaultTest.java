@@ -102,7 +102,7 @@ class SharedFaultTest {
         byte[] entries = Files.readAllBytes(first);
         runUntilTwoSnapshotsAndStop();
         for (String name : ALL) {
-            for (Path file : files(root(name), "log_(inprogress_)?0(-\\d+)?")) {
+            for (Path file : files(root(name), "log_" + (numberIn(first) + 1) + "-\\d+")) {
                 Files.delete(file);
             }
             Files.write(root(name).resolve("current").resolve(first.getFileName()), entries);

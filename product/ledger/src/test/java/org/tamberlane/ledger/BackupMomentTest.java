@@ -1,8 +1,12 @@
 package org.tamberlane.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -17,6 +21,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tamberlane.books.Books;
 import org.tamberlane.books.history.MemoryHistoryLog;
 import org.tamberlane.escrow.Terms;
+import org.tamberlane.ledger.backup.Backup;
+import org.tamberlane.ledger.backup.Moment;
+import org.tamberlane.ledger.shard.ShardLeader;
 
 @Tag("cluster")
 class BackupMomentTest {
@@ -32,23 +39,15 @@ class BackupMomentTest {
     void underEditsThatNeverPauseABackupHasNoEditWithoutAllEarlierOnes() throws Exception {
         try (var fleet = new TestFleet(folder, ALL);
                 var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (String name : ALL) {
-                fleet.onDisk(name, "init");
-            }
-            fleet.start(ALL);
-            fleet.awaitReady(ALL);
+            found(fleet);
             var made = new AtomicInteger();
             var isOver = new AtomicBoolean();
             var begun = new CountDownLatch(CAMPAIGNS_FIRST);
             var writer = threads.submit(() -> {
                 while (!isOver.get()) {
-                    try {
-                        fleet.json("a", "PUT", "/v1/campaigns/" + id(made.get()), LedgerTest.CAMPAIGN);
-                        made.incrementAndGet();
-                        begun.countDown();
-                    } catch (AssertionError refused) {
-                        assertThat(refused).hasMessageContaining("503");
-                    }
+                    create(fleet, made.get());
+                    made.incrementAndGet();
+                    begun.countDown();
                 }
                 return made.get();
             });
@@ -70,6 +69,57 @@ class BackupMomentTest {
             }
             assertThat(writer.get()).isPositive();
         }
+    }
+
+    @Test
+    void editsThatComeWhileABackupIsSentAreInNoShardOfIt() throws Exception {
+        try (var fleet = new TestFleet(folder, ALL)) {
+            found(fleet);
+            Path file = folder.resolve("backup.zip");
+            create(fleet, 0);
+            try (Moment moment = Moment.capture(List.of(fleet.shard("b", 0), fleet.shard("b", 1)));
+                    OutputStream out = Files.newOutputStream(file)) {
+                create(fleet, 1);
+                create(fleet, 2);
+                fleet.shard("b", 1).catchUp();
+                Backup.write(moment, out);
+            }
+
+            assertThat(campaignsIn(file, 3)).containsExactly(0);
+        }
+    }
+
+    @Test
+    void anyNodeCanHaveTheLeaderLetAnEditWaitAndThePauseEndsByItself() throws Exception {
+        try (var fleet = new TestFleet(folder, ALL)) {
+            found(fleet);
+            var made = new AtomicInteger();
+            for (String name : ALL) {
+                // A change of leader ends a pause early.
+                await().atMost(TestFleet.PATIENCE).pollInSameThread().untilAsserted(() -> {
+                    long startNanos = System.nanoTime();
+                    fleet.shard(name, 0).pauseEdits(true);
+                    create(fleet, made.getAndAdd(TestFleet.SHARDS));
+                    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                            .isGreaterThanOrEqualTo(ShardLeader.LONGEST_EDIT_PAUSE);
+                });
+            }
+        }
+    }
+
+    private static void found(TestFleet fleet) throws Exception {
+        for (String name : ALL) {
+            fleet.onDisk(name, "init");
+        }
+        fleet.start(ALL);
+        fleet.awaitReady(ALL);
+    }
+
+    private static void create(TestFleet fleet, int number) {
+        await().atMost(TestFleet.PATIENCE)
+                .pollInSameThread()
+                .pollDelay(Duration.ZERO)
+                .untilAsserted(() -> fleet.json("a", "PUT", "/v1/campaigns/" + id(number), LedgerTest.CAMPAIGN));
     }
 
     private static List<Integer> campaignsIn(Path backup, int most) throws Exception {
