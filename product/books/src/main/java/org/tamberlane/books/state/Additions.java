@@ -39,7 +39,12 @@ final class Additions {
             return Receipt.SAVED;
         }
         if (!users.live()
-                .admitPixel(list, LiveLists.MOST_PIXELS_A_DAY, timeline.ledgerMillis(), timeline.wallMillis())) {
+                .admitPixel(
+                        list,
+                        LiveLists.MOST_PIXELS_A_DAY,
+                        timeline.format(),
+                        timeline.ledgerMillis(),
+                        timeline.wallMillis())) {
             // The list says that it lacks members now, so no bidder need keep this one.
             return areForwarded ? Receipt.GONE : Receipt.FULL;
         }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.books.snapshot.SnapshotPart;
 import org.tamberlane.books.snapshot.SnapshotReader;
+import org.tamberlane.escrow.wire.Format;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -18,8 +19,11 @@ public final class LiveLists implements SnapshotPart {
     /** Of all audiences together, in a day of ledger time. */
     public static final long MOST_PIXELS_A_DAY = 100_000_000;
 
-    /** The ration's last fifth is for audiences that have had under a thousandth of it, so one flood stops no small one. */
-    private static final int RESERVED_PART = 5;
+    /** The ration's last tenth is for audiences that have had under a thousandth of it, so no flood stops a small one. */
+    private static final int RESERVED_PART = 10;
+
+    /** A larger one may have so many times what it leaves of the rest, so one flood takes four fifths and stops no other. */
+    private static final int TIMES_LEFT = 8;
 
     private static final int SMALL_PART = 1_000;
 
@@ -42,17 +46,27 @@ public final class LiveLists implements SnapshotPart {
     }
 
     /** Counts a pixel against the day's ration of {@code most}, or notes that its list lacks a member. */
-    public boolean admitPixel(LiveList live, long most, long ledgerMillis, long wallMillis) {
+    public boolean admitPixel(LiveList live, long most, int format, long ledgerMillis, long wallMillis) {
         long today = TimeUnit.MILLISECONDS.toDays(ledgerMillis);
         pixelsOfDay = today == day ? pixelsOfDay : 0;
         day = today;
-        if (pixelsOfDay >= (live.pixelsOn(day) < most / SMALL_PART ? most : most - most / RESERVED_PART)) {
+        if (!hasRationLeft(live.pixelsOn(day), most, format)) {
             live.noteRefusal(wallMillis);
             return false;
         }
         pixelsOfDay++;
         live.countPixel(day);
         return true;
+    }
+
+    private boolean hasRationLeft(long had, long most, int format) {
+        if (had < most / SMALL_PART) {
+            return pixelsOfDay < most;
+        }
+        long reserved = most / RESERVED_PART;
+        return format >= Format.FORWARDED_EVENTS
+                ? had < TIMES_LEFT * (most - reserved - pixelsOfDay)
+                : pixelsOfDay < most - 2 * reserved;
     }
 
     /** @param reachedMillis only a time that has surely come may destroy anything */

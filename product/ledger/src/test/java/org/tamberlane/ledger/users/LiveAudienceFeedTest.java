@@ -210,16 +210,19 @@ class LiveAudienceFeedTest {
     void aFloodSpendsOnlyItsPartOfTheRationAndItsListThenBlocksEverybodyUntilTheLossIsAccepted() throws IOException {
         shard.submit(
                 new UserCommand.SetLiveAudience("small", Profile.keyOf("small"), "acme", HOUR, KEY, Conditions.NONE));
-        assertThat(admitted(LIST, 0)).isEqualTo(8_000);
+        assertThat(admitted(LIST, 0, Format.REVISED)).isEqualTo(8_000);
         assertThat(rebuild().catalog().live())
                 .filteredOn(Catalog.Live::mayLackMembers)
                 .extracting(Catalog.Live::list)
                 .containsExactly(LIST);
-        assertThat(admitted(Profile.keyOf("small"), 0)).isEqualTo(10);
+        assertThat(admitted(Profile.keyOf("small"), 0, Format.REVISED)).isEqualTo(10);
 
         set("acme", LIST, HOUR);
         assertThat(live().mayLackMembers(now)).isFalse();
-        assertThat(admitted(LIST, 24 * HOUR)).isEqualTo(8_000);
+        assertThat(admitted(LIST, 24 * HOUR, Format.NEWEST)).isEqualTo(8_000);
+        assertThat(admitted(Profile.keyOf("small"), 24 * HOUR, Format.NEWEST))
+                .as("of the next audience")
+                .isEqualTo(889);
         assertThat(live().mayLackMembers(now + HOUR))
                 .as("once the refused would have expired")
                 .isFalse();
@@ -257,11 +260,11 @@ class LiveAudienceFeedTest {
     }
 
     /** Of 20,000 pixels, under a ration of 10,000. */
-    private long admitted(long list, long ledgerMillis) {
+    private long admitted(long list, long ledgerMillis, int format) {
         return shard.read(books -> {
             var lists = books.state().users().live();
             return LongStream.range(0, 20_000)
-                    .filter(_ -> lists.admitPixel(lists.ofList(list), 10_000, ledgerMillis, now))
+                    .filter(_ -> lists.admitPixel(lists.ofList(list), 10_000, format, ledgerMillis, now))
                     .count();
         });
     }
