@@ -132,32 +132,40 @@ final class EventsScript extends Script implements Observer {
             for (int left = dice.count(0, 2 * refs); left > 0; left--) {
                 Notice conversion = shown.conversion(dice.count(1, refs), dice.between(0, 1_000_000_000));
                 unanswered++;
-                scheduler.after(dice.spread(1, 20_000), () -> sendUntilSaved(conversion, new AtomicBoolean()));
+                scheduler.after(dice.spread(1, 20_000), () -> sendUntilAnswered(conversion, new AtomicBoolean()));
             }
         }
         scheduler.after(dice.between(0, 300), this::keepShowing);
     }
 
-    private void sendUntilSaved(Notice conversion, AtomicBoolean isSaved) {
-        if (!isSaved.get()) {
-            send(conversion, () -> unanswered -= isSaved.getAndSet(true) ? 0 : 1);
-            scheduler.after(dice.between(1_000, 6_000), () -> sendUntilSaved(conversion, isSaved));
+    private void sendUntilAnswered(Notice conversion, AtomicBoolean isAnswered) {
+        if (!isAnswered.get()) {
+            send(conversion, () -> unanswered -= isAnswered.getAndSet(true) ? 0 : 1);
+            scheduler.after(dice.between(1_000, 6_000), () -> sendUntilAnswered(conversion, isAnswered));
         }
     }
 
-    private void send(Notice event, Runnable onSaved) {
+    private void send(Notice event, Runnable onAnswered) {
         var key = new Key(event);
         sentValues.computeIfAbsent(key, _ -> new HashSet<>()).add(event.costNanoUsd());
         dice.pick(world.bidders()).take(event, outcome -> {
             if (outcome == NoticeOutcome.SAVED) {
-                boolean isSurplus = !key.ref.isEmpty() && conversionsByBid.getOrDefault(key.bid, 0) == MOST_CONVERSIONS;
-                if (!listed.contains(key) && !isSurplus) {
+                if (!listed.contains(key)) {
                     throw new Violation("%s was acknowledged, but is not in the win log", key);
                 }
-                onSaved.run();
+                onAnswered.run();
+            } else if (outcome == NoticeOutcome.TOO_MANY && isSurplus(key)) {
+                onAnswered.run();
             } else if (outcome != NoticeOutcome.UNSAVED) {
                 throw new Violation("%s was answered as %s", key, outcome);
             }
         });
+    }
+
+    /** Only a new conversion of a bid that has its ten may be refused. */
+    private boolean isSurplus(Key key) {
+        return !key.ref.isEmpty()
+                && !listed.contains(key)
+                && conversionsByBid.getOrDefault(key.bid, 0) == MOST_CONVERSIONS;
     }
 }
