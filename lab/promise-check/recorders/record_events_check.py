@@ -85,13 +85,12 @@ def check_conversions(bid: Json, calls: list[Json], lines: list[Json], faults: A
             line["known"] = min((c["t1"] for c in real if c["ref"] == maker["ref"] and c["status"] == 204), default=INF)
             rule("EV a ref keeps its first value", maker["t0"] < line["known"], why)
     rule("EV a bid counts ten conversions at most", len(lines) <= 10, why)
-    for call in (call for call in real if call["status"] == 204):
-        was_full = len(makers) >= 10 and all(maker["t0"] < call["t1"] for maker in makers.values())
-        rule(
-            "EV an acknowledged conversion is on record, unless it was an eleventh",
-            call["ref"] in makers or was_full,
-            why,
-        )
+    for call in calls:
+        if call["status"] == 204 and counts(call, bid):
+            rule("EV an acknowledged conversion is on record", call["ref"] in makers, why)
+        if call["status"] == 409:
+            was_full = len(makers) >= 10 and all(maker["t0"] < call["t1"] for maker in makers.values())
+            rule("EV only an eleventh gets 409", was_full and call["ref"] not in makers, why)
     figures["conversions counted"] += len(lines)
     figures["bids with ten conversions"] += len(lines) == 10
 
