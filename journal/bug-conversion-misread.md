@@ -20,3 +20,5 @@ A pixel in a prerendered page counts though the page may never be shown, since a
 **Tests.** `BrowserInputTest` has 19 more refusals, and `EventsTest` the eleventh. Two of the former's cases had pinned `ref=a%26value%3D5` as a plain `ref`, and are now refusals.
 
 **Cost.** Two or three more matches of a pattern for each parameter of a browser's call. A `ref` that holds `value=` is refused.
+
+**Found after the fix.** Another tester, also a model, showed on a real bidder that `curr_code=JPY` and `currency[code]=JPY` still counted as dollars, and `value[amount]=20` as $0. They now get 400, and `BrowserInputTest` has them. A currency under a name that does not say so, such as `cu`, is still passed over.

@@ -26,7 +26,8 @@ public record ConversionTerms(String ref, long valueNanoUsd) {
     private static final Pattern QUERY_IN_PATH = Pattern.compile("(?i)[&;=]|%(?:3F|3B|26|3D)|/(?:ref|value)/[^/]*+/?$");
 
     /** As shops' plug-ins name it. */
-    private static final String CURRENCY = "(?i:[\\w.-]{0,20}currency[\\w.-]{0,20}|curr?|ccy)";
+    private static final String CURRENCY =
+            "(?i:[\\w.-]{0,20}currency[\\w.-]{0,20}|(?:\\w{1,20}[_.-])?(?:curr?|ccy)(?:[_.-]?(?:code|iso|id))?)";
 
     private static final Pattern OTHER_CURRENCY = Pattern.compile("^" + CURRENCY + "=(?!(?i:usd)?$)");
     private static final Predicate<String> HIDES_TERM = Parameters.hiding("ref|value|" + CURRENCY);

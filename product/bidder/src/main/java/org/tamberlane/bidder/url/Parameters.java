@@ -32,7 +32,8 @@ public final class Parameters {
      */
     public static Predicate<String> hiding(String names) {
         Pattern plain = Pattern.compile("^(?:" + names + ")=");
-        Pattern within = Pattern.compile("(?i)(?<![\\w.-])(?:" + names + ")(?:[\"'\\[\\]\\s]*+=|[\"']\\s*+:)");
+        Pattern within =
+                Pattern.compile("(?i)(?<![\\w.-])(?:" + names + ")(?:(?:\\[\\w++)?[\"'\\[\\]\\s]*+=|[\"']\\s*+:)");
         Pattern asName = Pattern.compile("(?i)^\\s*+(?:" + names + ")\\s*+:");
         return pair -> {
             Matcher own = plain.matcher(pair);

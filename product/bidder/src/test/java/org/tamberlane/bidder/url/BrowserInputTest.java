@@ -83,6 +83,7 @@ class BrowserInputTest {
         /?ref=ref:1&x=b;href=c?d&0.25       | ``                  | ref:1 | 0
         ?value=5&currency=usd&cur=&ref_id=9 | ``                  | ``    | 5000000000
         ?u=https%3A%2F%2Fa.example%3Fref%3Dx | items%5B0%5D=a+b&cb= | ``  | 0
+        ?value=5&recur=1&cur_page=2         | ``                  | ``    | 5000000000
         ?cb=1                               | ref=7&value=1000000000 | 7  | 1000000000000000000
         """)
     void aConversionIsReadFromTheQueryOrAForm(String query, String body, String ref, long nanoUsd) {
@@ -132,6 +133,10 @@ class BrowserInputTest {
         ?cb=1%26currency%3DJPY     | ``           | ampersand
         ?value=15000&currency=JPY  | ``           | currency must be USD
         ?value=5&cur=EUR           | ``           | currency must be USD
+        ?value=5&curr_code=JPY     | ``           | currency must be USD
+        ?value=5&order.ccy=JPY     | ``           | currency must be USD
+        ?value=5&currency[code]=JPY | ``          | ampersand
+        ?value%5Bamount%5D=20      | ``           | ampersand
         ?value=5                   | CurrencyCode=GBP | currency must be USD
         """)
     void anUnclearConversionIsRefusedWithItsCause(String query, String body, String cause) {
