@@ -94,9 +94,7 @@ public final class KeeperThread {
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
-        notices.keepLosses();
-        files.deleteSettled();
-        hasSavedAll = files.write(true);
+        hasSavedAll = notices.saveForStop();
     }
 
     private void tend() {

@@ -107,8 +107,21 @@ public final class KeptNotices implements Keeper, KeptFiles.Owner {
         files.offerDue(this, nowNanos);
     }
 
+    /** The last write. Returns false if it leaves some unsaved, and then keeps the word of their audiences if it can. */
+    boolean saveForStop() {
+        keepLosses();
+        files.deleteSettled();
+        if (files.write(true)) {
+            return true;
+        }
+        files.loseUnsynced(this);
+        keepLosses();
+        files.write(true);
+        return false;
+    }
+
     /** Adds the word of each audience that has lost an addition since the last call. */
-    public void keepLosses() {
+    private void keepLosses() {
         for (long audience : List.copyOf(lackingAudiences)) {
             lackingAudiences.remove(audience);
             Notice word = Addition.lostBy(audience).into(new NoticeFields()).notice();

@@ -239,6 +239,21 @@ class KeptNoticesTest {
     }
 
     @Test
+    void aStopMarksTheAudiencesOfTheAdditionsThatItCannotSave() throws IOException {
+        submit(addition(OTHER_AUDIENCE, 1));
+        files.write(true);
+        freeBytes = 1 << 20;
+        submit(addition(AUDIENCE, 2));
+        assertThat(kept.saveForStop()).isFalse();
+        assertThat(counted("additions", "lost")).isOne();
+
+        start();
+        recover();
+        assertThat(saved).contains(addition(OTHER_AUDIENCE, 1));
+        assertThat(markedAudiences()).containsExactly(AUDIENCE);
+    }
+
+    @Test
     void callsUnderAKeyThatTheBidderLacksWaitForItAndForgedOnesGoThen() throws IOException {
         settings = cutOff(Samples.SETTINGS);
         var signer = new NoticeUrls(WITH_NEW_KEY);

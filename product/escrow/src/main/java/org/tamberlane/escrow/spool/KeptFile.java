@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -187,6 +188,13 @@ final class KeptFile {
             }
         }
         return -1;
+    }
+
+    synchronized List<byte[]> waitingUnsynced(Contents of) {
+        return of.payloadsByPlace.tailMap(synced / PLACE_BYTES, true).keySet().stream()
+                .filter(waiting::get)
+                .map(of::payloadAt)
+                .toList();
     }
 
     private synchronized BitSet waitingNow() {

@@ -186,6 +186,19 @@ public final class KeptFiles {
         }
     }
 
+    /** For a process that ends. Tells of the waiting records that no sync has saved. */
+    public void loseUnsynced(Owner owner) {
+        for (Queue queue : queuesNow()) {
+            for (KeptFile file : filesOf(queue)) {
+                KeptFile.Contents contents = file.isSynced() ? null : read(queue, file, owner);
+                List<byte[]> lost = contents == null ? List.of() : file.waitingUnsynced(contents);
+                if (!lost.isEmpty()) {
+                    owner.lose(queue.share, lost.size(), lost);
+                }
+            }
+        }
+    }
+
     private boolean write(Queue queue, boolean syncs) throws IOException {
         boolean wrote = false;
         for (KeptFile file : filesOf(queue)) {
