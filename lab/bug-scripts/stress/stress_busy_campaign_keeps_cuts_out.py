@@ -49,7 +49,7 @@ def check() -> str:
     figure += f", and {late} of their campaigns still bid after 2 s"
     slowest = max(call.answered - call.sent for call in calls)
     figure += f"; the slowest answer took {slowest:.1f} s"
-    require(not late, figure)
+    require(not late and not refused and slowest <= 2, figure)
     return figure
 
 

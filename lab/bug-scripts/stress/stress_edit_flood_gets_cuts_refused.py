@@ -54,6 +54,8 @@ def check() -> str:
         seconds = sorted(call.answered - call.sent for call in refused if call.status) or [0]
         figure += f" after {seconds[0]:.1f} to {seconds[-1]:.1f} s ({detail(refused[0])})"
     figure += f", and {late} of their campaigns still bid after 2 s"
+    slowest = max(call.answered - call.sent for call in calls)
+    figure += f"; the last bid came after {max(bid_for_s):.1f} s, and the last answer after {slowest:.1f} s"
     require(not late, figure)
     return figure
 

@@ -6,7 +6,7 @@ import java.util.Map;
 
 /**
  * The small edits of one {@link Urgency} that are under way. None waits for a place, since it would need an embargo meanwhile,
- * and their upkeep would take the time of the commits. The room shrinks while its edits are slow.
+ * and their upkeep would take the time of the commits. A room that has overflowed shrinks while its edits are slow.
  */
 final class EditRoom {
     /** Two round trips and a sync fit well, and an edit that takes much longer costs its campaign bids. */
@@ -19,6 +19,7 @@ final class EditRoom {
     private final Map<String, Integer> takenBySubject = new HashMap<>();
     private double places;
     private int taken;
+    private boolean hasOverflowed;
 
     EditRoom(Urgency urgency) {
         this.urgency = urgency;
@@ -28,7 +29,8 @@ final class EditRoom {
     /** Says whether there was a place. One campaign or group can never fill the room. */
     synchronized boolean enter(String subject) {
         int own = takenBySubject.getOrDefault(subject, 0);
-        if (taken >= places || own >= urgency.fewestPlaces / 2) {
+        hasOverflowed |= taken >= places;
+        if (taken >= places || own >= Math.min(places / 2, urgency.fewestPlaces)) {
             return false;
         }
         taken++;
@@ -39,8 +41,9 @@ final class EditRoom {
     synchronized void leave(String subject, long tookNanos) {
         takenBySubject.computeIfPresent(subject, (_, count) -> count == 1 ? null : count - 1);
         taken--;
+        hasOverflowed &= taken > 0;
         double wanted = tookNanos <= PROMPT_NANOS ? places + GROWTH : places * SHRINKING;
-        places = taken == 0 ? urgency.mostPlaces : Math.clamp(wanted, urgency.fewestPlaces, urgency.mostPlaces);
+        places = hasOverflowed ? Math.clamp(wanted, urgency.fewestPlaces, urgency.mostPlaces) : urgency.mostPlaces;
     }
 
     synchronized int taken() {

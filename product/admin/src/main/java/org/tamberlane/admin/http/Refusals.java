@@ -9,7 +9,7 @@ final class Refusals {
     private static final Logger LOG = LoggerFactory.getLogger(Refusals.class);
 
     /** At this pace they take about a quarter of a processor. */
-    private static final Duration GAP = Duration.ofNanos(800_000);
+    private static final Duration GAP = Duration.ofNanos(1_600_000);
 
     /** They may have that much of every so many. */
     private static final int PROCESSORS = 4;

@@ -20,7 +20,7 @@ import org.tamberlane.campaign.json.Value;
  */
 public enum Urgency {
     /** It raises a limit, or is about something else. */
-    ORDINARY(512, 512),
+    ORDINARY(256, 512),
     /** It only tightens, and leaves over half of what is left. A tool that adjusts budgets sends crowds of these. */
     TRIM(128, 512),
     /** It stops, or takes at least half of the money, the price or the time that is left. */
@@ -34,7 +34,7 @@ public enum Urgency {
     /** A campaign's or a group's limits, and the money that is charged or held against its budgets. */
     public record Standing(Limits limits, long endMillis, long todayNanoUsd, long everNanoUsd) {}
 
-    /** The places in its room. The fewest of all rooms together keep one processor busy for about a second. */
+    /** The places in its room. The fewest are enough to keep a processor busy, while each edit waits for its round trips. */
     final int fewestPlaces;
 
     final int mostPlaces;

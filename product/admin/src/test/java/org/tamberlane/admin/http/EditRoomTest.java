@@ -30,12 +30,22 @@ class EditRoomTest {
     }
 
     @Test
+    void aSlowLedgerTakesNoPlacesFromARoomThatIsNeverFull() {
+        var room = new EditRoom(Urgency.ORDINARY);
+        IntStream.range(0, 500).forEach(edit -> room.enter("c" + edit));
+        for (int round = 0; round < 1_000; round++) {
+            room.leave("c0", SLOW_NANOS);
+            assertThat(room.enter("c0")).isTrue();
+        }
+    }
+
+    @Test
     void aLoneRefusalWaitsForNothingAndACrowdsAreSpacedUpToALimit() {
         var refusals = new Refusals("edits", 1, 0);
         var holds = IntStream.range(0, 10_000).mapToObj(_ -> refusals.add(0)).toList();
 
         assertThat(holds.getFirst()).isZero();
-        assertThat(holds.get(1_250)).hasSeconds(1);
+        assertThat(holds.get(625)).hasSeconds(1);
         assertThat(holds.getLast()).hasSeconds(5);
         assertThat(refusals.add(Duration.ofSeconds(6).toNanos())).isZero();
     }
