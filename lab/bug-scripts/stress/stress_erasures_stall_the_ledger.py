@@ -1,4 +1,3 @@
-# Expected to fail: a plain campaign made no bid for
 """Erasures that are sent many at once, as docs/privacy.md advises, stop no bids (R23).
 
 The fleet has 9,000 live audiences, all empty, and one campaign that needs no profile. 1,500 users are erased at once,
