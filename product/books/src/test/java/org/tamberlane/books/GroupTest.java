@@ -36,6 +36,7 @@ import org.tamberlane.books.command.TimeCommand;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.history.MemoryHistoryLog;
 import org.tamberlane.books.leader.EmbargoPlan;
+import org.tamberlane.books.report.Refused;
 import org.tamberlane.books.shares.ShareRound;
 import org.tamberlane.books.shares.ShareSurvey;
 import org.tamberlane.books.state.GroupTable;
@@ -592,18 +593,21 @@ class GroupTest {
         assertThat(story.holder("a", 0).want(9).granted).isEqualTo(leftOnTuesday);
     }
 
-    /** Monday's $4 were shared, and the second shard left its half unspent. */
+    /** Monday's $4 were shared, and each shard spent some of its half. */
     @ParameterizedTest
-    @CsvSource({"0, 0", "2, 2"})
-    void onSeveralShardsTheyTakeOnlyWhatTheirOwnShareLeft(int chargedOnMonday, long takenFromTuesday) {
+    @CsvSource({"0, 0, 0", "2, 0, 0", "2, 1, 1", "2, 2, 2"})
+    void onSeveralShardsTheyTakeWhatAllOfThemLeft(int chargedHere, int chargedThere, long takenFromTuesday) {
         List<Story> shards = List.of(story, new Story());
         shards.forEach(shard -> write(shard, group(ORDER, 4L, null), true));
         Holder holder = member(story, "a", "spring");
         member(shards.getLast(), "b", "spring");
         runRound(shards);
+        Story other = shards.getLast();
+        IntStream.range(0, chargedThere)
+                .forEach(_ -> other.win(other.holder("b", 0).want(1).bid(), 1));
         List<Bid> late = List.of(holder.want(2).bid(), holder.bid());
         story.pass(Story.UNTIL_CLOSED, holder);
-        IntStream.range(0, chargedOnMonday)
+        IntStream.range(0, chargedHere)
                 .forEach(_ -> story.win(story.holder("a", 0).want(1).bid(), 1));
         for (Story shard : shards) {
             shard.confirm("2027-01-05T00:00:01Z");
@@ -612,12 +616,18 @@ class GroupTest {
         }
         runRound(shards);
 
+        late.forEach(bid -> assertThat(story.win(bid, 1)).isIn(Receipt.GONE, Receipt.DEFERRED));
+        runRound(shards);
         assertThat(late).map(bid -> story.win(bid, 1)).containsOnly(Receipt.GONE);
         runRound(shards);
 
-        long granted = story.holder("a", 0).want(9).granted
-                + shards.getLast().holder("b", 0).want(9).granted;
-        assertThat(granted).isEqualTo(4 - takenFromTuesday);
+        assertThat(story.books.state().campaignsById().get("a").today().refused())
+                .isEqualTo(new Refused(takenFromTuesday * DOLLAR, (2 - takenFromTuesday) * DOLLAR));
+        long free = shards.stream()
+                .map(GroupTest::balance)
+                .mapToLong(each -> each.line(each.today()).orElseThrow().free())
+                .sum();
+        assertThat(free).isEqualTo((4 - takenFromTuesday) * DOLLAR);
     }
 
     private boolean isOpen(String id) {
